@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// Code is the machine-readable reason of a refusal.
+type Code string
+
+// Refusal codes.
+const (
+	CodeMalformed       Code = "malformed"
+	CodeTooLarge        Code = "too_large"
+	CodeBadSignature    Code = "bad_signature"
+	CodeReplay          Code = "replay"
+	CodeNormBound       Code = "norm_bound"
+	CodeEntryBound      Code = "entry_bound"
+	CodeWeightMismatch  Code = "weight_mismatch"
+	CodePreviousRound   Code = "previous_round_mismatch"
+	CodeNotInRoster     Code = "not_in_roster"
+	CodeUnknownRound    Code = "unknown_round"
+	CodeIncomplete      Code = "incomplete_upload"
+	CodeUnauthenticated Code = "unauthenticated"
+	CodeRevoked         Code = "revoked"
+	CodeForbidden       Code = "forbidden"
+	CodeBadInvitation   Code = "bad_invitation"
+	CodeNotFound        Code = "not_found"
+	CodeGone            Code = "gone"
+	CodeConflict        Code = "conflict"
+	CodeUnavailable     Code = "unavailable"
+)
+
+// Refusal is the body of every error response. A refusal never resolves an agent's outbox.
+type Refusal struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+// Refuse returns a refusal with a formatted message.
+func Refuse(code Code, format string, arguments ...any) *Refusal {
+	return &Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// GetCode returns the code of the refusal in err's chain, or "" if there is none.
+func GetCode(err error) Code {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+func (r *Refusal) Error() string {
+	return fmt.Sprintf("%s (%s)", r.Message, r.Code)
+}
+
+// IsRetryable reports whether the same request may succeed later or on another replica.
+func (c Code) IsRetryable() bool {
+	return c == CodeUnavailable || c == CodeUnknownRound || c == CodeIncomplete
+}
+
+// GetHTTPStatus returns the status that accompanies the code.
+func (c Code) GetHTTPStatus() int {
+	switch c {
+	case CodeMalformed:
+		return http.StatusBadRequest
+	case CodeUnauthenticated:
+		return http.StatusUnauthorized
+	case CodeRevoked, CodeForbidden, CodeBadInvitation, CodeNotInRoster:
+		return http.StatusForbidden
+	case CodeNotFound:
+		return http.StatusNotFound
+	case CodeIncomplete:
+		return http.StatusRequestTimeout
+	case CodeReplay, CodePreviousRound, CodeUnknownRound, CodeConflict:
+		return http.StatusConflict
+	case CodeGone:
+		return http.StatusGone
+	case CodeTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case CodeUnavailable:
+		return http.StatusServiceUnavailable
+	default:
+		return http.StatusUnprocessableEntity
+	}
+}

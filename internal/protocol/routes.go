@@ -1,0 +1,66 @@
+// Package protocol defines the messages and HTTP routes between members, operators and coordinators,
+// and how each message is signed. It performs no I/O.
+package protocol
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Route is an HTTP method and path pattern in the syntax of http.ServeMux.
+type Route string
+
+// Routes for members. Operators may also use the GET routes.
+const (
+	RouteEnrol         Route = "POST /v1/enrolments"                              // EnrolmentRequest -> Enrolment
+	RouteView          Route = "GET /v1/view"                                     // ?tag= waits for a change -> View
+	RouteRotateKey     Route = "POST /v1/key"                                     // KeyRotation
+	RouteSubmitUpdate  Route = "POST /v1/runs/{run}/updates"                      // signed update -> Signed[Receipt]
+	RouteEvaluation    Route = "POST /v1/runs/{run}/evaluations"                  // Evaluation
+	RouteStateLoss     Route = "POST /v1/runs/{run}/state-losses"                 // StateLoss
+	RouteSpecification Route = "GET /v1/runs/{run}/specification"                 // Specification
+	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]
+	RoutePlan          Route = "GET /v1/runs/{run}/versions/{version}/plan"       // ?from= -> DownloadPlan
+	RouteDelta         Route = "GET /v1/runs/{run}/versions/{version}/delta"      // bytes; supports Range
+	RouteCheckpoint    Route = "GET /v1/runs/{run}/versions/{version}/checkpoint" // bytes; supports Range
+)
+
+// Routes for the operator. Monitors may also read the status.
+const (
+	RouteStatus           Route = "GET /v1/operator/status"                // Status
+	RouteAudit            Route = "GET /v1/operator/audit"                 // ?after= -> []AuditRecord, empty at the end
+	RouteGetBlob          Route = "GET /v1/operator/blobs/{digest}"        // bytes; supports Range
+	RoutePutBlob          Route = "PUT /v1/operator/blobs/{digest}"        // stages a blob on one replica
+	RouteCreateRun        Route = "POST /v1/operator/runs"                 // RunRequest; same replica as its blobs
+	RouteControlRun       Route = "POST /v1/operator/runs/{run}/control"   // RunControl
+	RouteInvite           Route = "POST /v1/operator/invitations"          // []InvitationRequest; all or none
+	RouteChangeMember     Route = "POST /v1/operator/member-changes"       // MemberChange
+	RouteBackup           Route = "GET /v1/operator/backup"                // Backup
+	RouteRestore          Route = "POST /v1/operator/restore"              // Backup; same replica as its blobs
+	RouteReplaceReplica   Route = "POST /v1/operator/replica-replacements" // ReplicaReplacement
+	RouteOverrideRecovery Route = "POST /v1/operator/recovery-override"    // acts on the addressed replica
+	RouteReplicaStatus    Route = "GET /v1/replica"                        // ReplicaReport; needs no quorum
+	RouteHealth           Route = "GET /healthz"                           // the process serves requests
+	RouteReadiness        Route = "GET /readyz"                            // the replica can serve linearizable reads
+)
+
+// HeaderIdempotencyKey names the request header that makes a retried operator command take effect once.
+const HeaderIdempotencyKey = "Idempotency-Key"
+
+// GetMethod returns the HTTP method of the route.
+func (r Route) GetMethod() string {
+	method, _, _ := strings.Cut(string(r), " ")
+	return method
+}
+
+// FormatPath returns the path of the route with its wildcards replaced by values, in order.
+func (r Route) FormatPath(values ...any) string {
+	_, pattern, _ := strings.Cut(string(r), " ")
+	segments := strings.Split(pattern, "/")
+	for index, segment := range segments {
+		if strings.HasPrefix(segment, "{") {
+			segments[index], values = fmt.Sprint(values[0]), values[1:]
+		}
+	}
+	return strings.Join(segments, "/")
+}
