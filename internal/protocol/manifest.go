@@ -2,6 +2,9 @@ package protocol
 
 import (
 	"cmp"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
 	"slices"
 
 	"sparsemerge/internal/digest"
@@ -45,6 +48,19 @@ type Manifest struct {
 }
 
 func (Manifest) getSigningContext() string { return "sparsemerge manifest\n" }
+
+// ParseManifest verifies and decodes an encoded signed manifest.
+func ParseManifest(key ed25519.PublicKey, content []byte) (Manifest, error) {
+	var signed Signed[Manifest]
+	if err := json.Unmarshal(content, &signed); err != nil {
+		return Manifest{}, fmt.Errorf("decode signed manifest: %w", err)
+	}
+	manifest, err := signed.Verify(key)
+	if err == nil && manifest.FormatVersion != ManifestFormatVersion {
+		err = fmt.Errorf("manifest has format version %d, expected %d; upgrade sparsemerge", manifest.FormatVersion, ManifestFormatVersion)
+	}
+	return manifest, err
+}
 
 // GetSavedWeight returns the sum of the weights of the saved updates.
 func (m Manifest) GetSavedWeight() uint64 {

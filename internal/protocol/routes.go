@@ -5,6 +5,7 @@ package protocol
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Route is an HTTP method and path pattern in the syntax of http.ServeMux.
@@ -44,8 +45,17 @@ const (
 	RouteReadiness        Route = "GET /readyz"                            // the replica can serve linearizable reads
 )
 
-// HeaderIdempotencyKey names the request header that makes a retried operator command take effect once.
-const HeaderIdempotencyKey = "Idempotency-Key"
+// Request headers.
+const (
+	// HeaderIdempotencyKey makes a retried operator command take effect once.
+	HeaderIdempotencyKey = "Idempotency-Key"
+	// HeaderHeartbeat asks for a "102 Processing" response every HeartbeatInterval until the final response, so
+	// that the client can tell a slow request from a paused or unreachable replica.
+	HeaderHeartbeat = "Sparsemerge-Heartbeat"
+)
+
+// HeartbeatInterval is the period of the responses that HeaderHeartbeat requests.
+const HeartbeatInterval = 600 * time.Millisecond
 
 // GetMethod returns the HTTP method of the route.
 func (r Route) GetMethod() string {

@@ -1,0 +1,180 @@
+// Package client calls the coordinators: it fails over between replicas, retries, resumes downloads and verifies
+// everything that the cluster signs. Every call is idempotent, and by default is retried until its context ends.
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/protocol"
+)
+
+const (
+	initialStallTimeout = 2 * time.Second
+	maximumStallTimeout = time.Minute
+	// The first fastAttemptCount attempts outlast a leader election at a short interval.
+	fastAttemptCount   = 40
+	fastRetryInterval  = 200 * time.Millisecond
+	slowRetryInterval  = 3 * time.Second
+	maximumMessageSize = 256 << 20
+)
+
+// ErrUnreachable is in the chain of an error whose request no replica answered conclusively. The outcome is unknown.
+var ErrUnreachable = errors.New("no coordinator completed the request")
+
+// Config configures a Client.
+type Config struct {
+	HTTP         *http.Client
+	Coordinators []string // host:port
+	ClusterKey   ed25519.PublicKey
+	// AttemptLimit bounds the attempts of one call; 0 retries until the context ends.
+	AttemptLimit int
+	// OnFailure, if set, observes each attempt that failed without a conclusive answer.
+	OnFailure func(address string, err error)
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config Config
+
+	mutex        sync.Mutex
+	coordinators []string
+	current      string
+}
+
+// New returns a client that starts at a random coordinator. config.Coordinators must not be empty.
+func New(config Config) *Client {
+	client := &Client{config: config}
+	client.SetCoordinators(config.Coordinators)
+	return client
+}
+
+// SetCoordinators replaces the addresses, for example with View.Coordinators. An empty list is ignored.
+func (c *Client) SetCoordinators(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(addresses) == 0 {
+		return
+	}
+	c.coordinators = slices.Clone(addresses)
+	if !slices.Contains(addresses, c.current) {
+		c.current = addresses[rand.IntN(len(addresses))]
+	}
+}
+
+// GetCoordinators returns the addresses in use.
+func (c *Client) GetCoordinators() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.coordinators)
+}
+
+// SelectReplica returns a client that calls only address, at most attemptLimit times per call.
+func (c *Client) SelectReplica(address string, attemptLimit int) *Client {
+	config := c.config
+	config.Coordinators, config.AttemptLimit = []string{address}, attemptLimit
+	return New(config)
+}
+
+func (c *Client) getAddress() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current
+}
+
+// reportFailure moves on to the next coordinator, unless a concurrent call already has.
+func (c *Client) reportFailure(address string, err error) {
+	if c.config.OnFailure != nil {
+		c.config.OnFailure(address, err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == address {
+		c.current = c.coordinators[(slices.Index(c.coordinators, address)+1)%len(c.coordinators)]
+	}
+}
+
+// retry calls attempt until it succeeds or is conclusively refused. The stall timeout doubles after each stall, so that
+// a paused replica is left quickly and a congested link still makes progress.
+func (c *Client) retry(ctx context.Context, attempt func(address string, stallTimeout time.Duration) error) error {
+	stallTimeout := initialStallTimeout
+	var lastError error
+	for attemptCount := 1; ; attemptCount++ {
+		address := c.getAddress()
+		err := attempt(address, stallTimeout)
+		if code := protocol.GetCode(err); err == nil || (code != "" && !code.IsRetryable()) {
+			return err
+		}
+		if ctx.Err() == nil {
+			lastError = fmt.Errorf("%s: %w", address, err)
+			c.reportFailure(address, err)
+		}
+		if attemptCount == c.config.AttemptLimit && lastError != nil {
+			return fmt.Errorf("%w: %w", ErrUnreachable, lastError)
+		}
+		if errors.Is(err, errStalled) {
+			stallTimeout = min(2*stallTimeout, maximumStallTimeout)
+		}
+		interval := min(time.Duration(attemptCount)*20*time.Millisecond, fastRetryInterval)
+		if attemptCount > fastAttemptCount {
+			interval = slowRetryInterval
+		}
+		select {
+		case <-time.After(interval/2 + rand.N(interval)):
+		case <-ctx.Done():
+			if lastError == nil {
+				return fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
+			}
+			return fmt.Errorf("%w: %w; last failure: %w", ErrUnreachable, ctx.Err(), lastError)
+		}
+	}
+}
+
+// call sends the request with retries and passes the whole response body to decode. A decode error fails the attempt.
+func (c *Client) call(ctx context.Context, message request, decode func(content []byte) error) error {
+	return c.retry(ctx, func(address string, stallTimeout time.Duration) error {
+		body, err := c.send(ctx, address, stallTimeout, message)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = body.Close() }()
+		content, err := io.ReadAll(io.LimitReader(body, maximumMessageSize))
+		if err != nil {
+			return err
+		}
+		return decode(content)
+	})
+}
+
+// callJSON sends input, unless it is nil, and decodes the response as T.
+func callJSON[T any](ctx context.Context, c *Client, message request, input any) (output T, err error) {
+	if input != nil {
+		content, err := json.Marshal(input)
+		if err != nil {
+			return output, fmt.Errorf("encode %T: %w", input, err)
+		}
+		message.setContent(content)
+	}
+	err = c.call(ctx, message, func(content []byte) error {
+		var decoded T
+		err := json.Unmarshal(content, &decoded)
+		output = decoded
+		return err
+	})
+	return output, err
+}
+
+// post sends input to a route whose response carries no data.
+func (c *Client) post(ctx context.Context, message request, input any) error {
+	_, err := callJSON[struct{}](ctx, c, message, input)
+	return err
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+)
+
+// unknownSize marks a download that ends where the response ends.
+const unknownSize = -1
+
+// download reads immutable content. It resumes at its offset, on any replica, after a failure, and fails at the end
+// if the bytes do not have the expected digest.
+type download struct {
+	ctx      context.Context //nolint:containedctx // io.Reader has no context parameter.
+	client   *Client
+	message  request
+	expected protocol.BlobReference
+	hash     hash.Hash
+	body     io.ReadCloser
+	address  string
+	result   error
+}
+
+func (c *Client) openDownload(ctx context.Context, message request, expected protocol.BlobReference) (io.ReadCloser, error) {
+	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New()}
+	// Connect now, so that a refusal is reported before the caller consumes anything.
+	if err := c.retry(ctx, reader.connect); err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+func (d *download) connect(address string, stallTimeout time.Duration) (err error) {
+	d.address = address
+	d.body, err = d.client.send(d.ctx, address, stallTimeout, d.message)
+	return err
+}
+
+func (d *download) Read(buffer []byte) (count int, err error) {
+	if d.result != nil || len(buffer) == 0 {
+		return 0, d.result
+	}
+	if d.body != nil {
+		if count, err = d.readBody(buffer); err != nil && d.ctx.Err() == nil {
+			d.client.reportFailure(d.address, err)
+		}
+	}
+	if count == 0 && d.result == nil && d.body == nil {
+		err := d.client.retry(d.ctx, func(address string, stallTimeout time.Duration) error {
+			if err := d.connect(address, stallTimeout); err != nil {
+				return err
+			}
+			if count, err = d.readBody(buffer); count > 0 {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			d.result = err
+		}
+	}
+	if d.result != nil && !errors.Is(d.result, io.EOF) {
+		// Withhold the last bytes: io.ReadFull would ignore an error that accompanies them.
+		return 0, d.result
+	}
+	return count, d.result
+}
+
+// readBody reads from the open response. It sets d.result at the end of the content, and closes the response and
+// returns the cause if the connection failed.
+func (d *download) readBody(buffer []byte) (int, error) {
+	count, err := d.body.Read(buffer)
+	d.hash.Write(buffer[:count])
+	d.message.offset += int64(count)
+	isComplete := d.expected.Size != unknownSize && d.message.offset >= d.expected.Size
+	if isComplete || errors.Is(err, io.EOF) {
+		d.result = io.EOF
+		if actual := digest.Digest(d.hash.Sum(nil)); actual != d.expected.Digest {
+			d.result = fmt.Errorf("download %s has digest %s, expected %s", d.message.path, actual, d.expected.Digest)
+			d.client.reportFailure(d.address, d.result)
+		}
+		return count, nil
+	}
+	if err != nil {
+		_ = d.Close()
+	}
+	return count, err
+}
+
+func (d *download) Close() error {
+	if d.body == nil {
+		return nil
+	}
+	body := d.body
+	d.body = nil
+	return body.Close()
+}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+)
+
+// Enrol binds the client's TLS key to the invitation with the given token.
+func (c *Client) Enrol(ctx context.Context, token string) (protocol.Enrolment, error) {
+	return callJSON[protocol.Enrolment](ctx, c, newRequest(protocol.RouteEnrol), protocol.EnrolmentRequest{Token: token})
+}
+
+// RotateKey replaces the member's key. If an earlier attempt took effect, the retry fails with CodeUnauthenticated,
+// and the new key works.
+func (c *Client) RotateKey(ctx context.Context, rotation protocol.KeyRotation) error {
+	return c.post(ctx, newRequest(protocol.RouteRotateKey), rotation)
+}
+
+// View is a protocol.View whose descriptor has been verified.
+type View struct {
+	protocol.View
+	// Round is the verified content of Descriptor, or nil.
+	Round *protocol.Descriptor
+}
+
+// GetView returns the current view. If tag is the current view's tag, it first waits up to 30 seconds for a change.
+func (c *Client) GetView(ctx context.Context, tag string) (view View, err error) {
+	message := newRequest(protocol.RouteView)
+	message.path += "?tag=" + url.QueryEscape(tag)
+	err = c.call(ctx, message, func(content []byte) error {
+		view = View{}
+		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
+			return err
+		}
+		descriptor, err := view.Descriptor.Verify(c.config.ClusterKey)
+		if err != nil {
+			return err
+		}
+		if descriptor.Run != view.Run || descriptor.BaseVersion != view.Version || descriptor.BaseManifest != view.Manifest {
+			return fmt.Errorf("descriptor of run %s round %d does not follow version %d of run %s", descriptor.Run, descriptor.Round, view.Version, view.Run)
+		}
+		view.Round = &descriptor
+		return nil
+	})
+	return view, err
+}
+
+// SubmitUpdate sends a signed update until a replica returns a receipt for it or refuses it conclusively.
+func (c *Client) SubmitUpdate(ctx context.Context, run protocol.RunID, update []byte) (receipt protocol.Receipt, signed protocol.Signed[protocol.Receipt], err error) {
+	message := newRequest(protocol.RouteSubmitUpdate, run)
+	message.setContent(update)
+	expected := digest.Compute(update)
+	err = c.call(ctx, message, func(content []byte) (err error) {
+		if err = json.Unmarshal(content, &signed); err != nil {
+			return err
+		}
+		if receipt, err = signed.Verify(c.config.ClusterKey); err != nil {
+			return err
+		}
+		if receipt.Update != expected {
+			return fmt.Errorf("receipt is for update %s, expected %s", receipt.Update, expected)
+		}
+		return nil
+	})
+	return receipt, signed, err
+}
+
+// ReportEvaluation reports the member's loss for a version. The first report per version counts.
+func (c *Client) ReportEvaluation(ctx context.Context, run protocol.RunID, evaluation protocol.Evaluation) error {
+	return c.post(ctx, newRequest(protocol.RouteEvaluation, run), evaluation)
+}
+
+// ReportStateLoss records a lost or rolled-back member disk in the audit log.
+func (c *Client) ReportStateLoss(ctx context.Context, run protocol.RunID, loss protocol.StateLoss) error {
+	return c.post(ctx, newRequest(protocol.RouteStateLoss, run), loss)
+}

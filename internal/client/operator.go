@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+)
+
+// StagedBlob is content that a command refers to by digest.
+type StagedBlob struct {
+	protocol.BlobReference
+	Content io.ReaderAt
+}
+
+// GetStatus returns the status of the cluster. It needs a quorum; see GetReplicaReport.
+func (c *Client) GetStatus(ctx context.Context) (protocol.Status, error) {
+	return callJSON[protocol.Status](ctx, c, newRequest(protocol.RouteStatus), nil)
+}
+
+// GetReplicaReport asks the replica at address about itself, once. It needs no quorum.
+func (c *Client) GetReplicaReport(ctx context.Context, address string) (protocol.ReplicaReport, error) {
+	return callJSON[protocol.ReplicaReport](ctx, c.SelectReplica(address, 1), newRequest(protocol.RouteReplicaStatus), nil)
+}
+
+// ReadAudit passes each audit record with a sequence number above after to visit, in order.
+func (c *Client) ReadAudit(ctx context.Context, after uint64, visit func(protocol.AuditRecord) error) error {
+	for {
+		message := newRequest(protocol.RouteAudit)
+		message.path += fmt.Sprintf("?after=%d", after)
+		records, err := callJSON[[]protocol.AuditRecord](ctx, c, message, nil)
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		for _, record := range records {
+			if err := visit(record); err != nil {
+				return err
+			}
+			after = record.Sequence
+		}
+	}
+}
+
+// OpenBlob streams any retained blob, such as a saved update. The last Read fails if the digest differs.
+func (c *Client) OpenBlob(ctx context.Context, name digest.Digest) (io.ReadCloser, error) {
+	return c.openDownload(ctx, newRequest(protocol.RouteGetBlob, name), protocol.BlobReference{Digest: name, Size: unknownSize})
+}
+
+// CreateRun starts a run. blobs are the specification and the checkpoint that runRequest names.
+func (c *Client) CreateRun(ctx context.Context, runRequest protocol.RunRequest, blobs ...StagedBlob) error {
+	return c.postWithBlobs(ctx, newCommand(protocol.RouteCreateRun), runRequest, blobs)
+}
+
+// Restore loads a backup into an empty cluster. blobs are those that backup lists.
+func (c *Client) Restore(ctx context.Context, backup protocol.Backup, blobs ...StagedBlob) error {
+	return c.postWithBlobs(ctx, newCommand(protocol.RouteRestore), backup, blobs)
+}
+
+// postWithBlobs stages blobs on one replica and sends the command to the same replica.
+func (c *Client) postWithBlobs(ctx context.Context, command request, input any, blobs []StagedBlob) error {
+	const attemptsPerReplica = 3
+	return c.retry(ctx, func(address string, _ time.Duration) error {
+		replica := c.SelectReplica(address, attemptsPerReplica)
+		for _, staged := range blobs {
+			message := newRequest(protocol.RoutePutBlob, staged.Digest)
+			message.content, message.contentSize = staged.Content, staged.Size
+			if err := replica.post(ctx, message, nil); err != nil {
+				return err
+			}
+		}
+		return replica.post(ctx, command, input)
+	})
+}
+
+// ControlRun pauses, resumes or stops run.
+func (c *Client) ControlRun(ctx context.Context, run protocol.RunID, action protocol.RunAction) error {
+	return c.post(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action})
+}
+
+// Invite registers all of the invitations, or none.
+func (c *Client) Invite(ctx context.Context, invitations []protocol.InvitationRequest) error {
+	return c.post(ctx, newCommand(protocol.RouteInvite), invitations)
+}
+
+// ChangeMember revokes, suspends or reinstates a member, or sets its weight.
+func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange) error {
+	return c.post(ctx, newCommand(protocol.RouteChangeMember), change)
+}
+
+// GetBackup returns the replicated state. Its blobs stay available through OpenBlob for at least the retention period.
+func (c *Client) GetBackup(ctx context.Context) (protocol.Backup, error) {
+	return callJSON[protocol.Backup](ctx, c, newRequest(protocol.RouteBackup), nil)
+}
+
+// ReplaceReplica replaces a voter for good.
+func (c *Client) ReplaceReplica(ctx context.Context, replacement protocol.ReplicaReplacement) error {
+	return c.post(ctx, newRequest(protocol.RouteReplaceReplica), replacement)
+}
+
+// OverrideRecovery makes the recovering replica at address stop waiting for unreachable peers.
+func (c *Client) OverrideRecovery(ctx context.Context, address string) error {
+	return c.SelectReplica(address, 1).post(ctx, newRequest(protocol.RouteOverrideRecovery), nil)
+}

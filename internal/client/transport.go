@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// TransportOptions adjust how connections are made.
+type TransportOptions struct {
+	// Proxy is the URL of an HTTP CONNECT proxy. If it is empty, UseEnvironmentProxy decides.
+	Proxy string
+	// UseEnvironmentProxy honours HTTPS_PROXY and NO_PROXY. Members and operators set it; cluster nodes do not.
+	UseEnvironmentProxy bool
+	// DialContext replaces the default dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// NewHTTPClient returns an HTTP/1.1 client without an overall timeout; each caller bounds its own requests.
+func NewHTTPClient(tlsConfig *tls.Config, options TransportOptions) *http.Client {
+	transport := &http.Transport{
+		TLSClientConfig:     tlsConfig,
+		DialContext:         options.DialContext,
+		TLSHandshakeTimeout: time.Minute,
+		IdleConnTimeout:     90 * time.Second, // below the servers' idle timeout
+		MaxIdleConnsPerHost: 256,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+	}
+	transport.Protocols.SetHTTP1(true)
+	if transport.DialContext == nil {
+		transport.DialContext = (&net.Dialer{Timeout: 30 * time.Second}).DialContext
+	}
+	if options.Proxy != "" {
+		transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(options.Proxy) }
+	} else if options.UseEnvironmentProxy {
+		transport.Proxy = http.ProxyFromEnvironment
+	}
+	return &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}

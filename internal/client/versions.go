@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+)
+
+// GetSignedManifest returns the verified manifest of version and the signed bytes, whose digest links the chain.
+func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, version uint32) (manifest protocol.Manifest, encoded []byte, err error) {
+	err = c.call(ctx, newRequest(protocol.RouteManifest, run, version), func(content []byte) (err error) {
+		if manifest, err = protocol.ParseManifest(c.config.ClusterKey, content); err != nil {
+			return err
+		}
+		if manifest.Run != run || manifest.Version != version {
+			return fmt.Errorf("manifest is for run %s version %d, expected run %s version %d", manifest.Run, manifest.Version, run, version)
+		}
+		encoded = content
+		return nil
+	})
+	return manifest, encoded, err
+}
+
+// GetManifest returns the verified manifest of version and its digest.
+func (c *Client) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
+	manifest, encoded, err := c.GetSignedManifest(ctx, run, version)
+	return manifest, digest.Compute(encoded), err
+}
+
+// GetSpecification returns the specification of run, verified against the manifest of version 0, and its encoded form.
+func (c *Client) GetSpecification(ctx context.Context, run protocol.RunID) (specification protocol.Specification, encoded []byte, err error) {
+	manifest, _, err := c.GetManifest(ctx, run, 0)
+	if err != nil {
+		return specification, nil, err
+	}
+	err = c.call(ctx, newRequest(protocol.RouteSpecification, run), func(content []byte) error {
+		if actual := digest.Compute(content); actual != manifest.Specification {
+			return fmt.Errorf("specification has digest %s, expected %s", actual, manifest.Specification)
+		}
+		encoded = content
+		return json.Unmarshal(content, &specification)
+	})
+	return specification, encoded, err
+}
+
+// GetPlan returns the cheapest way to version for a holder of version *from, or of nothing if from is nil.
+func (c *Client) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	message := newRequest(protocol.RoutePlan, run, version)
+	if from != nil {
+		message.path += fmt.Sprintf("?from=%d", *from)
+	}
+	return callJSON[protocol.DownloadPlan](ctx, c, message, nil)
+}
+
+// OpenDelta streams the delta of manifest. The last Read fails if the digest differs from the manifest's.
+func (c *Client) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
+	return c.openDownload(ctx, newRequest(protocol.RouteDelta, manifest.Run, manifest.Version), manifest.Delta)
+}
+
+// OpenCheckpoint streams the checkpoint of plan. The last Read fails if the digest differs from the plan's.
+func (c *Client) OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {
+	return c.openDownload(ctx, newRequest(protocol.RouteCheckpoint, run, plan.BaseVersion), plan.Checkpoint)
+}
