@@ -1,0 +1,115 @@
+package recipe
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// levelLimit equals codec.MaximumLevel.
+	levelLimit = 32767
+	// normPerMagnitude is the typical root mean square of the selected entries over their median magnitude.
+	normPerMagnitude = 1.1
+	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has reported.
+	initialStepCount = 4
+)
+
+// Statistics are a roster member's weight and its latest signed statistics.
+type Statistics struct {
+	Weight   uint32
+	Reported bool
+	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries, unweighted and unclipped.
+	Magnitude, Norm float64
+}
+
+// RoundInput is what PlanRound knows about the run.
+type RoundInput struct {
+	ParameterCount int
+	// TrainedRoundCount counts the earlier rounds that had a saved update, out of TotalRoundCount.
+	TrainedRoundCount, TotalRoundCount int
+	Members                            []Statistics
+}
+
+// Plan holds the learning settings of one round. It is part of the signed descriptor.
+type Plan struct {
+	// Step is the grid step: a member of weight w sends level = round(w * entry / Step).
+	Step float64 `json:"step"`
+	// NormBound and EntryBound limit the unweighted entries before rounding.
+	NormBound  float64 `json:"norm_bound"`
+	EntryBound float64 `json:"entry_bound"`
+
+	// A member sets residual = Decay*residual + Gain*Anneal*delta.
+	Gain   float64 `json:"gain"`
+	Anneal float64 `json:"anneal"`
+	Decay  float64 `json:"decay"`
+	// Local training starts at version + StepAhead*residual/Gain.
+	StepAhead    float64 `json:"step_ahead"`
+	LearningRate float64 `json:"learning_rate"`
+
+	EntryLimit int `json:"entry_limit"`
+	// ByteLimit covers the whole signed update.
+	ByteLimit int `json:"byte_limit"`
+}
+
+// PlanRound returns the plan of the next round. settings must be valid. The step and the bounds depend only on the
+// members' latest statistics, which do not depend on the previous step or bounds, so a poor plan lasts one round.
+func PlanRound(settings Settings, _ State, input RoundInput) Plan {
+	plan := Plan{
+		Gain: settings.Gain, Anneal: 1, Decay: settings.Decay, StepAhead: settings.StepAhead, LearningRate: settings.LearningRate,
+	}
+	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, len(input.Members))
+	if plan.Gain == 0 {
+		plan.Gain = computeGain(len(input.Members), float64(plan.EntryLimit)/float64(max(1, input.ParameterCount)))
+	}
+	if settings.AnnealFraction > 0 && input.TotalRoundCount > 0 {
+		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
+		plan.Anneal = min(1, remainingFraction/settings.AnnealFraction)
+	}
+
+	rootEntryCount := math.Sqrt(float64(plan.EntryLimit))
+	magnitude := plan.Gain * plan.LearningRate * initialStepCount
+	norm := magnitude * normPerMagnitude * rootEntryCount
+	var weights, magnitudes, norms []float64
+	for _, member := range input.Members {
+		weights = append(weights, float64(max(1, member.Weight)))
+		if member.Reported && member.Magnitude > 0 {
+			magnitudes, norms = append(magnitudes, member.Magnitude), append(norms, member.Norm)
+		}
+	}
+	if len(magnitudes) > 0 {
+		magnitude, norm = computeMedian(magnitudes), computeMedian(norms)
+	}
+	magnitude = clamp(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
+	norm = clamp(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
+	plan.Step = settings.StepRatio * magnitude * max(1, computeMedian(weights))
+	plan.NormBound = settings.NormBoundRatio * norm
+	plan.EntryBound = settings.EntryBoundRatio * magnitude
+	return plan
+}
+
+// computeGain grows with the member count, which averages noise away, and with the sparsity, which discards mass.
+func computeGain(memberCount int, density float64) float64 {
+	return max(1, 16*math.Pow(float64(min(memberCount, 400))/200, 0.4)*math.Pow(0.01/density, 0.5))
+}
+
+// GetLevelLimits returns the bounds of the plan in level space for a member of the given weight.
+//
+// Stochastic rounding turns an entry x below half a step into a level whose expected square is |x| and not x*x, so the
+// squared norm has an allowance of the largest possible sum of |x|, up to one half per entry.
+func (p Plan) GetLevelLimits(weight uint32) (maximumLevel int32, maximumSquaredNorm uint64) {
+	levelsPerUnit := float64(weight) / p.Step
+	level := clamp(math.Ceil(p.EntryBound*levelsPerUnit), 1, levelLimit)
+	norm, entryCount := p.NormBound*levelsPerUnit, float64(p.EntryLimit)
+	// The conversion prevents a fused multiply-add: agents and coordinators must compute the same limit.
+	squaredNorm := float64(norm*norm) + min(norm*math.Sqrt(entryCount), entryCount/2)
+	return int32(level), uint64(math.Ceil(clamp(squaredNorm, 1, level*level*entryCount)))
+}
+
+// computeMedian sorts values and returns the lower median, or 0 if there are none.
+func computeMedian(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,74 @@
+// Package recipe derives the learning settings of each round: upload size, gain, grid step, bounds and merge scale.
+//
+// It is pure. Only the leader calls PlanRound and ComputeScale, and their results are replicated, so floating-point
+// differences between machines cannot split the replicas. docs/learning.md explains each rule.
+package recipe
+
+import "fmt"
+
+// Settings are the operator's learning settings. The defaults need no tuning.
+type Settings struct {
+	// Compression is how many times smaller than float32 a signed update is at least.
+	// 0 derives it from Density if that is set, and otherwise from the member count (100 to 300).
+	Compression float64 `json:"compression" toml:"compression"`
+	// Density is the largest fraction of the parameters in one update. 0 derives it from Compression.
+	Density float64 `json:"density" toml:"density"`
+	// Gain multiplies a local delta before it enters the residual. 0 derives it from the member count and the density.
+	Gain float64 `json:"gain" toml:"gain"`
+	// Decay multiplies the residual in each round. 1 keeps all gradient mass, and 0 disables error feedback.
+	Decay float64 `json:"decay" toml:"decay"`
+	// StepAhead is the fraction of residual/gain that a member adds to the version before local training.
+	StepAhead float64 `json:"step_ahead" toml:"step_ahead"`
+	// AnnealFraction is the final fraction of the run over which the gain falls linearly to 0.
+	AnnealFraction float64 `json:"anneal_fraction" toml:"anneal_fraction"`
+	// LearningRate is the members' AdamW learning rate.
+	LearningRate float64 `json:"learning_rate" toml:"learning_rate"`
+
+	// StepRatio is the grid step over the median weighted magnitude. A larger value shrinks the download.
+	StepRatio float64 `json:"step_ratio" toml:"step_ratio"`
+	// NormBoundRatio is the L2 bound over the median norm.
+	NormBoundRatio float64 `json:"norm_bound_ratio" toml:"norm_bound_ratio"`
+	// EntryBoundRatio is the bound of one entry over the median magnitude.
+	EntryBoundRatio float64 `json:"entry_bound_ratio" toml:"entry_bound_ratio"`
+	// MinimumMagnitude and MaximumMagnitude clamp the median magnitude, and with it the step and both bounds.
+	MinimumMagnitude float64 `json:"minimum_magnitude" toml:"minimum_magnitude"`
+	MaximumMagnitude float64 `json:"maximum_magnitude" toml:"maximum_magnitude"`
+}
+
+// GetDefaultSettings returns the settings of a run that the operator does not adjust.
+func GetDefaultSettings() Settings {
+	return Settings{
+		Decay: 0.9, StepAhead: 0.6, AnnealFraction: 0.4, LearningRate: 1e-3,
+		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
+	}
+}
+
+// Validate names the first setting that is out of range.
+func (s Settings) Validate() error {
+	for _, check := range []struct {
+		name                    string
+		value, minimum, maximum float64
+		derivedIfZero           bool
+	}{
+		{"compression", s.Compression, 1, 1e5, true},
+		{"density", s.Density, 1e-6, 1, true},
+		{"gain", s.Gain, 1e-3, 1e3, true},
+		{"decay", s.Decay, 0, 1, false},
+		{"step_ahead", s.StepAhead, 0, 2, false},
+		{"anneal_fraction", s.AnnealFraction, 0, 1, false},
+		{"learning_rate", s.LearningRate, 1e-9, 1, false},
+		{"step_ratio", s.StepRatio, 1e-3, 100, false},
+		{"norm_bound_ratio", s.NormBoundRatio, 0.1, 1e3, false},
+		{"entry_bound_ratio", s.EntryBoundRatio, 0.1, 1e3, false},
+		{"minimum_magnitude", s.MinimumMagnitude, 1e-12, 1e6, false},
+		{"maximum_magnitude", s.MaximumMagnitude, s.MinimumMagnitude, 1e6, false},
+	} {
+		if check.derivedIfZero && check.value == 0 {
+			continue
+		}
+		if !(check.value >= check.minimum && check.value <= check.maximum) {
+			return fmt.Errorf("%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
+		}
+	}
+	return nil
+}
