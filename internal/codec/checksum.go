@@ -1,0 +1,38 @@
+package codec
+
+// The linear checksum is sum(value * hash(index)) mod 2^64, where hash(index) is the product of an
+// odd hash of the stripe and an odd hash of the offset in the stripe. The product form turns the
+// checksum of dense sums into one dot product per stripe.
+
+var offsetHashes = func() (hashes [StripeLength]uint64) {
+	for offset := range hashes {
+		hashes[offset] = mixBits(1<<33+uint64(offset)) | 1
+	}
+	return hashes
+}()
+
+func hashStripe(stripe uint32) uint64 {
+	return mixBits(1<<32+uint64(stripe)) | 1
+}
+
+// SumStatistics holds the quantities that a merge is verified and scaled by.
+type SumStatistics struct {
+	// Checksum equals the sum of the merged updates' checksums if the sums are correct.
+	Checksum uint64
+	// SquaredNorm is the squared L2 norm of the sums.
+	SquaredNorm float64
+}
+
+// MeasurePartition returns the statistics of the sums of partition, given in local order.
+func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatistics {
+	var statistics SumStatistics
+	for position, stripe := range p.partitionStripes[partition] {
+		var dotProduct uint64
+		for offset, sum := range getStripe(sums, position) {
+			dotProduct += uint64(sum) * offsetHashes[offset]
+			statistics.SquaredNorm += float64(int64(sum) * int64(sum))
+		}
+		statistics.Checksum += dotProduct * hashStripe(stripe)
+	}
+	return statistics
+}

@@ -1,0 +1,74 @@
+// Package weights applies version deltas to float32 weights, with identical bits on every machine,
+// and defines the digest and the checkpoint format of weights.
+package weights
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/codec"
+	"sparsemerge/internal/digest"
+)
+
+// digestFormatVersion is the first byte of the hashed list of chunk digests.
+const digestFormatVersion = 1
+
+// Apply sets destination[i] = source[i] + float32(factor*float32(sum[i])) for the sums in delta and
+// returns the digest of destination. It decodes on all cores while delta is read, and reads delta
+// to its end. destination may be source. After an error, the content of destination is undefined.
+func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader, factor float32) (digest.Digest, error) {
+	if len(destination) != p.ParameterCount() || len(source) != p.ParameterCount() {
+		return digest.Digest{}, fmt.Errorf("destination has %d values and source has %d, expected %d", len(destination), len(source), p.ParameterCount())
+	}
+	chunkDigests := make([]digest.Digest, countChunks(len(source)))
+	err := codec.ReadDelta(p, delta, func(start int, sums []int32) {
+		chunk := destination[start : start+len(sums)]
+		addScaledSums(chunk, source[start:], sums, factor)
+		chunkDigests[start/codec.BlockLength] = digest.Compute(viewBytes(chunk))
+	})
+	if err != nil {
+		return digest.Digest{}, err
+	}
+	return combineDigests(p, chunkDigests), nil
+}
+
+// ComputeDigest returns the digest of values: the SHA-256 of the SHA-256 digests of their chunks.
+func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
+	chunkDigests := make([]digest.Digest, countChunks(len(values)))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range chunkDigests {
+		group.Go(func() error {
+			start := index * codec.BlockLength
+			chunkDigests[index] = digest.Compute(viewBytes(values[start:min(start+codec.BlockLength, len(values))]))
+			return nil
+		})
+	}
+	_ = group.Wait() // No task fails.
+	return combineDigests(p, chunkDigests)
+}
+
+func countChunks(valueCount int) int {
+	return (valueCount + codec.BlockLength - 1) / codec.BlockLength
+}
+
+func combineDigests(p *codec.Partitioning, chunkDigests []digest.Digest) digest.Digest {
+	content := make([]byte, 0, 5+len(chunkDigests)*sha256.Size)
+	content = binary.LittleEndian.AppendUint32(append(content, digestFormatVersion), uint32(p.ParameterCount()))
+	for _, chunkDigest := range chunkDigests {
+		content = append(content, chunkDigest[:]...)
+	}
+	return digest.Compute(content)
+}
+
+func addScaledSums(destination, source []float32, sums []int32, factor float32) {
+	for index, sum := range sums {
+		// The explicit conversion rounds the product, which forbids a fused multiply-add.
+		destination[index] = source[index] + float32(factor*float32(sum))
+	}
+}
