@@ -39,8 +39,10 @@ type RunStatus struct {
 
 // LossPoint is the robust aggregate of the members' evaluations of one version.
 type LossPoint struct {
-	Version     uint32  `json:"version"`
-	Loss        float64 `json:"loss"`
+	Version uint32  `json:"version"`
+	Loss    float64 `json:"loss"`
+	// Change is Loss minus the loss of the base model.
+	Change      float64 `json:"change"`
 	ReportCount int     `json:"report_count"`
 	// Representative is true when at least half of the roster reported; only such a version can be the best.
 	Representative bool `json:"representative"`
