@@ -1,0 +1,98 @@
+// Command sparsemerge runs the nodes of a cluster, a member's agent, and the operator's commands.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/wallclock"
+)
+
+const version = "0.1.0"
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(executeCommand(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+func newRootCommand() *cobra.Command {
+	root := newGroupCommand("sparsemerge", "Federated fine-tuning of a LoRA adapter from sparse, signed updates")
+	root.Long = root.Short + ".\n\nResults go to standard output and diagnostics to standard error.\n\n" + exitCodeHelp
+	root.Version = version
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
+	root.PersistentFlags().String(logFormatFlag, "text", "log format: text or json")
+	root.PersistentFlags().String(logLevelFlag, "info", "lowest log level: debug, info, warn or error")
+	root.AddCommand(
+		newMemberCommand(),
+	)
+	return root
+}
+
+// executeCommand runs the command line and returns the exit code.
+func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	isParsed := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := prepareCommand(command)
+		isParsed = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !isParsed {
+		err = withExitCode(exitUsage, err)
+	}
+	fmt.Fprintf(stderr, "Error: %v\n", err)
+	code := getExitCode(err)
+	if code == exitUsage {
+		fmt.Fprintf(stderr, "Run `%s --help` for usage.\n", command.CommandPath())
+	}
+	return code
+}
+
+// prepareCommand checks the flags and installs the default logger.
+func prepareCommand(command *cobra.Command) error {
+	for _, check := range []func() error{command.ValidateRequiredFlags, command.ValidateFlagGroups, wallclock.CheckOffset} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	logger, err := newLogger(command)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(logger)
+	return nil
+}
+
+// newGroupCommand returns a command that only holds subcommands. An unknown subcommand is a usage error.
+func newGroupCommand(name, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
+// withStdinCancellation returns a context that also ends when standard input closes, as it does when the parent dies.
+func withStdinCancellation(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, os.Stdin) // A read error also means that the parent is gone.
+	}()
+	return ctx
+}

@@ -1,0 +1,9 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func newMemberCommand() *cobra.Command {
+	command := newGroupCommand("member", "Manage members (operator), or join and take part (member)")
+	command.AddCommand()
+	return command
+}

@@ -1,0 +1,101 @@
+// Package identity creates and loads keys and certificates, and builds the mutual TLS configurations.
+//
+// Nodes, the operator and monitors hold ECDSA P-256 certificates from the cluster's certificate authority, with their
+// role as the organizational unit. A member presents a self-signed certificate of its Ed25519 key, which coordinators
+// look up in the roster.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"time"
+)
+
+// Files of a credentials directory.
+const (
+	// AuthorityFile holds the authority's certificate.
+	AuthorityFile = "authority.pem"
+	// IdentityFile holds the certificate chain and its private key, so that one rename replaces both.
+	IdentityFile = "identity.pem"
+	// ClusterKeyFile holds the public key that verifies descriptors, receipts and manifests.
+	ClusterKeyFile = "cluster-key.pem"
+
+	signingKeyFile   = "signing-key.pem"
+	authorityKeyFile = "authority-key.pem"
+)
+
+const (
+	certificateBlock = "CERTIFICATE"
+	privateKeyBlock  = "PRIVATE KEY"
+	publicKeyBlock   = "PUBLIC KEY"
+
+	// clockTolerance backdates every certificate, so that a machine with a slow clock accepts a new one.
+	clockTolerance = 24 * time.Hour
+)
+
+// Role is what an authenticated peer may do.
+type Role string
+
+// Roles. RoleMember only states that the peer holds Peer.MemberKey; the roster decides whether that key is a member's.
+const (
+	RoleNone        Role = ""
+	RoleCoordinator Role = "coordinator"
+	RoleAggregator  Role = "aggregator"
+	RoleOperator    Role = "operator"
+	RoleMonitor     Role = "monitor"
+	RoleMember      Role = "member"
+)
+
+// Peer is the authenticated other end of a connection.
+type Peer struct {
+	Role Role
+	// MemberKey is set only for RoleMember.
+	MemberKey ed25519.PublicKey
+}
+
+// getRole returns the role in a certificate that the authority issued.
+func getRole(certificate *x509.Certificate) Role {
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		return Role(units[0])
+	}
+	return RoleNone
+}
+
+// readPEM parses the first PEM block of a file and checks that the result has type T.
+func readPEM[T, Parsed any](path string, parse func([]byte) (Parsed, error)) (T, error) {
+	var result T
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return result, err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return result, fmt.Errorf("%s contains no PEM block", path)
+	}
+	parsed, err := parse(block.Bytes)
+	if err != nil {
+		return result, fmt.Errorf("parse %s: %w", path, err)
+	}
+	result, ok := any(parsed).(T)
+	if !ok {
+		return result, fmt.Errorf("%s contains a %T, expected a %T", path, parsed, result)
+	}
+	return result, nil
+}
+
+// ReadClusterKey reads a ClusterKeyFile.
+func ReadClusterKey(path string) (ed25519.PublicKey, error) {
+	return readPEM[ed25519.PublicKey](path, x509.ParsePKIXPublicKey)
+}
+
+func encodePEM(blockType string, content []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})
+}
+
+func encodePrivateKey(key any) ([]byte, error) {
+	content, err := x509.MarshalPKCS8PrivateKey(key)
+	return encodePEM(privateKeyBlock, content), err
+}

@@ -1,0 +1,52 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"sparsemerge/internal/adapter"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/model"
+	"sparsemerge/internal/protocol"
+)
+
+// Export describes an exported version.
+type Export struct {
+	Directory      string         `json:"directory"`
+	Run            protocol.RunID `json:"run"`
+	Version        uint32         `json:"version"`
+	Weights        digest.Digest  `json:"weights"`
+	ParameterCount int            `json:"parameter_count"`
+}
+
+// CheckExportDirectory refuses a directory that already holds an adapter.
+func CheckExportDirectory(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, adapter.WeightsFileName)); !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
+			return err
+		}
+		return fmt.Errorf("%q already holds an adapter; choose another directory, or pass --force to replace it", directory)
+	}
+	return nil
+}
+
+// ExportVersion downloads a version, verifies it against its signed manifest and writes it as a PEFT adapter.
+func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, version uint32, directory string) (Export, error) {
+	specification, _, err := o.Client.GetSpecification(ctx, run)
+	if err != nil {
+		return Export{}, err
+	}
+	copied, err := model.New(run, specification.ParameterCount)
+	if err != nil {
+		return Export{}, err
+	}
+	if err := copied.Synchronize(ctx, o.Client, version); err != nil {
+		return Export{}, fmt.Errorf("download version %d: %w", version, err)
+	}
+	export := Export{Directory: directory, Run: run, Version: version, Weights: copied.Weights, ParameterCount: specification.ParameterCount}
+	return export, adapter.Write(directory, specification, copied.Values)
+}

@@ -1,0 +1,54 @@
+package operator
+
+import (
+	"context"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wallclock"
+)
+
+// Invitee is a member to invite.
+type Invitee struct {
+	Name          string `json:"name"`
+	ContractCount uint32 `json:"contract_count"`
+}
+
+// InvitationOptions apply to every invitation of one call.
+type InvitationOptions struct {
+	Lifetime time.Duration
+	// Reinvite replaces the key or invitation of existing members. A ContractCount of 0 then keeps the current count.
+	Reinvite bool
+}
+
+// Invitation is an issued invitation. Text is a secret that the cluster does not store.
+type Invitation struct {
+	Invitee
+	Text      string    `json:"invitation"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// InviteMembers registers an invitation for every invitee, or for none.
+func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, options InvitationOptions) ([]Invitation, error) {
+	expiry := wallclock.Now().Add(options.Lifetime).Truncate(time.Second)
+	invitations := make([]Invitation, len(invitees))
+	requests := make([]protocol.InvitationRequest, len(invitees))
+	for index, invitee := range invitees {
+		token := protocol.NewInvitationToken()
+		text, err := protocol.Invitation{
+			Coordinators: o.Cluster.ListCoordinators(), Authority: o.Credentials.AuthorityDigest, ClusterKey: o.Credentials.ClusterKey, Token: token,
+		}.Encode()
+		if err != nil {
+			return nil, err
+		}
+		invitations[index] = Invitation{Invitee: invitee, Text: text, ExpiresAt: expiry}
+		requests[index] = protocol.InvitationRequest{
+			Name: invitee.Name, ContractCount: invitee.ContractCount, TokenDigest: digest.Compute([]byte(token)), ExpiresAt: expiry, Reinvite: options.Reinvite,
+		}
+	}
+	if err := o.Client.Invite(ctx, requests); err != nil {
+		return nil, err
+	}
+	return invitations, nil
+}

@@ -1,0 +1,53 @@
+// Package operator implements the operator's procedures on top of the coordinators' API.
+package operator
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/provision"
+)
+
+// attemptLimit ends a call after about a minute without a quorum, even if its context has no deadline.
+const attemptLimit = 60
+
+// Operator acts on one cluster with the operator's credentials.
+type Operator struct {
+	Directory   string
+	Cluster     config.Cluster
+	Credentials *identity.Credentials
+	HTTP        *http.Client
+	Client      *client.Client
+}
+
+// Open reads the cluster file and the operator's credentials from a cluster directory. It makes no request.
+func Open(directory string) (*Operator, error) {
+	cluster, err := provision.LoadCluster(directory)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := identity.Load(filepath.Join(directory, provision.OperatorDirectory))
+	if err != nil {
+		return nil, err
+	}
+	if credentials.Role != identity.RoleOperator {
+		return nil, fmt.Errorf("the certificate in %q has role %q, expected %q",
+			filepath.Join(directory, provision.OperatorDirectory), credentials.Role, identity.RoleOperator)
+	}
+	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{UseEnvironmentProxy: true})
+	return &Operator{
+		Directory: directory, Cluster: cluster, Credentials: credentials, HTTP: httpClient,
+		Client: client.New(client.Config{
+			HTTP: httpClient, Coordinators: cluster.ListCoordinators(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
+		}),
+	}, nil
+}
+
+// ListNodes returns the nodes of the cluster file.
+func (o *Operator) ListNodes() []provision.Node {
+	return provision.ListNodes(o.Directory, o.Cluster)
+}

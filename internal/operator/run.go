@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/weights"
+)
+
+// LoadRunSettings returns the default settings, overridden by the TOML file at path (if any) and then by each
+// KEY=VALUE assignment.
+func LoadRunSettings(path string, assignments []string) (protocol.RunSettings, error) {
+	settings := protocol.GetDefaultRunSettings()
+	if path != "" {
+		if err := config.ReadTOML(path, &settings); err != nil {
+			return settings, fmt.Errorf("%w; `sparsemerge run defaults` lists every setting", err)
+		}
+	}
+	for _, assignment := range assignments {
+		if err := config.DecodeTOML(fmt.Sprintf("--set %q", assignment), []byte(assignment), &settings); err != nil {
+			return settings, fmt.Errorf("%w; expected KEY=VALUE with a key that `sparsemerge run defaults` lists, such as learning.gain=8", err)
+		}
+	}
+	if err := settings.Validate(); err != nil {
+		return settings, fmt.Errorf("invalid run settings: %s", getRefusalMessage(err))
+	}
+	return settings, nil
+}
+
+// getRefusalMessage returns the message of a local validation error, which must not appear as the cluster's refusal.
+func getRefusalMessage(err error) string {
+	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok {
+		return refusal.Message
+	}
+	return err.Error()
+}
+
+// CreateRun starts a run whose version 0 is values.
+func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol.RunSettings, specification protocol.Specification, values []float32) (protocol.RunID, error) {
+	encodedSpecification, err := json.Marshal(specification)
+	if err != nil {
+		return protocol.RunID{}, fmt.Errorf("encode specification: %w", err)
+	}
+	checkpoint := bytes.NewBuffer(make([]byte, 0, weights.GetCheckpointSize(len(values))))
+	if err := weights.WriteCheckpoint(checkpoint, values); err != nil {
+		return protocol.RunID{}, err
+	}
+	specificationBlob, checkpointBlob := stageBlob(encodedSpecification), stageBlob(checkpoint.Bytes())
+	request := protocol.RunRequest{
+		Run: protocol.NewRunID(), Name: name, Settings: settings, Specification: specificationBlob.Digest, Checkpoint: checkpointBlob.Digest,
+	}
+	return request.Run, o.Client.CreateRun(ctx, request, specificationBlob, checkpointBlob)
+}
+
+func stageBlob(content []byte) client.StagedBlob {
+	reference := protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}
+	return client.StagedBlob{BlobReference: reference, Content: bytes.NewReader(content)}
+}
+
+// FindRun returns the newest run whose name is selector or whose id starts with it. An empty selector matches any run.
+func (o *Operator) FindRun(ctx context.Context, selector string) (protocol.RunStatus, error) {
+	const minimumPrefixLength = 8
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return protocol.RunStatus{}, err
+	}
+	if len(status.Runs) == 0 {
+		return protocol.RunStatus{}, protocol.Refuse(protocol.CodeNotFound, "the cluster has no run; start one with `sparsemerge run create`")
+	}
+	for _, run := range slices.Backward(status.Runs) {
+		if selector == "" || run.Name == selector || (len(selector) >= minimumPrefixLength && strings.HasPrefix(run.ID.String(), selector)) {
+			return run, nil
+		}
+	}
+	return protocol.RunStatus{}, protocol.Refuse(protocol.CodeNotFound, "no run has the name or id %q; see `sparsemerge run list`", selector)
+}
+
+// ControlRun applies action to the newest run and returns the run's status afterwards.
+// After ActionStop, it waits for the last version to be published.
+func (o *Operator) ControlRun(ctx context.Context, action protocol.RunAction) (run protocol.RunStatus, err error) {
+	if run, err = o.FindRun(ctx, ""); err != nil {
+		return run, err
+	}
+	id := run.ID
+	if err := o.Client.ControlRun(ctx, id, action); err != nil {
+		return run, err
+	}
+	err = waitUntilSuccess(ctx, func() (err error) {
+		if run, err = o.FindRun(ctx, id.String()); err == nil && run.State == protocol.RunStopping {
+			return errors.New("the last round is not published yet")
+		}
+		return err
+	})
+	return run, err
+}

@@ -1,0 +1,124 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/health"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wallclock"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	probeTimeout = 3 * time.Second
+)
+
+// GetReport returns the status with its warnings. If no quorum answers before ctx ends, it returns that error together
+// with a report of what each replica knows by itself.
+func (o *Operator) GetReport(ctx context.Context) (health.Report, error) {
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		status = protocol.Status{}
+		for _, report := range o.probeReplicas(context.WithoutCancel(ctx)) {
+			status.Replicas = append(status.Replicas, report.Replica)
+		}
+	}
+	report := health.NewReport(status, err == nil, wallclock.Now())
+	report.CheckCertificate("the operator", o.Credentials.GetExpiry())
+	for _, aggregator := range o.Cluster.Aggregators {
+		report.CheckAggregatorPresence(aggregator.Address)
+	}
+	return report, err
+}
+
+// probeReplicas asks each coordinator of the cluster file about itself.
+func (o *Operator) probeReplicas(ctx context.Context) []protocol.ReplicaReport {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	reports := make([]protocol.ReplicaReport, len(o.Cluster.Coordinators))
+	var group sync.WaitGroup
+	for index, server := range o.Cluster.Coordinators {
+		group.Go(func() {
+			report, err := o.Client.GetReplicaReport(ctx, server.Address)
+			if err != nil {
+				report.Replica = protocol.ReplicaStatus{ID: server.ID, Address: server.Address, Error: err.Error()}
+			}
+			reports[index] = report
+		})
+	}
+	group.Wait()
+	return reports
+}
+
+// FindLeader waits until a replica reports that it leads, and returns its id.
+func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
+	err = waitUntilSuccess(ctx, func() error {
+		var term uint64
+		for _, report := range o.probeReplicas(ctx) {
+			if replica := report.Replica; replica.Leader == replica.ID && replica.Term > term {
+				leader, term = replica.ID, replica.Term
+			}
+		}
+		if leader == 0 {
+			return errors.New("no coordinator is the leader")
+		}
+		return nil
+	})
+	return leader, err
+}
+
+// WaitUntilHealthy waits until every coordinator of the cluster file serves linearizable reads and knows every
+// aggregator as healthy. The cluster then tolerates the loss of a node.
+func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
+	return waitUntilSuccess(ctx, func() error {
+		for _, report := range o.probeReplicas(ctx) {
+			if err := o.checkReplica(ctx, report); err != nil {
+				return fmt.Errorf("coordinator %d at %s: %w", report.Replica.ID, report.Replica.Address, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaReport) error {
+	switch replica := report.Replica; {
+	case replica.Error != "":
+		return errors.New(replica.Error)
+	case replica.Recovering:
+		return fmt.Errorf("still recovering, awaited peers %v", replica.AwaitedPeers)
+	case replica.Leader == 0:
+		return errors.New("no leader is known")
+	}
+	for _, server := range o.Cluster.Aggregators {
+		isHealthy := func(status protocol.AggregatorStatus) bool { return status.Address == server.Address && status.Healthy }
+		if !slices.ContainsFunc(report.Aggregators, isHealthy) {
+			return fmt.Errorf("no heartbeat from aggregator %d at %s", server.ID, server.Address)
+		}
+	}
+	_, err := o.Client.SelectReplica(report.Replica.Address, 1).GetView(ctx, "")
+	return err
+}
+
+// waitUntilSuccess repeats check until it succeeds. If ctx ends first, the error names the last failure.
+func waitUntilSuccess(ctx context.Context, check func() error) error {
+	var lastError error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || lastError == nil {
+			lastError = err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%w\nlast check: %w", context.Cause(ctx), lastError)
+		}
+	}
+}
