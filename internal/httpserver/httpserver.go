@@ -1,0 +1,59 @@
+// Package httpserver runs the mutual TLS, HTTP/1.1 server of a coordinator or aggregator.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// headerTimeout also bounds the TLS handshake.
+	headerTimeout = 20 * time.Second
+	// idleTimeout exceeds the clients' idle timeout, so that the client closes an idle connection first.
+	idleTimeout       = 2 * time.Minute
+	maximumHeaderSize = 16 << 10
+)
+
+// Serve serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
+// Handlers bound their own bodies, because no single read or write timeout suits uploads, streams and long polls.
+func Serve(ctx context.Context, address string, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return fmt.Errorf("listen on %s: %w", address, err)
+	}
+	server := &http.Server{
+		Handler: logPanics(handler, logger), TLSConfig: tlsConfig, Protocols: new(http.Protocols),
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maximumHeaderSize,
+		// Anybody can cause a handshake error, so these messages must not fill the log by default.
+		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+	server.Protocols.SetHTTP1(true)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve on %s: %w", address, err)
+	}
+	return nil
+}
+
+// logPanics reports a handler's panic as an error, because net/http reports it only to ErrorLog.
+func logPanics(handler http.Handler, logger *slog.Logger) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+					logger.Error("request handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+				}
+				panic(http.ErrAbortHandler)
+			}
+		}()
+		handler.ServeHTTP(writer, request)
+	})
+}
