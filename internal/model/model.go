@@ -122,19 +122,26 @@ func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) 
 	return nil
 }
 
-func (m *Model) applyDelta(ctx context.Context, source Source, manifest protocol.Manifest) error {
-	if len(manifest.Updates) == 0 {
-		return m.setVersion(manifest, m.Weights)
+func (m *Model) applyDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
+	var delta io.ReadCloser
+	if len(manifest.Updates) > 0 {
+		if delta, err = source.OpenDelta(ctx, manifest); err != nil {
+			return err
+		}
+		defer func() { _ = delta.Close() }()
 	}
-	reader, err := source.OpenDelta(ctx, manifest)
-	if err != nil {
+	if err := m.Advance(manifest, delta); err != nil {
 		return err
 	}
-	defer func() { _ = reader.Close() }()
-	m.Valid = false
-	actual, err := weights.Apply(m.Partitioning, m.Values, m.Values, reader, manifest.GetFactor())
-	if err != nil {
-		return err
+	return m.setVersion(manifest, m.Weights)
+}
+
+// Advance applies the delta of the next version without comparing the result with manifest.Weights, which the
+// publisher does not know yet. delta is not read for an empty round.
+func (m *Model) Advance(manifest protocol.Manifest, delta io.Reader) (err error) {
+	if len(manifest.Updates) > 0 {
+		m.Weights, err = weights.Apply(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor())
 	}
-	return m.setVersion(manifest, actual)
+	m.Valid, m.Version = err == nil, manifest.Version
+	return err
 }

@@ -1,0 +1,140 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+)
+
+var clusterKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// startReplicas serves handler on two addresses, and passes it the number of the request, starting at 1.
+func startReplicas(t *testing.T, attemptLimit int, handler func(number int64, writer http.ResponseWriter, request *http.Request)) *client.Client {
+	var requestCount atomic.Int64
+	config := client.Config{ClusterKey: clusterKey.Public().(ed25519.PublicKey), AttemptLimit: attemptLimit}
+	for range 2 {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			handler(requestCount.Add(1), writer, request)
+		}))
+		t.Cleanup(server.Close)
+		config.HTTP, config.Coordinators = server.Client(), append(config.Coordinators, server.Listener.Addr().String())
+	}
+	return client.New(config)
+}
+
+func createDelta() ([]byte, protocol.Manifest) {
+	content := make([]byte, 300_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content, protocol.Manifest{Delta: protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}}
+}
+
+func writeRefusal(writer http.ResponseWriter, code protocol.Code) {
+	writer.WriteHeader(code.GetHTTPStatus())
+	_ = json.NewEncoder(writer).Encode(protocol.Refuse(code, "refused"))
+}
+
+func TestDownloadResumesOnAnotherReplicaAfterACutAndAStall(t *testing.T) {
+	content, manifest := createDelta()
+	requests := make(chan *http.Request, 10)
+	coordinators := startReplicas(t, 0, func(number int64, writer http.ResponseWriter, request *http.Request) {
+		requests <- request
+		switch number {
+		case 1:
+			writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+			_, _ = writer.Write(content[:100_000])
+		case 2:
+			<-request.Context().Done()
+		default:
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+		}
+	})
+	reader, err := coordinators.OpenDelta(t.Context(), manifest)
+	require.NoError(t, err)
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	require.Equal(t, content, actual)
+	first, second, third := <-requests, <-requests, <-requests
+	require.NotEqual(t, first.Host, second.Host)
+	require.Equal(t, "bytes=100000-", third.Header.Get("Range"))
+}
+
+func TestDownloadOfAlteredBytesFailsEvenForAReaderThatStopsAtTheSize(t *testing.T) {
+	content, manifest := createDelta()
+	content[7]++
+	coordinators := startReplicas(t, 0, func(_ int64, writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(content) })
+	reader, err := coordinators.OpenDelta(t.Context(), manifest)
+	require.NoError(t, err)
+	_, err = io.ReadFull(reader, make([]byte, len(content)))
+	require.ErrorContains(t, err, "expected "+manifest.Delta.Digest.String())
+}
+
+func TestHeartbeatsKeepASlowRequestAlive(t *testing.T) {
+	coordinators := startReplicas(t, 1, func(_ int64, writer http.ResponseWriter, _ *http.Request) {
+		for range 30 {
+			writer.WriteHeader(http.StatusProcessing)
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, _ = writer.Write([]byte(`{"tag":"new"}`))
+	})
+	view, err := coordinators.GetView(t.Context(), "old")
+	require.NoError(t, err)
+	require.Equal(t, "new", view.Tag)
+}
+
+func TestOnlyRetryableRefusalsAreRetriedAndWithTheSameIdempotencyKey(t *testing.T) {
+	keys := make(chan string, 10)
+	coordinators := startReplicas(t, 0, func(number int64, writer http.ResponseWriter, request *http.Request) {
+		keys <- request.Header.Get(protocol.HeaderIdempotencyKey)
+		writeRefusal(writer, map[int64]protocol.Code{1: protocol.CodeUnavailable, 2: protocol.CodeConflict}[number])
+	})
+	err := coordinators.ControlRun(t.Context(), protocol.NewRunID(), protocol.ActionPause)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
+	require.Len(t, keys, 2)
+	first := <-keys
+	require.NotEmpty(t, first)
+	require.Equal(t, first, <-keys)
+}
+
+func TestSubmitUpdateAcceptsOnlyTheClustersReceiptForTheSameBytes(t *testing.T) {
+	update := []byte("update")
+	_, otherKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	for name, scenario := range map[string]struct {
+		key           ed25519.PrivateKey
+		content       []byte
+		expectedError string
+	}{
+		"valid":        {clusterKey, update, ""},
+		"other signer": {otherKey, update, "signature verification failed"},
+		"other update": {clusterKey, []byte("other"), "receipt is for update"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			signed, err := protocol.Sign(scenario.key, protocol.Receipt{Update: digest.Compute(scenario.content), Outcome: protocol.OutcomeSaved})
+			require.NoError(t, err)
+			coordinators := startReplicas(t, 2, func(_ int64, writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(signed) })
+			receipt, _, err := coordinators.SubmitUpdate(t.Context(), protocol.NewRunID(), update)
+			if scenario.expectedError == "" {
+				require.NoError(t, err)
+				require.Equal(t, protocol.OutcomeSaved, receipt.Outcome)
+			} else {
+				require.ErrorIs(t, err, client.ErrUnreachable)
+				require.ErrorContains(t, err, scenario.expectedError)
+			}
+		})
+	}
+}
