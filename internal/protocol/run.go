@@ -141,6 +141,17 @@ type RunRequest struct {
 	Checkpoint    digest.Digest `json:"checkpoint"`
 }
 
+// Validate refuses a request with a zero id, an invalid name or invalid settings.
+func (r RunRequest) Validate() error {
+	if r.Run.IsZero() {
+		return Refuse(CodeMalformed, "run id must not be zero")
+	}
+	if err := ValidateName(r.Name); err != nil {
+		return err
+	}
+	return r.Settings.Validate()
+}
+
 // RunAction is an operator action on a run.
 type RunAction string
 
