@@ -72,3 +72,21 @@ func (r *bitReader) isAtEnd() bool {
 func chooseRiceParameter(total uint64, count int) uint {
 	return uint(max(bits.Len64(total/uint64(count)), 1) - 1)
 }
+
+// maximumGolombPrefix caps the unary prefix, so that a hostile code yields a large value, not an overflow.
+const maximumGolombPrefix = 16
+
+// writeExponentialGolomb writes n zero bits, a one bit, and the low n+order bits of value+(1<<order),
+// where n+order+1 is the bit length of that sum.
+func (w *bitWriter) writeExponentialGolomb(value uint32, order uint) {
+	shifted := uint64(value) + 1<<order
+	width := uint(bits.Len64(shifted)) - 1
+	w.writeBits(1<<(width-order), width-order+1)
+	w.writeBits(shifted-1<<width, width)
+}
+
+func (r *bitReader) readExponentialGolomb(order uint) uint32 {
+	prefix := min(uint(bits.TrailingZeros64(r.peekBits())), maximumGolombPrefix)
+	r.position += prefix + 1
+	return 1<<(prefix+order) + r.readBits(prefix+order) - 1<<order
+}

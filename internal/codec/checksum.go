@@ -11,7 +11,7 @@ var offsetHashes = func() (hashes [StripeLength]uint64) {
 	return hashes
 }()
 
-func hashStripe(stripe uint32) uint64 {
+func hashStripe(stripe int) uint64 {
 	return mixBits(1<<32+uint64(stripe)) | 1
 }
 
@@ -26,13 +26,19 @@ type SumStatistics struct {
 // MeasurePartition returns the statistics of the sums of partition, given in local order.
 func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatistics {
 	var statistics SumStatistics
-	for position, stripe := range p.partitionStripes[partition] {
+	for position, stripeHash := range p.partitionHashes[partition] {
 		var dotProduct uint64
 		for offset, sum := range getStripe(sums, position) {
 			dotProduct += uint64(sum) * offsetHashes[offset]
 			statistics.SquaredNorm += float64(int64(sum) * int64(sum))
 		}
-		statistics.Checksum += dotProduct * hashStripe(stripe)
+		statistics.Checksum += dotProduct * stripeHash
 	}
 	return statistics
+}
+
+// Add includes the statistics of other indices.
+func (s *SumStatistics) Add(other SumStatistics) {
+	s.Checksum += other.Checksum
+	s.SquaredNorm += other.SquaredNorm
 }

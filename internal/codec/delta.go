@@ -22,19 +22,7 @@ func EncodeDelta(p *Partitioning, sums []int32) ([]byte, error) {
 	delta := binary.LittleEndian.AppendUint32([]byte{deltaFormatVersion}, uint32(p.parameterCount))
 	for start := 0; start < len(sums); start += BlockLength {
 		block := sums[start:min(start+BlockLength, len(sums))]
-		var writer bitWriter
-		for stripe := range divideRoundingUp(len(block), StripeLength) {
-			var total uint64
-			for _, sum := range getStripe(block, stripe) {
-				total += uint64(uint32(sum<<1 ^ sum>>31))
-			}
-			parameter := chooseRiceParameter(total, len(getStripe(block, stripe)))
-			writer.writeBits(uint64(parameter), 5)
-			for _, sum := range getStripe(block, stripe) {
-				writer.writeRice(uint32(sum<<1^sum>>31), parameter)
-			}
-		}
-		segment := writer.finishBytes()
+		segment := AppendBlock(nil, block)
 		delta = append(binary.LittleEndian.AppendUint32(delta, uint32(len(segment))), segment...)
 	}
 	return delta, nil
@@ -68,16 +56,8 @@ func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []in
 			return fmt.Errorf("read delta block: %w", err)
 		}
 		block := make([]int32, min(BlockLength, p.parameterCount-start))
-		var parameter uint
-		for index := range block {
-			if index%StripeLength == 0 {
-				parameter = uint(reader.readBits(5))
-			}
-			value := reader.readRice(parameter)
-			block[index] = int32(value>>1) ^ -int32(value&1)
-		}
-		if !reader.isAtEnd() {
-			return newMalformedError("delta block at index %d has the wrong length", start)
+		if err := DecodeBlock(block, reader.input); err != nil {
+			return err
 		}
 		visit(start, block)
 	}
@@ -85,6 +65,40 @@ func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []in
 		return newMalformedError("delta has trailing bytes")
 	} else if err != io.EOF {
 		return fmt.Errorf("read end of delta: %w", err)
+	}
+	return nil
+}
+
+// AppendBlock appends the encoding of at most BlockLength sums.
+func AppendBlock(output []byte, block []int32) []byte {
+	writer := bitWriter{output: output}
+	for stripe := range divideRoundingUp(len(block), StripeLength) {
+		var total uint64
+		for _, sum := range getStripe(block, stripe) {
+			total += uint64(uint32(sum<<1 ^ sum>>31))
+		}
+		parameter := chooseRiceParameter(total, len(getStripe(block, stripe)))
+		writer.writeBits(uint64(parameter), 5)
+		for _, sum := range getStripe(block, stripe) {
+			writer.writeRice(uint32(sum<<1^sum>>31), parameter)
+		}
+	}
+	return writer.finishBytes()
+}
+
+// DecodeBlock fills block from input.
+func DecodeBlock(block []int32, input []byte) error {
+	reader := bitReader{input: input}
+	var parameter uint
+	for index := range block {
+		if index%StripeLength == 0 {
+			parameter = uint(reader.readBits(5))
+		}
+		value := reader.readRice(parameter)
+		block[index] = int32(value>>1) ^ -int32(value&1)
+	}
+	if !reader.isAtEnd() {
+		return newMalformedError("delta block has the wrong length")
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type Partitioning struct {
 	parameterCount int
 	// partitionStripes lists each partition's stripes in ascending order.
 	partitionStripes [][]uint32
+	// partitionHashes holds the checksum's hash of each of those stripes.
+	partitionHashes [][]uint64
 }
 
 // NewPartitioning returns the partitioning of parameterCount indices.
@@ -45,6 +47,7 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 	stripeCount := divideRoundingUp(parameterCount, StripeLength)
 	partitionCount := max(min(stripeCount, minimumPartitionCount), divideRoundingUp(stripeCount, maximumPartitionStripes))
 	partitionStripes := make([][]uint32, partitionCount)
+	partitionHashes := make([][]uint64, partitionCount)
 	permutation := make([]int, partitionCount)
 	for firstStripe := 0; firstStripe < stripeCount; firstStripe += partitionCount {
 		for position := range permutation {
@@ -54,9 +57,10 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 		}
 		for position, partition := range permutation[:min(partitionCount, stripeCount-firstStripe)] {
 			partitionStripes[partition] = append(partitionStripes[partition], uint32(firstStripe+position))
+			partitionHashes[partition] = append(partitionHashes[partition], hashStripe(firstStripe+position))
 		}
 	}
-	return &Partitioning{parameterCount: parameterCount, partitionStripes: partitionStripes}, nil
+	return &Partitioning{parameterCount: parameterCount, partitionStripes: partitionStripes, partitionHashes: partitionHashes}, nil
 }
 
 // ParameterCount returns the size of the flat index space.

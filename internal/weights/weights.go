@@ -7,12 +7,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/codec"
 	"sparsemerge/internal/digest"
+	"sparsemerge/internal/parallel"
 )
 
 // digestFormatVersion is the first byte of the hashed list of chunk digests.
@@ -40,16 +38,10 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 // ComputeDigest returns the digest of values: the SHA-256 of the SHA-256 digests of their chunks.
 func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(values)))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range chunkDigests {
-		group.Go(func() error {
-			start := index * codec.BlockLength
-			chunkDigests[index] = digest.Compute(viewBytes(values[start:min(start+codec.BlockLength, len(values))]))
-			return nil
-		})
-	}
-	_ = group.Wait() // No task fails.
+	parallel.RunLoop(len(chunkDigests), func(index int) {
+		start := index * codec.BlockLength
+		chunkDigests[index] = digest.Compute(viewBytes(values[start:min(start+codec.BlockLength, len(values))]))
+	})
 	return combineDigests(p, chunkDigests)
 }
 

@@ -1,0 +1,162 @@
+package aggregator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"sparsemerge/internal/codec"
+	"sparsemerge/internal/digest"
+)
+
+// Job names the updates of one round.
+type Job struct {
+	// ID identifies the run and the round.
+	ID             string
+	ParameterCount int
+	// Updates may be in any order.
+	Updates []digest.Digest
+	// Checksum is the sum of the updates' checksums mod 2^64. Prefetch ignores it.
+	Checksum uint64
+}
+
+// Result is a verified merge.
+type Result struct {
+	// Delta is the encoded sums. It depends only on the sums, not on who computed them.
+	Delta []byte
+	// SquaredNorm is the squared L2 norm of the sums.
+	SquaredNorm float64
+	// EntryCounts maps an aggregator's address, or SelfAddress, to the entries that it merged.
+	EntryCounts map[string]int64
+}
+
+// PoolConfig configures a Pool.
+type PoolConfig struct {
+	Client *http.Client
+	// SelfAddress is the key in Result.EntryCounts of the entries that this process merged.
+	SelfAddress string
+	// ReadPayload returns the codec payload of a saved update. It is called concurrently.
+	ReadPayload func(context.Context, digest.Digest) ([]byte, error)
+	// ListCoordinators returns the current coordinator addresses, for the aggregators. It may be nil.
+	ListCoordinators func() []string
+	Logger           *slog.Logger
+}
+
+// Pool merges jobs on the live aggregators, or in this process if there is none.
+type Pool struct {
+	config   PoolConfig
+	timeouts timeouts
+	registry registry
+
+	mutex sync.Mutex
+	// prefetched is the assignment of the job that Prefetch received last.
+	prefetched *assignment
+	// mergedJobID makes a Prefetch that arrives after the Merge of its job a no-op.
+	mergedJobID string
+
+	// mergeMutex serializes merges, which share flatSums to avoid the page faults of a new buffer.
+	mergeMutex sync.Mutex
+	flatSums   []int32
+}
+
+// NewPool returns a pool that knows no aggregator yet.
+func NewPool(config PoolConfig) *Pool {
+	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}}}
+}
+
+// Handler serves HeartbeatPath. The caller admits only aggregators.
+func (p *Pool) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+HeartbeatPath, p.handleHeartbeat)
+	return mux
+}
+
+func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request) {
+	var message heartbeat
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maximumControlSize)).Decode(&message)
+	if err == nil {
+		_, _, err = net.SplitHostPort(message.Address)
+	}
+	if err != nil {
+		http.Error(writer, "invalid heartbeat: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	p.registry.recordHeartbeat(message)
+	var reply heartbeatReply
+	if p.config.ListCoordinators != nil {
+		reply.Coordinators = p.config.ListCoordinators()
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(reply) // The aggregator repeats its heartbeat anyway.
+}
+
+// ListAggregators returns the aggregators that have sent heartbeats to this coordinator, by address.
+func (p *Pool) ListAggregators() []Health {
+	return p.registry.listHealth(p.timeouts.liveness)
+}
+
+// Prefetch starts to merge the updates that job lists so far, so that Merge has little left to do.
+// It does not block, and a failure only makes Merge slower.
+func (p *Pool) Prefetch(job Job) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if job.ID == p.mergedJobID || len(job.Updates) == 0 {
+		return
+	}
+	addresses := p.registry.listHealthyAddresses(p.timeouts.liveness)
+	if p.prefetched != nil && (!p.prefetched.isForJob(job) || !slices.Equal(p.prefetched.addresses, addresses)) {
+		p.prefetched.cancel()
+		p.prefetched = nil
+	}
+	if p.prefetched == nil {
+		var err error
+		if p.prefetched, err = p.newAssignment(job, addresses); err != nil {
+			p.config.Logger.Warn("prefetch failed", "job", job.ID, "error", err)
+			return
+		}
+	}
+	p.prefetched.prefetchUpdates(slices.Clone(job.Updates))
+}
+
+// Merge returns the sum of exactly job.Updates, verified against job.Checksum. Slow, dead or faulty
+// aggregators cost time only; an error means that ctx ended or that this process cannot merge the job.
+func (p *Pool) Merge(ctx context.Context, job Job) (Result, error) {
+	if len(job.Updates) > codec.MaximumUpdateCount {
+		return Result{}, fmt.Errorf("job %s has %d updates, more than %d", job.ID, len(job.Updates), codec.MaximumUpdateCount)
+	}
+	p.mergeMutex.Lock()
+	defer p.mergeMutex.Unlock()
+	assignment, err := p.takeAssignment(job)
+	if err != nil {
+		return Result{}, err
+	}
+	defer assignment.cancel()
+	defer context.AfterFunc(ctx, assignment.cancel)()
+	if len(p.flatSums) != job.ParameterCount {
+		p.flatSums = make([]int32, job.ParameterCount)
+	}
+	job.Updates = slices.Clone(job.Updates) // Abandoned sessions can outlive this call.
+	result, err := (&merge{assignment: assignment, job: job, flatSums: p.flatSums}).computeResult()
+	if err != nil {
+		return Result{}, fmt.Errorf("merge job %s: %w", job.ID, errors.Join(ctx.Err(), err))
+	}
+	return result, nil
+}
+
+// takeAssignment returns the prefetched assignment of job, or a new one.
+func (p *Pool) takeAssignment(job Job) (*assignment, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.mergedJobID = job.ID
+	if prefetched := p.prefetched; prefetched != nil && prefetched.isForJob(job) {
+		p.prefetched = nil
+		return prefetched, nil
+	}
+	return p.newAssignment(job, p.registry.listHealthyAddresses(p.timeouts.liveness))
+}

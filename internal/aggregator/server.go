@@ -1,0 +1,136 @@
+package aggregator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+
+	"sparsemerge/internal/codec"
+)
+
+// ServerConfig configures one aggregator process.
+type ServerConfig struct {
+	// Address is the host:port at which coordinators reach Handler.
+	Address string
+	// Coordinators are the initial coordinator addresses; heartbeat replies add the current ones.
+	Coordinators []string
+	Client       *http.Client
+	Logger       *slog.Logger
+}
+
+// Server merges the shards that coordinators send to it.
+type Server struct {
+	config ServerConfig
+
+	mutex sync.Mutex
+	// sessions holds the idle sessions, least recently used first. A request takes its session out.
+	sessions []serverSession
+}
+
+type serverSession struct {
+	id          string
+	accumulator *accumulator
+}
+
+// NewServer returns a server. The caller serves Handler and calls Run.
+func NewServer(config ServerConfig) *Server {
+	return &Server{config: config}
+}
+
+// Handler serves UpdatesPath and SumsPath. The caller admits only coordinators.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+UpdatesPath, s.handleSession(s.addUpdates))
+	mux.Handle("POST "+SumsPath, s.handleSession(writeSums))
+	return mux
+}
+
+func (s *Server) handleSession(handle func(http.ResponseWriter, *http.Request, serverSession) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		session, err := s.takeSession(request)
+		if err == nil {
+			err = handle(writer, request, session)
+		}
+		if errors.Is(err, errSessionLost) {
+			http.Error(writer, err.Error(), http.StatusConflict)
+		} else if err != nil {
+			s.config.Logger.Warn("merge request failed", "error", err)
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		}
+	}
+}
+
+// takeSession gives the request exclusive use of its session, which is new if it presumes no update.
+func (s *Server) takeSession(request *http.Request) (serverSession, error) {
+	query, err := parseSessionQuery(request.URL.Query())
+	if err != nil {
+		return serverSession{}, err
+	}
+	if query.updateCount == 0 {
+		partitioning, err := codec.NewPartitioning(query.parameterCount)
+		if err != nil {
+			return serverSession{}, err
+		}
+		if query.shard.first >= query.shard.end || query.shard.end > partitioning.PartitionCount() {
+			return serverSession{}, fmt.Errorf("first=%d and end=%d are not a range of the %d partitions", query.shard.first, query.shard.end, partitioning.PartitionCount())
+		}
+		return serverSession{query.id, newAccumulator(partitioning, query.shard)}, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.sessions, func(session serverSession) bool {
+		return session.id == query.id && session.accumulator.updateCount == query.updateCount
+	})
+	if index < 0 {
+		return serverSession{}, errSessionLost
+	}
+	session := s.sessions[index]
+	s.sessions = slices.Delete(s.sessions, index, index+1)
+	return session, nil
+}
+
+// keepSession stores session and evicts the least recently used others, so that the sums never
+// exceed one adapter. The sessions of one merge are disjoint, so only abandoned ones are evicted.
+func (s *Server) keepSession(session serverSession) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sessions = append(s.sessions, session)
+	remaining := session.accumulator.partitioning.PartitionCount()
+	for index, kept := range slices.Backward(s.sessions) {
+		if remaining -= kept.accumulator.shard.countPartitions(); remaining < 0 {
+			s.sessions = slices.Delete(s.sessions, 0, index+1)
+			return
+		}
+	}
+}
+
+func (s *Server) addUpdates(writer http.ResponseWriter, request *http.Request, session serverSession) error {
+	limit := batchSize + readGroupSize*(frameLengthSize+session.accumulator.partitioning.GetMaximumEncodedSize())
+	var body bytes.Buffer
+	body.Grow(int(min(max(request.ContentLength, 0), 2*batchSize)) + bytes.MinRead)
+	if _, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, limit)); err != nil {
+		return fmt.Errorf("read updates: %w", err)
+	}
+	payloads, err := splitFrames(body.Bytes(), maximumBatchCount)
+	if err != nil {
+		return err
+	}
+	if err := session.accumulator.addPayloads(payloads); err != nil {
+		return err
+	}
+	s.keepSession(session)
+	return nil
+}
+
+func writeSums(writer http.ResponseWriter, _ *http.Request, session serverSession) error {
+	encoded := session.accumulator.encodeSums()
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	_, _ = writer.Write(encoded) // A pool that stops reading has the sums from elsewhere.
+	return nil
+}

@@ -1,0 +1,169 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sparsemerge/internal/digest"
+)
+
+const (
+	// batchSize is the number of bytes at which a batch of updates is merged.
+	batchSize = 4 << 20
+	// readGroupSize is the number of payloads that are read concurrently; it divides maximumBatchCount.
+	readGroupSize = 8
+	// prefetchInterval separates prefetch passes, so that a burst of updates forms batches.
+	prefetchInterval = 20 * time.Millisecond
+	// prefetchRetryDelay follows a failed prefetch pass.
+	prefetchRetryDelay = time.Second
+)
+
+// merger holds the sums of one shard, in a Server or in this process.
+type merger interface {
+	// queuePayload adds payload to the next batch and returns the size of the batch in bytes.
+	queuePayload(payload []byte) (int, error)
+	mergeBatch(ctx context.Context) error
+	// finishSums returns the output of accumulator.encodeSums. It is the last call.
+	finishSums(ctx context.Context) ([]byte, error)
+}
+
+// session is one attempt to merge a shard in one process. It remembers which updates it has merged,
+// so that the final request sends only the rest.
+type session struct {
+	// address is empty for a session in this process.
+	address   string
+	payloads  *payloadCache
+	newMerger func(recordProgress func()) merger
+
+	lastProgress atomic.Pointer[time.Time]
+	// prefetchList is the newest list of updates, if no prefetch pass has taken it yet.
+	prefetchList atomic.Pointer[[]digest.Digest]
+	prefetching  atomic.Bool
+	finishing    atomic.Bool
+
+	// mutex is held during a pass over the updates and guards the fields below.
+	mutex  sync.Mutex
+	merger merger
+	merged map[digest.Digest]int
+}
+
+func (s *session) recordProgress() {
+	s.lastProgress.Store(new(time.Now()))
+}
+
+// prefetchUpdates merges updates in the background, with at most one goroutine.
+func (s *session) prefetchUpdates(ctx context.Context, updates []digest.Digest, reportError func(error)) {
+	s.prefetchList.Store(&updates)
+	if s.prefetching.Swap(true) {
+		return
+	}
+	go func() {
+		for {
+			delay := prefetchInterval
+			if err := s.runPrefetchPass(ctx); err != nil && ctx.Err() == nil {
+				reportError(err)
+				delay = prefetchRetryDelay
+			}
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+				return
+			}
+			s.prefetching.Store(false)
+			if s.prefetchList.Load() == nil || s.prefetching.Swap(true) {
+				return
+			}
+		}
+	}()
+}
+
+func (s *session) runPrefetchPass(ctx context.Context) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if updates := s.prefetchList.Swap(nil); updates != nil && !s.finishing.Load() {
+		return s.mergeUpdates(ctx, *updates)
+	}
+	return nil
+}
+
+// computeSums returns the encoded sums of exactly updates. It starts again once if the aggregator
+// has lost the session, as it does in a restart.
+func (s *session) computeSums(ctx context.Context, updates []digest.Digest) (encoded []byte, err error) {
+	s.finishing.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for range 2 {
+		if err = s.mergeUpdates(ctx, updates); err == nil {
+			encoded, err = s.merger.finishSums(ctx)
+		}
+		s.merger = nil
+		if !errors.Is(err, errSessionLost) {
+			break
+		}
+	}
+	return encoded, err
+}
+
+// mergeUpdates makes the merger hold exactly updates. After an error the next call starts from zero.
+func (s *session) mergeUpdates(ctx context.Context, updates []digest.Digest) error {
+	missing, isSubset := s.listMissingUpdates(updates)
+	if s.merger == nil || !isSubset {
+		s.merger, s.merged, missing = s.newMerger(s.recordProgress), map[digest.Digest]int{}, updates
+	}
+	for len(missing) > 0 {
+		count, err := s.mergeNextBatch(ctx, missing)
+		if err != nil {
+			s.merger = nil
+			return err
+		}
+		for _, update := range missing[:count] {
+			s.merged[update]++
+		}
+		missing = missing[count:]
+	}
+	return nil
+}
+
+// listMissingUpdates returns the updates that are not merged yet, and whether updates includes all merged ones.
+func (s *session) listMissingUpdates(updates []digest.Digest) (missing []digest.Digest, isSubset bool) {
+	unmatched := maps.Clone(s.merged)
+	for _, update := range updates {
+		switch unmatched[update] {
+		case 0:
+			missing = append(missing, update)
+		case 1:
+			delete(unmatched, update)
+		default:
+			unmatched[update]--
+		}
+	}
+	return missing, len(unmatched) == 0
+}
+
+// mergeNextBatch merges a prefix of updates and returns its length.
+func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (int, error) {
+	count, size := 0, 0
+	for group := range slices.Chunk(updates, readGroupSize) {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
+		payloads, err := s.payloads.readPayloads(group)
+		if err != nil {
+			return 0, err
+		}
+		for _, payload := range payloads {
+			if size, err = s.merger.queuePayload(payload); err != nil {
+				return 0, err
+			}
+		}
+		if count += len(group); size >= batchSize || count == maximumBatchCount {
+			break
+		}
+	}
+	return count, s.merger.mergeBatch(ctx)
+}

@@ -1,0 +1,130 @@
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// modelledEntry is an entry in the form that the entropy coder sees.
+type modelledEntry struct {
+	gap uint32
+	// magnitude is the absolute level minus 1.
+	magnitude uint16
+	signBit   uint8
+	context   uint8
+}
+
+// EncodeUpdate returns the payload that holds entries.
+func EncodeUpdate(p *Partitioning, entries Entries) ([]byte, error) {
+	if err := validateEntries(p, entries); err != nil {
+		return nil, err
+	}
+	partitions := modelEntries(p, entries)
+	var gapCounts, magnitudeCounts [updateContextCount][gapClassCount]uint32
+	for _, partition := range partitions {
+		for _, entry := range partition {
+			gapClass, _ := classifyValue(entry.gap)
+			magnitudeClass, _ := classifyValue(uint32(entry.magnitude))
+			gapCounts[entry.context][gapClass]++
+			magnitudeCounts[entry.context][magnitudeClass]++
+		}
+	}
+	var encoder updateEncoder
+	var tableWriter bitWriter
+	for context := range updateContextCount {
+		gapFrequencies := normalizeFrequencies(gapCounts[context][:], stateBits)
+		magnitudeFrequencies := normalizeFrequencies(magnitudeCounts[context][:], stateBits)
+		tableWriter.writeFrequencies(gapFrequencies)
+		tableWriter.writeFrequencies(magnitudeFrequencies)
+		buildEncodingTable(&encoder.gapTables[context], gapFrequencies)
+		buildEncodingTable(&encoder.magnitudeTables[context], magnitudeFrequencies)
+	}
+	frame := updateFrame{tables: tableWriter.finishBytes(), body: make([]byte, 0, 2*len(entries.Levels)), offsets: []int{0}}
+	for _, partition := range partitions {
+		frame.body = encoder.appendSegment(frame.body, partition)
+		frame.offsets = append(frame.offsets, len(frame.body))
+	}
+	return appendUpdateFrame(nil, p, frame, 0), nil
+}
+
+func validateEntries(p *Partitioning, entries Entries) error {
+	if len(entries.Indices) != len(entries.Levels) {
+		return fmt.Errorf("entries have %d indices but %d levels", len(entries.Indices), len(entries.Levels))
+	}
+	for position, index := range entries.Indices {
+		if index >= uint32(p.parameterCount) || position > 0 && index <= entries.Indices[position-1] {
+			return fmt.Errorf("index %d at position %d is not ascending or not below the parameter count %d", index, position, p.parameterCount)
+		}
+		if level := entries.Levels[position]; level == 0 || level > MaximumLevel || level < -MaximumLevel {
+			return fmt.Errorf("level %d at index %d is zero or exceeds %d in absolute value", level, index, MaximumLevel)
+		}
+	}
+	return nil
+}
+
+// modelEntries returns the entries of each partition in local order.
+func modelEntries(p *Partitioning, entries Entries) [][]modelledEntry {
+	stripeStarts := make([]uint32, p.countStripes()+1)
+	for _, index := range entries.Indices {
+		stripeStarts[index>>stripeBits+1]++
+	}
+	accumulateCounts(stripeStarts)
+	modelled := make([]modelledEntry, 0, len(entries.Indices))
+	partitions := make([][]modelledEntry, p.PartitionCount())
+	for partition, stripes := range p.partitionStripes {
+		first, nextIndex, history := len(modelled), uint32(0), uint32(initialHistory)
+		for stripePosition, stripe := range stripes {
+			for position := stripeStarts[stripe]; position < stripeStarts[stripe+1]; position++ {
+				localIndex := uint32(stripePosition)<<stripeBits | entries.Indices[position]%StripeLength
+				level := entries.Levels[position]
+				modelled = append(modelled, modelledEntry{
+					gap:       localIndex - nextIndex,
+					magnitude: uint16(max(level, -level) - 1),
+					signBit:   uint8(uint32(level) >> 31),
+					context:   uint8(selectUpdateContext(history)),
+				})
+				gapClass, _ := classifyValue(localIndex - nextIndex)
+				nextIndex, history = localIndex+1, advanceHistory(history, gapClass)
+			}
+		}
+		partitions[partition] = modelled[first:]
+	}
+	return partitions
+}
+
+// accumulateCounts replaces each count by the sum of the counts up to and including it.
+func accumulateCounts(counts []uint32) {
+	for position := 1; position < len(counts); position++ {
+		counts[position] += counts[position-1]
+	}
+}
+
+type updateEncoder struct {
+	gapTables, magnitudeTables [updateContextCount]encodingTable
+	// codes holds each entry's bits above their count, which takes the low 8 bits.
+	codes []uint64
+}
+
+// appendSegment encodes entries from last to first, as tANS requires, and writes them from first to last.
+func (e *updateEncoder) appendSegment(output []byte, entries []modelledEntry) []byte {
+	if len(entries) == 0 {
+		return output
+	}
+	e.codes = e.codes[:0]
+	var gapState, magnitudeState uint32
+	for _, entry := range slices.Backward(entries) {
+		var gapCode, magnitudeCode uint64
+		var gapBitCount, magnitudeBitCount uint
+		gapState, gapCode, gapBitCount = e.gapTables[entry.context].encodeValue(entry.gap, gapState)
+		magnitudeState, magnitudeCode, magnitudeBitCount = e.magnitudeTables[entry.context].encodeValue(uint32(entry.magnitude), magnitudeState)
+		code := uint64(entry.signBit) | gapCode<<1 | magnitudeCode<<(1+gapBitCount)
+		e.codes = append(e.codes, code<<8|uint64(1+gapBitCount+magnitudeBitCount))
+	}
+	writer := bitWriter{output: binary.AppendUvarint(output, uint64(len(entries)))}
+	writer.writeBits(uint64(gapState|magnitudeState<<stateBits), 2*stateBits)
+	for _, code := range slices.Backward(e.codes) {
+		writer.writeBits(code>>8, uint(code&0xff))
+	}
+	return writer.finishBytes()
+}

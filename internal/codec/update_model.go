@@ -1,0 +1,113 @@
+package codec
+
+import "math/bits"
+
+// An entry of an update is a gap, a magnitude and a sign. The gap and the magnitude minus 1 are each
+// split into a class, coded with tabled asymmetric numeral systems (tANS), and raw extra bits. A
+// moving average of the preceding gap classes selects the tables, so that dense and sparse regions
+// have their own distributions.
+const (
+	stateBits  = 9
+	stateCount = 1 << stateBits
+
+	updateContextCount  = 8
+	gapClassCount       = 34 // Gaps are below MaximumPartitionLength.
+	magnitudeClassCount = 30 // Magnitudes are at most MaximumLevel.
+
+	// initialHistory is the steady state of the history at gaps near 100.
+	initialHistory = 52
+)
+
+// classifyValue returns the class of value and the number of its low bits that the class omits.
+// Values below 4 are their own class; each higher power of two has two classes.
+func classifyValue(value uint32) (class uint32, extraBitCount uint) {
+	extraBitCount = uint(bits.Len32(value >> 2))
+	return 2*uint32(extraBitCount) + value>>extraBitCount, extraBitCount
+}
+
+// advanceHistory returns the history after a gap of the given class; it approaches 4*gapClass.
+func advanceHistory(history, gapClass uint32) uint32 {
+	return history - history>>2 + gapClass
+}
+
+func selectUpdateContext(history uint32) uint32 {
+	return min(history>>3, updateContextCount-1)
+}
+
+// decodingState is one state of a tANS decoding table.
+type decodingState struct {
+	// nextBase plus the next stateBitCount bits is the next state.
+	nextBase      uint16
+	stateBitCount uint8
+	class         uint8
+	// valueBase plus the next extraBitCount bits is the value.
+	extraBitCount uint8
+	bitCount      uint8
+	valueBase     uint16
+}
+
+// spreadClasses returns the class of every state. The step is odd, so it visits each state once.
+func spreadClasses(frequencies []uint32) (classes [stateCount]uint8) {
+	const step = stateCount/2 + stateCount/8 + 3
+	state := 0
+	for class, frequency := range frequencies {
+		for range frequency {
+			classes[state] = uint8(class)
+			state = (state + step) % stateCount
+		}
+	}
+	return classes
+}
+
+func buildDecodingTable(table *[stateCount]decodingState, frequencies []uint32) {
+	var ranks [gapClassCount]uint32
+	copy(ranks[:], frequencies)
+	for state, class := range spreadClasses(frequencies) {
+		rank := ranks[class]
+		ranks[class]++
+		stateBitCount := uint8(stateBits + 1 - bits.Len32(rank))
+		extraBitCount := max(class/2, 1) - 1
+		table[state] = decodingState{
+			nextBase:      uint16(rank<<stateBitCount - stateCount),
+			stateBitCount: stateBitCount,
+			class:         class,
+			extraBitCount: extraBitCount,
+			bitCount:      stateBitCount + extraBitCount,
+			valueBase:     uint16(class - 2*extraBitCount),
+		}
+	}
+}
+
+// encodingTable is the inverse of a decoding table.
+type encodingTable struct {
+	frequencies, starts [gapClassCount]uint32
+	// states lists the states of each class in ascending order, from starts[class].
+	states [stateCount]uint16
+}
+
+func buildEncodingTable(table *encodingTable, frequencies []uint32) {
+	var start uint32
+	for class, frequency := range frequencies {
+		table.frequencies[class], table.starts[class] = frequency, start
+		start += frequency
+	}
+	positions := table.starts
+	for state, class := range spreadClasses(frequencies) {
+		table.states[positions[class]] = uint16(state)
+		positions[class]++
+	}
+}
+
+// encodeValue returns the state that decodes to value, and the bits that the decoder reads in that
+// state: those that lead to nextState, then the extra bits.
+func (t *encodingTable) encodeValue(value, nextState uint32) (state uint32, code uint64, bitCount uint) {
+	class, extraBitCount := classifyValue(value)
+	frequency := t.frequencies[class]
+	stateBitCount := uint(stateBits + 1 - bits.Len32(frequency))
+	if nextState+stateCount < frequency<<stateBitCount {
+		stateBitCount--
+	}
+	state = uint32(t.states[t.starts[class]+(nextState+stateCount)>>stateBitCount-frequency])
+	code = uint64(nextState&(1<<stateBitCount-1)) | uint64(value&(1<<extraBitCount-1))<<stateBitCount
+	return state, code, stateBitCount + extraBitCount
+}
