@@ -1,0 +1,1 @@
+"""The console scripts: flags and wiring, one module per command."""

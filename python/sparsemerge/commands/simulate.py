@@ -1,0 +1,38 @@
+"""`sparsemerge-simulate`: trains many members through a real cluster, beside float32 baselines."""
+
+import argparse
+import dataclasses
+import json
+
+from sparsemerge.commands.entry_point import run_entry_point
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.report import format_report
+from sparsemerge.simulation.runner import run_simulation
+
+
+def create_parser() -> argparse.ArgumentParser:
+    """Returns a parser with one flag per field of SimulationOptions."""
+    parser = argparse.ArgumentParser(
+        prog="sparsemerge-simulate", description="Train many members through a real cluster, beside float32 baselines."
+    )
+    for field in dataclasses.fields(SimulationOptions):
+        arguments = {key: value for key, value in field.metadata.items() if key != "minimum"}
+        if field.default is not None and "action" not in arguments:
+            arguments.update(type=type(field.default), help=f"{arguments['help']} (default: %(default)s)")
+        parser.add_argument(f"--{field.name.replace('_', '-')}", default=field.default, **arguments)
+    parser.add_argument("--json", action="store_true", help="print the complete report as JSON")
+    return parser
+
+
+def simulate() -> None:
+    """Runs the simulation that the command line describes."""
+    arguments = vars(create_parser().parse_args())
+    prints_json = arguments.pop("json")
+    report = run_simulation(SimulationOptions(**arguments))
+    if report is not None:
+        print(json.dumps(report) if prints_json else format_report(report))
+
+
+def main() -> None:
+    """The console script."""
+    run_entry_point(simulate)

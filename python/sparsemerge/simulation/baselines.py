@@ -1,0 +1,73 @@
+"""Float32 baselines over all honest members in every round, with the sparse arm's data and local steps."""
+
+import dataclasses
+from typing import Any
+
+import torch
+
+from sparsemerge.simulation.experiment import Experiment, LearningCurve
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.workers import TrainingJob
+from sparsemerge.tensor_files import read_tensor, write_tensor
+
+
+@dataclasses.dataclass(frozen=True)
+class BaselineSettings:
+    """The server applies `server_step` times the Nesterov step, annealed over the last `anneal_fraction` of rounds."""
+
+    learning_rate: float
+    server_step: float
+    momentum: float
+    anneal_fraction: float
+
+
+DEFAULT_SETTINGS = {
+    "dense": BaselineSettings(learning_rate=1e-3, server_step=4.0, momentum=0.0, anneal_fraction=0.4),
+    "diloco": BaselineSettings(learning_rate=1e-3, server_step=1.0, momentum=0.8, anneal_fraction=0.4),
+}
+
+
+def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSettings:
+    """Returns the baseline's defaults with the --baseline-* overrides."""
+    values = {field.name: getattr(options, f"baseline_{field.name}") for field in dataclasses.fields(BaselineSettings)}
+    overrides = {key: value for key, value in values.items() if value is not None}
+    return dataclasses.replace(DEFAULT_SETTINGS[name], **overrides)
+
+
+def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
+    """Trains one baseline and returns its part of the report."""
+    settings, round_count = get_baseline_settings(name, experiment.options), experiment.options.rounds
+    members = [member for member in experiment.local_members if not member.is_hostile]
+    total_weight = sum(member.contract_count for member in experiment.members if not member.is_hostile)
+    version = experiment.initial_values.clone()
+    velocity, delta = torch.zeros_like(version), torch.empty_like(version)
+    version_path = experiment.directory / "baseline.f32"
+    write_tensor(version_path, version)
+    experiment.workers.reset_optimizers()
+    curve = LearningCurve(experiment, name)
+
+    for round_number in range(1, round_count + 1):
+        jobs = [
+            TrainingJob(member, round_number, settings.learning_rate, version_path, version_path.with_stem(member.name))
+            for member in members
+        ]
+        experiment.workers.train_members(jobs)
+        average = torch.zeros_like(version)
+        for job in jobs:
+            average.add_(read_tensor(job.result_path, delta), alpha=job.member.contract_count / total_weight)
+            job.result_path.unlink()
+        experiment.machines.sum_tensor(average)
+
+        remaining_fraction = 1 - (round_number - 1) / round_count
+        anneal = min(1.0, remaining_fraction / settings.anneal_fraction) if settings.anneal_fraction else 1.0
+        velocity.mul_(settings.momentum).add_(average)
+        version.add_(average.add_(velocity, alpha=settings.momentum), alpha=settings.server_step * anneal)
+        write_tensor(version_path, version)
+        curve.record_round(round_number, version_path)
+
+    return {
+        **experiment.evaluate_test_split(version_path),
+        "validation_loss": curve.points[-1]["validation_loss"],
+        "settings": dataclasses.asdict(settings),
+        "curve": curve.points,
+    }

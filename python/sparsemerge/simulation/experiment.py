@@ -1,0 +1,79 @@
+"""What the sparse arm and the baselines of one simulation have in common: members, workers and evaluation."""
+
+import dataclasses
+import logging
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+
+from sparsemerge.simulation.dataset import Dataset, Examples
+from sparsemerge.simulation.machines import MachineGroup
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
+from sparsemerge.simulation.workers import WorkerPool
+
+logger = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass(frozen=True)
+class Experiment:
+    """`local_members` are the members on this machine, and `directory` is its temporary directory."""
+
+    options: SimulationOptions
+    dataset: Dataset
+    members: list[SimulatedMember]
+    local_members: list[SimulatedMember]
+    initial_values: torch.Tensor
+    directory: Path
+    workers: WorkerPool
+    machines: MachineGroup
+
+    def evaluate_examples(self, adapter_path: Path, examples: Examples) -> np.ndarray:
+        """Returns the loss of each example. Each machine evaluates its share, with its own copy of the adapter."""
+        rows = np.arange(self.machines.index, len(examples), self.machines.count)
+        losses = np.zeros(len(examples))
+        losses[rows] = self.workers.evaluate_examples(adapter_path, examples.select_rows(rows))
+        return self.machines.sum_tensor(torch.from_numpy(losses)).numpy()
+
+    def evaluate_test_split(self, adapter_path: Path) -> dict[str, float]:
+        """Returns the test loss, overall and on the own contracts of the slowest and of the smallest members."""
+        losses = self.evaluate_examples(adapter_path, self.dataset.test)
+        honest = [member for member in self.members if not member.is_hostile]
+        member_losses = compute_member_losses(honest, self.dataset.train, self.dataset.test, losses)
+        quarter = max(1, len(honest) // 4)
+        slowest = np.argsort([member.speed for member in honest])[:quarter]
+        smallest = np.argsort([member.contract_count for member in honest])[:quarter]
+        return {
+            "loss": float(losses.mean()),
+            "slowest_quarter_loss": float(member_losses[slowest].mean()),
+            "smallest_quarter_loss": float(member_losses[smallest].mean()),
+        }
+
+
+class LearningCurve:
+    """One point per round of one arm. Its `seconds` exclude the evaluations."""
+
+    def __init__(self, experiment: Experiment, arm_name: str) -> None:
+        self.experiment = experiment
+        self.arm_name = arm_name
+        self.points: list[dict[str, Any]] = []
+        self._elapsed_seconds = 0.0
+        self._resume_time = time.monotonic()
+
+    def record_round(self, round_number: int, adapter_path: Path, **fields: Any) -> np.ndarray | None:
+        """Adds a point. If an evaluation is due, returns the loss of each validation example."""
+        options = self.experiment.options
+        self._elapsed_seconds += time.monotonic() - self._resume_time
+        point = {"round": round_number, "seconds": round(self._elapsed_seconds, 2), **fields}
+        losses = None
+        if round_number % options.evaluation_interval == 0 or round_number == options.rounds:
+            losses = self.experiment.evaluate_examples(adapter_path, self.experiment.dataset.validation)
+            point["validation_loss"] = float(losses.mean())
+        self.points.append(point)
+        details = ", ".join(f"{name} {value:.6g}" for name, value in point.items() if name != "round")
+        logger.info("%s round %d/%d: %s", self.arm_name, round_number, options.rounds, details)
+        self._resume_time = time.monotonic()
+        return losses

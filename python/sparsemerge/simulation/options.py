@@ -1,0 +1,90 @@
+"""The settings of a simulation."""
+
+import dataclasses
+import os
+from pathlib import Path
+from typing import Any
+
+from sparsemerge.errors import SparsemergeError
+
+ATTACK_NAMES = ("flip", "noise", "spike", "empty", "inflate", "deflate")
+BASELINE_NAMES = ("dense", "diloco")
+TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
+
+
+def count_cores() -> int:
+    """Returns the number of cores on which this process may run."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def define_option(default: Any, description: str, minimum: float | None = None, **parser_options: Any) -> Any:
+    """Declares a field together with its command-line description."""
+    return dataclasses.field(default=default, metadata={"help": description, "minimum": minimum, **parser_options})
+
+
+@dataclasses.dataclass(frozen=True)
+class SimulationOptions:
+    """Each field is the `sparsemerge-simulate` flag of the same name."""
+
+    data: Path = define_option(None, "directory of contracts, or JSON Lines file", type=Path, required=True)
+    members: int = define_option(20, "member count", 1)
+    rounds: int = define_option(40, "round count", 1)
+    seed: int = define_option(0, "seed of member sizes, speeds, batches and the initial adapter", 0)
+    task: str = define_option("language-modeling", "training objective", choices=tuple(TASK_TYPES))
+    base_model: str = define_option("distilbert/distilgpt2", "Hugging Face model name or directory")
+    rank: int = define_option(32, "LoRA rank, on all linear layers", 1)
+
+    local_steps: int = define_option(8, "steps per round of the fastest member", 1)
+    compute_spread: float = define_option(4.0, "speed of the fastest member over that of the slowest", 1)
+    size_spread: float = define_option(40.0, "data of the largest member over that of the smallest", 1)
+    batch_size: int = define_option(1, "sequences per step", 1)
+    sequence_length: int = define_option(64, "tokens per sequence", 2)
+    evaluation_tokens: int = define_option(32768, "tokens evaluated per split", 1)
+    evaluation_interval: int = define_option(5, "rounds between two points of the validation curve", 1)
+    set: list[str] | None = define_option(
+        None, "run setting, such as learning.gain=8; repeatable", action="append", metavar="KEY=VALUE"
+    )
+
+    hostile: float = define_option(0.0, "fraction of hostile members", 0)
+    attack: str = define_option("flip", "behavior of the hostile members", choices=ATTACK_NAMES)
+    attack_start_round: int = define_option(1, "first round in which they attack; they are honest before", 1)
+
+    baseline: list[str] | None = define_option(
+        None, "also train this float32 baseline; repeatable", action="append", choices=BASELINE_NAMES
+    )
+    baseline_only: bool = define_option(False, "train only the baselines, without a cluster", action="store_true")
+    baseline_learning_rate: float | None = define_option(None, "overrides the baseline's AdamW rate", 0, type=float)
+    baseline_server_step: float | None = define_option(None, "overrides its server step", 0, type=float)
+    baseline_momentum: float | None = define_option(None, "overrides its server Nesterov momentum", 0, type=float)
+    baseline_anneal_fraction: float | None = define_option(
+        None, "overrides its annealed share of rounds", 0, type=float
+    )
+    baseline_report: Path | None = define_option(None, "take the baselines from this earlier report", type=Path)
+
+    workers: int | None = define_option(None, "training processes (default: one per core, or 4 per GPU)", 1, type=int)
+    precision: str = define_option("auto", "dtype of the model", choices=("auto", "float32", "bfloat16"))
+    work_directory: Path | None = define_option(None, "parent of the temporary directory, such as /dev/shm", type=Path)
+    output_directory: Path | None = define_option(None, "keeps the adapter, the report and the logs here", type=Path)
+    cluster: Path | None = define_option(None, "operator directory of a running cluster without members", type=Path)
+    machine_count: int = define_option(1, "number of machines that run this command", 1)
+    machine_index: int = define_option(0, "index of this machine; machine 0 runs the cluster and reports", 0)
+    rendezvous: str | None = define_option(None, "address of machine 0", metavar="HOST:PORT")
+
+    def __post_init__(self) -> None:
+        for field in dataclasses.fields(self):
+            value, minimum = getattr(self, field.name), field.metadata["minimum"]
+            if value is not None and minimum is not None and not value >= minimum:
+                raise SparsemergeError(f"--{field.name.replace('_', '-')} is {value}, expected at least {minimum}")
+        if self.hostile >= 0.5:
+            raise SparsemergeError(f"--hostile is {self.hostile}, expected less than 0.5")
+        if self.baseline_only and not self.baseline:
+            raise SparsemergeError("--baseline-only needs --baseline dense or --baseline diloco")
+        if not self.machine_index < self.machine_count <= self.members:
+            raise SparsemergeError(
+                f"expected --machine-index ({self.machine_index}) < --machine-count ({self.machine_count}) "
+                f"<= --members ({self.members})"
+            )
+        if self.machine_count > 1 and not (self.rendezvous or "").rpartition(":")[2].isdigit():
+            raise SparsemergeError(f"--rendezvous is {self.rendezvous}, expected HOST:PORT of machine 0")
+        if self.output_directory and self.output_directory.exists() and any(self.output_directory.iterdir()):
+            raise SparsemergeError(f"--output-directory {self.output_directory} is not empty; choose a new directory")

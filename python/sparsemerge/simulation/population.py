@@ -1,0 +1,67 @@
+"""Assigns data, speeds and roles to the simulated members."""
+
+import dataclasses
+
+import numpy as np
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.simulation.dataset import Examples
+from sparsemerge.simulation.options import SimulationOptions
+
+LARGEST_CONTRACT_COUNT = 2_000_000
+
+
+@dataclasses.dataclass(frozen=True)
+class SimulatedMember:
+    """One member. `rows` are its training examples, and `contract_count` its weight in proportion to them."""
+
+    index: int
+    rows: range
+    contract_count: int
+    speed: float
+    step_count: int
+    is_hostile: bool
+
+    @property
+    def name(self) -> str:
+        return f"member-{self.index:04d}"
+
+
+def create_members(options: SimulationOptions, example_count: int) -> list[SimulatedMember]:
+    """Cuts the examples, which are ordered by contract type, into consecutive ranges of log-uniform sizes."""
+    generator = np.random.default_rng(options.seed)
+    exponents = np.linspace(-1, 0, options.members) if options.members > 1 else np.zeros(1)
+    sizes = options.size_spread ** generator.permutation(exponents)
+    speeds = options.compute_spread ** generator.permutation(exponents)
+    hostile_indices = set(generator.permutation(options.members)[: round(options.hostile * options.members)])
+    boundaries = np.round(np.append(0, sizes.cumsum()) / sizes.sum() * example_count).astype(int)
+    if np.diff(boundaries).min() < 1:
+        raise SparsemergeError(
+            f"{example_count} training sequences leave the smallest of {options.members} members without data; "
+            "add contracts, or lower --members, --size-spread or --sequence-length"
+        )
+    return [
+        SimulatedMember(
+            index=index,
+            rows=range(boundaries[index], boundaries[index + 1]),
+            contract_count=max(1, round(sizes[index] * LARGEST_CONTRACT_COUNT)),
+            speed=float(speeds[index]),
+            step_count=max(1, round(speeds[index] * options.local_steps)),
+            is_hostile=index in hostile_indices,
+        )
+        for index in range(options.members)
+    ]
+
+
+def compute_member_losses(
+    members: list[SimulatedMember], train: Examples, held_out: Examples, losses: np.ndarray
+) -> np.ndarray:
+    """Returns each member's loss on its own held-out contracts, given the loss of each held-out example.
+
+    Each training example is represented by the held-out contract with the closest position, which has the same
+    type whenever that type has a held-out contract.
+    """
+    positions, contract_indices = np.unique(held_out.positions, return_inverse=True)
+    contract_losses = np.bincount(contract_indices, losses) / np.bincount(contract_indices)
+    example_losses = contract_losses[np.searchsorted((positions[:-1] + positions[1:]) // 2, train.positions)]
+    return np.array([example_losses[member.rows.start : member.rows.stop].mean() for member in members])

@@ -1,0 +1,82 @@
+"""Sets up a simulation and runs its arms."""
+
+import contextlib
+import json
+import logging
+import os
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import torch
+from peft import PeftModel
+from transformers import PreTrainedTokenizerBase
+
+from sparsemerge.initial_adapter import save_initial_adapter
+from sparsemerge.layout import AdapterLayout
+from sparsemerge.models import create_lora_config, load_model, load_tokenizer
+from sparsemerge.simulation.baselines import run_baseline
+from sparsemerge.simulation.dataset import Dataset, load_dataset
+from sparsemerge.simulation.experiment import Experiment
+from sparsemerge.simulation.machines import MachineGroup
+from sparsemerge.simulation.options import TASK_TYPES, SimulationOptions
+from sparsemerge.simulation.population import create_members
+from sparsemerge.simulation.report import create_report, read_baselines
+from sparsemerge.simulation.sparse import run_sparse_arm
+from sparsemerge.simulation.workers import WorkerPool
+from sparsemerge.tensor_files import write_tensor
+
+logger = logging.getLogger(__name__)
+
+
+def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
+    """Runs every requested arm. Returns the report on machine 0, and None on the other machines."""
+    baselines = read_baselines(options.baseline_report, options) if options.baseline_report else {}
+    torch.set_num_threads(1)  # An OpenMP thread pool does not survive the fork of the workers.
+    os.environ.setdefault("TOKENIZERS_PARALLELISM", "true")  # Silences the warning at fork; workers never tokenize.
+    tokenizer = load_tokenizer(options.base_model)
+    tokenizer.pad_token = tokenizer.pad_token or tokenizer.eos_token
+    dataset = load_dataset(
+        options.data, tokenizer, options.sequence_length, options.evaluation_tokens, options.task == "classification"
+    )
+    members = create_members(options, len(dataset.train))
+    # Dealing the members out by speed gives every machine the same amount of training.
+    local_members = sorted(members, key=lambda member: member.speed)[options.machine_index :: options.machine_count]
+    model = _create_model(options, dataset, tokenizer)
+    initial_values = AdapterLayout(model).get_values()
+
+    for parent_directory in (options.work_directory, options.output_directory):
+        if parent_directory:
+            parent_directory.mkdir(parents=True, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory("", "sparsemerge-", options.work_directory)))
+        save_initial_adapter(model, tokenizer, directory / "adapter")
+        workers = stack.enter_context(contextlib.closing(WorkerPool(options, dataset, model, local_members)))
+        machines = stack.enter_context(contextlib.closing(MachineGroup(options)))
+        experiment = Experiment(options, dataset, members, local_members, initial_values, directory, workers, machines)
+
+        initial_path = directory / "initial.f32"
+        write_tensor(initial_path, initial_values)
+        base_losses = experiment.evaluate_examples(initial_path, dataset.validation)
+        initial = {**experiment.evaluate_test_split(initial_path), "validation_loss": float(base_losses.mean())}
+        logger.info(
+            "%d parameters; %d %s workers; validation_loss %.6g",
+            *(len(initial_values), workers.worker_count, workers.dtype, initial["validation_loss"]),
+        )
+        sparse = None if options.baseline_only else run_sparse_arm(experiment, directory / "adapter", base_losses)
+        for name in options.baseline or []:
+            baselines[name] = run_baseline(experiment, name)
+        report = create_report(experiment, initial, sparse, baselines)
+    if options.output_directory:
+        (options.output_directory / "report.json").write_text(json.dumps(report, indent=1))
+    return report if options.machine_index == 0 else None
+
+
+def _create_model(options: SimulationOptions, dataset: Dataset, tokenizer: PreTrainedTokenizerBase) -> PeftModel:
+    # At these sequence lengths the fused CPU attention has a slower backward pass than two matrix products.
+    attention = "sdpa" if torch.cuda.device_count() else "eager"
+    model_options: dict[str, Any] = {"dtype": torch.float32, "attn_implementation": attention}
+    if dataset.label_count:
+        model_options |= {"num_labels": dataset.label_count, "pad_token_id": tokenizer.pad_token_id}
+    torch.manual_seed(options.seed)
+    return load_model(options.base_model, create_lora_config(options.rank, TASK_TYPES[options.task]), **model_options)

@@ -1,0 +1,140 @@
+"""The product's arm of a simulation: every delta passes through a real agent and a real cluster."""
+
+import contextlib
+import logging
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from sparsemerge.agent import Task
+from sparsemerge.binary import stop_process
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.simulation.agents import SimulatedAgent
+from sparsemerge.simulation.cluster import Cluster, open_cluster
+from sparsemerge.simulation.experiment import Experiment, LearningCurve
+from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
+from sparsemerge.simulation.workers import TrainingJob
+
+logger = logging.getLogger(__name__)
+
+
+def run_sparse_arm(experiment: Experiment, adapter_directory: Path, base_losses: np.ndarray) -> dict[str, Any]:
+    """Trains through the cluster and returns this arm's part of the report.
+
+    `base_losses` holds the initial loss of each validation example.
+    """
+    options, machines = experiment.options, experiment.machines
+    log_directory = (options.output_directory or experiment.directory) / "logs"
+    log_directory.mkdir()
+    with contextlib.ExitStack() as stack:
+        cluster, invitations = None, None
+        if machines.index == 0:
+            cluster = stack.enter_context(open_cluster(options, experiment.directory / "cluster", log_directory))
+            invitations = cluster.invite_members(experiment.members, experiment.directory / "members.csv")
+            cluster.create_run(options, adapter_directory)
+        invitations = machines.broadcast_json(invitations)
+        threads = stack.enter_context(ThreadPoolExecutor(2 * experiment.workers.worker_count))
+
+        def start_member(member: SimulatedMember) -> SimulatedAgent:
+            agent = SimulatedAgent(member, invitations[member.name], experiment.directory, log_directory)
+            stack.callback(stop_process, agent.process)
+            return agent
+
+        agents = list(threads.map(start_member, experiment.local_members))
+        logger.info("%d agents are running on this machine", len(agents))
+        result = _SparseRun(experiment, cluster, agents, threads, base_losses).run_rounds()
+        if cluster and options.output_directory:
+            cluster.run_command("export", options.output_directory / "adapter")
+        return result
+
+
+class _SparseRun:
+    """Rounds in lockstep: all members train on the same version, and then all hand over their deltas."""
+
+    def __init__(
+        self,
+        experiment: Experiment,
+        cluster: Cluster | None,
+        agents: list[SimulatedAgent],
+        threads: ThreadPoolExecutor,
+        base_losses: np.ndarray,
+    ) -> None:
+        self.experiment = experiment
+        self.cluster = cluster
+        self.agents = agents
+        self.threads = threads
+        self.base_losses = base_losses
+
+    def run_rounds(self) -> dict[str, Any]:
+        experiment = self.experiment
+        version_path = self._wait_for_version(0)
+        curve = LearningCurve(experiment, "sparse")
+        for round_number in range(1, experiment.options.rounds + 1):
+            start_time = time.monotonic()
+            jobs = {agent: self._create_job(agent.member, agent.task) for agent in self.agents if agent.task}
+            experiment.workers.train_members(list(jobs.values()))
+            step_count = experiment.machines.sum_number(sum(job.member.step_count for job in jobs.values()))
+            training_seconds = time.monotonic() - start_time
+            self._submit_deltas(jobs, round_number)
+            version_path = self._wait_for_version(round_number)
+
+            status = experiment.machines.broadcast_json(self.cluster and self.cluster.run_command("status"))
+            publication = status["runs"][-1]["last_publication"]
+            losses = curve.record_round(
+                round_number,
+                version_path,
+                training_seconds=round(training_seconds, 2),
+                step_count=int(step_count),
+                **{key: publication[key] for key in ("saved_count", "scale", "upload_bytes_max", "delta_bytes")},
+                suspended_count=sum(member["state"] == "suspended" for member in status["members"]),
+            )
+            if losses is not None:
+                self._report_evaluations(losses)
+        return {
+            **experiment.evaluate_test_split(version_path),
+            "validation_loss": curve.points[-1]["validation_loss"],
+            "curve": curve.points,
+            "status": status,
+        }
+
+    def _is_attacking(self, member: SimulatedMember, round_number: int) -> bool:
+        return member.is_hostile and round_number >= self.experiment.options.attack_start_round
+
+    def _create_job(self, member: SimulatedMember, task: Task) -> TrainingJob:
+        attack = self.experiment.options.attack if self._is_attacking(member, task.round) else None
+        # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
+        start_path = task.version_path if attack else task.start_path
+        return TrainingJob(member, task.round, task.learning_rate, Path(start_path), Path(task.result_path), attack)
+
+    def _submit_deltas(self, jobs: dict[SimulatedAgent, TrainingJob], round_number: int) -> None:
+        """Attackers go first, and the others in random order. The cluster's holds and quorum decide who is saved."""
+
+        def submit_delta(agent: SimulatedAgent) -> None:
+            assert agent.task is not None
+            agent.client.submit_delta(agent.task, agent.member.step_count)
+
+        list(self.threads.map(submit_delta, [agent for agent, job in jobs.items() if job.attack]))
+        self.experiment.machines.sum_number(0)
+        honest = [agent for agent, job in jobs.items() if not job.attack]
+        order = np.random.default_rng([self.experiment.options.seed, round_number]).permutation(len(honest))
+        list(self.threads.map(submit_delta, [honest[index] for index in order]))
+
+    def _wait_for_version(self, version: int) -> Path:
+        """Returns the path of the version once every local agent that is not suspended holds it."""
+        list(self.threads.map(lambda agent: agent.wait_for_task(version), self.agents))
+        task = next((agent.task for agent in self.agents if agent.task), None)
+        if task is None:
+            raise SparsemergeError(f"all members on {os.uname().nodename} are suspended; use fewer machines")
+        return Path(task.version_path)
+
+    def _report_evaluations(self, losses: np.ndarray) -> None:
+        dataset, members = self.experiment.dataset, [agent.member for agent in self.agents]
+        member_losses = compute_member_losses(members, dataset.train, dataset.validation, losses)
+        base_losses = compute_member_losses(members, dataset.train, dataset.validation, self.base_losses)
+        for agent, loss, base_loss in zip(self.agents, member_losses, base_losses, strict=True):
+            if agent.task and np.isfinite(loss):
+                agent.client.report_evaluation(agent.task, loss, base_loss)

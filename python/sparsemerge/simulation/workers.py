@@ -1,0 +1,182 @@
+"""Single-threaded worker processes that share one frozen base model and the optimizer states of many members."""
+
+import ctypes
+import dataclasses
+import math
+import mmap
+import multiprocessing
+import os
+import platform
+import signal
+import threading
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import torch
+from peft import PeftModel
+
+from sparsemerge.layout import AdapterLayout
+from sparsemerge.local_training import Batch, LocalTrainer, OptimizerState
+from sparsemerge.models import choose_device, choose_dtype
+from sparsemerge.simulation.attacks import apply_attack
+from sparsemerge.simulation.dataset import Dataset, Examples
+from sparsemerge.simulation.options import SimulationOptions, count_cores
+from sparsemerge.simulation.population import SimulatedMember
+from sparsemerge.simulation.shared_model import prepare_shared_model
+from sparsemerge.tensor_files import read_tensor, write_tensor
+
+# Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
+CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 512, 8192
+WORKERS_PER_GPU = 4
+# Parameters of glibc's mallopt.
+M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
+
+
+@dataclasses.dataclass(frozen=True)
+class TrainingJob:
+    """One member's round: trains from the file `start_path` and writes the delta to `result_path`."""
+
+    member: SimulatedMember
+    round: int
+    learning_rate: float
+    start_path: Path
+    result_path: Path
+    attack: str | None = None
+
+
+@dataclasses.dataclass
+class _WorkerState:
+    options: SimulationOptions
+    dataset: Dataset
+    trainer: LocalTrainer
+    optimizer_vectors: dict[int, torch.Tensor]
+
+
+_state: _WorkerState  # Inherited by fork, so that the workers share the pages of the model and of the data.
+
+
+class WorkerPool:
+    """Trains and evaluates on this machine. Create it before any thread, CUDA context or child process."""
+
+    def __init__(
+        self, options: SimulationOptions, dataset: Dataset, model: PeftModel, members: list[SimulatedMember]
+    ) -> None:
+        global _state
+        gpu_count = torch.cuda.device_count()  # Uses NVML, which unlike is_available leaves CUDA usable after fork.
+        self.worker_count = options.workers or gpu_count * WORKERS_PER_GPU or count_cores()
+        pass_tokens = GPU_TOKENS_PER_PASS if gpu_count else CPU_TOKENS_PER_PASS
+        self._sequences_per_pass = max(1, pass_tokens // options.sequence_length)
+        self._members_per_pass = max(1, self._sequences_per_pass // options.batch_size)
+        if options.precision != "auto":
+            self.dtype: torch.dtype = getattr(torch, options.precision)
+        else:
+            self.dtype = torch.bfloat16 if gpu_count else choose_dtype(torch.device("cpu"))
+        prepare_shared_model(model, self.dtype)
+
+        layout = AdapterLayout(model)
+        vector_length = 2 * layout.parameter_count + 1
+        self._optimizer_vectors = {
+            member.index: torch.frombuffer(mmap.mmap(-1, 4 * vector_length), dtype=torch.float32) for member in members
+        }
+        _state = _WorkerState(options, dataset, LocalTrainer(model, layout), self._optimizer_vectors)
+        context = multiprocessing.get_context("fork")
+        self._executor = ProcessPoolExecutor(self.worker_count, context, _initialize_worker, (gpu_count,))
+        self._executor.submit(os.getpid).result()  # The first job forks every worker.
+
+    def close(self) -> None:
+        """Stops the workers."""
+        self._executor.shutdown(cancel_futures=True)
+
+    def reset_optimizers(self) -> None:
+        """Returns every member's AdamW state to zero."""
+        for vector in self._optimizer_vectors.values():
+            vector.zero_()
+
+    def train_members(self, jobs: list[TrainingJob]) -> None:
+        """Runs jobs of one round, in batches of members with similar step counts, longest first."""
+        jobs = sorted(jobs, key=lambda job: -job.member.step_count)
+        remaining_steps = sum(job.member.step_count for job in jobs)
+        batches = []
+        while jobs:
+            # A batch takes at most half of a worker's share of the remaining steps, so the workers finish together.
+            share = math.ceil(remaining_steps / (2 * self.worker_count * jobs[0].member.step_count))
+            size = min(self._members_per_pass, share)
+            batches.append(jobs[:size])
+            remaining_steps -= sum(job.member.step_count for job in jobs[:size])
+            jobs = jobs[size:]
+        list(self._executor.map(_train_members, batches))
+
+    def evaluate_examples(self, adapter_path: Path, examples: Examples) -> np.ndarray:
+        """Returns the loss of each example under the adapter in the given file."""
+        if len(examples) == 0:
+            return np.zeros(0)
+        part_count = min(len(examples), max(self.worker_count, math.ceil(len(examples) / self._sequences_per_pass)))
+        parts = [examples.select_rows(rows) for rows in np.array_split(np.arange(len(examples)), part_count)]
+        return np.concatenate(list(self._executor.map(_evaluate_examples, [adapter_path] * part_count, parts)))
+
+
+def _initialize_worker(gpu_count: int) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    torch.set_num_threads(1)
+    if platform.libc_ver()[0] == "glibc":
+        # By default each large tensor is a new mapping, whose page faults cost as much as a pass over it.
+        library = ctypes.CDLL(None)
+        library.mallopt(M_MMAP_MAX, 0)
+        library.mallopt(M_TRIM_THRESHOLD, 2**31 - 1)
+    if gpu_count:
+        torch.cuda.set_device(os.getpid() % gpu_count)
+        model = _state.trainer.model.to(choose_device())
+        _state.trainer = LocalTrainer(model, AdapterLayout(model))
+
+
+def _exit_with_parent() -> None:
+    parent = multiprocessing.parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)
+
+
+def _create_batch(examples: Examples) -> Batch:
+    return Batch(
+        torch.from_numpy(examples.tokens).long(),
+        None if examples.attention_mask is None else torch.from_numpy(examples.attention_mask),
+        None if examples.labels is None else torch.from_numpy(examples.labels),
+    )
+
+
+def _train_members(jobs: list[TrainingJob]) -> None:
+    """Trains members in descending order of step count, so that those with steps left are always a prefix."""
+    options, trainer = _state.options, _state.trainer
+    starts = torch.empty(len(jobs), trainer.layout.parameter_count)
+    for job, start in zip(jobs, starts, strict=True):
+        read_tensor(job.start_path, start)
+    adapters = starts.to(trainer.device, copy=True)
+    shared_vectors = [_state.optimizer_vectors[job.member.index] for job in jobs]
+    vectors = [vector.to(trainer.device) for vector in shared_vectors]
+    generators = [np.random.default_rng([options.seed, job.member.index, job.round]) for job in jobs]
+
+    for step in range(jobs[0].member.step_count):
+        rows = [
+            generator.integers(job.member.rows.start, job.member.rows.stop, options.batch_size)
+            for job, generator in zip(jobs, generators, strict=True)
+            if step < job.member.step_count
+        ]
+        batch = _create_batch(_state.dataset.train.select_rows(np.concatenate(rows)))
+        states = [OptimizerState.from_vector(vector) for vector in vectors[: len(rows)]]
+        trainer.run_step(adapters[: len(rows)], states, batch, jobs[0].learning_rate)
+
+    deltas = adapters.cpu().sub_(starts)
+    for index, job in enumerate(jobs):
+        shared_vectors[index].copy_(vectors[index])  # Does nothing on the CPU, where both are the same tensor.
+        if job.attack:
+            apply_attack(job.attack, deltas[index], options.seed, int(generators[index].integers(2**63)))
+        write_tensor(job.result_path, deltas[index])
+
+
+def _evaluate_examples(adapter_path: Path, examples: Examples) -> np.ndarray:
+    trainer = _state.trainer
+    adapter = read_tensor(adapter_path, torch.empty(trainer.layout.parameter_count)).to(trainer.device)
+    return trainer.evaluate_batch(adapter, _create_batch(examples)).numpy()
