@@ -4,6 +4,8 @@ import "github.com/spf13/cobra"
 
 func newMemberCommand() *cobra.Command {
 	command := newGroupCommand("member", "Manage members (operator), or join and take part (member)")
-	command.AddCommand()
+	command.AddCommand(newMemberJoinCommand(), newMemberAgentCommand(), newMemberCheckCommand(), newMemberStatusCommand(), newMemberRotateKeyCommand())
+	command.AddCommand(newMemberInviteCommand(), newMemberListCommand())
+	command.AddCommand(newMemberChangeCommands()...)
 	return command
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/member"
+)
+
+const memberDirectoryVariable = "SPARSEMERGE_MEMBER_DIRECTORY"
+
+// addMemberDirectoryFlag adds --directory to a command that runs at a member.
+func addMemberDirectoryFlag(command *cobra.Command) *string {
+	return command.Flags().String("directory", cmp.Or(os.Getenv(memberDirectoryVariable), "member"),
+		"the member's `directory`, with its key and residual; $"+memberDirectoryVariable+" sets the default")
+}
+
+func newMemberAgentCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Run the agent between this member's trainer and the cluster",
+		Long: `Run the agent between this member's trainer and the cluster.
+
+The agent downloads and verifies versions, keeps the residual, and signs and uploads updates. It retries through
+outages and may be killed at any time. The trainer starts an agent itself unless one is running.
+
+It runs until interrupted, and exits with code 4 once the member is revoked. One directory admits one agent.`,
+		Example: "  sparsemerge member agent --directory /var/lib/sparsemerge/member",
+		Args:    cobra.NoArgs,
+	}
+	directory := addMemberDirectoryFlag(command)
+	exitsWithStdin := command.Flags().Bool("exit-with-stdin", false, "exit when standard input closes, as it does when the parent process dies")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx := command.Context()
+		if *exitsWithStdin {
+			ctx = withStdinCancellation(ctx)
+		}
+		return member.RunAgent(ctx, member.AgentOptions{Directory: *directory, Logger: slog.Default()})
+	}
+	return command
+}

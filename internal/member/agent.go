@@ -1,0 +1,216 @@
+package member
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/durable"
+)
+
+// AgentOptions configure RunAgent.
+type AgentOptions struct {
+	Directory string
+	Logger    *slog.Logger
+	// OnStep, if set, is called before and after each durable step with the step's name. Crash tests kill the process in it.
+	OnStep func(name string)
+}
+
+// agent has three activities: watchView follows the cluster's view, followCluster reacts to it, and the socket's
+// handlers issue tasks and accept deltas. None of them holds transitionMutex during a network call.
+type agent struct {
+	directory, tensorDirectory string
+	config                     Config
+	key                        ed25519.PrivateKey
+	cluster                    *client.Client
+	logger                     *slog.Logger
+	onStep                     func(name string)
+	stop                       context.CancelCauseFunc
+
+	// transitionMutex serializes every sequence of reading the state and committing its successor.
+	transitionMutex sync.Mutex
+	state           atomic.Pointer[state]
+	// preparedTask is the task whose files this process has written, and taskTime is when. Both need transitionMutex.
+	preparedTask *issuedTask
+	startPath    string
+	taskTime     time.Time
+
+	view atomic.Pointer[timedView]
+	// verifiedVersion is the held version once this process has verified its file.
+	verifiedVersion atomic.Pointer[heldVersion]
+	changes         broadcaster
+
+	bytesSent, bytesReceived         atomic.Int64
+	downloadDuration, uploadDuration atomic.Int64 // of the latest transfers, as time.Duration
+	lastError                        atomic.Pointer[string]
+	warningLimiter                   rate.Sometimes
+}
+
+// RunAgent serves the trainer of a member directory until ctx ends, the member is revoked or the state cannot be stored.
+func RunAgent(ctx context.Context, options AgentOptions) error {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return err
+	}
+	if _, err := LoadConfig(directory); err != nil {
+		return err
+	}
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	agentContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	a := &agent{
+		directory: directory, tensorDirectory: filepath.Join(directory, tensorDirectoryName), logger: options.Logger,
+		onStep: options.OnStep, stop: stop, warningLimiter: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	if a.onStep == nil {
+		a.onStep = func(string) {}
+	}
+	if err := a.open(); err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	group.Go(func() { a.watchView(agentContext) })
+	group.Go(func() { a.followCluster(agentContext) })
+	stop(a.serve(agentContext))
+	group.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(agentContext)
+}
+
+// open loads the identity and the state, and deletes the files of interrupted steps.
+func (a *agent) open() (err error) {
+	if a.config, a.key, err = loadIdentity(a.directory); err != nil {
+		return err
+	}
+	if a.cluster, err = a.config.newClient(a.key, clientOptions{dialContext: a.dialCounted, onFailure: func(address string, err error) {
+		a.reportError(fmt.Errorf("%s: %w", address, err))
+	}}); err != nil {
+		return err
+	}
+	if err := errors.Join(durable.RemoveTemporaries(a.directory), durable.MakeDirectory(a.tensorDirectory)); err != nil {
+		return err
+	}
+	if _, err := createDatabase(a.directory, state{IsRecreated: true}); err != nil {
+		return err
+	}
+	// A restored copy may have wider permissions.
+	for name, mode := range map[string]os.FileMode{KeyFileName: 0o600, databaseFileName: 0o600, tensorDirectoryName: 0o700} {
+		if err := os.Chmod(filepath.Join(a.directory, name), mode); err != nil {
+			return err
+		}
+	}
+	current, err := readState(a.directory)
+	if err != nil {
+		return fmt.Errorf("%w; if the file is damaged, move it away, and the agent declares the residual lost and continues", err)
+	}
+	// A process that was killed inside a commit leaves a state that is readable but not yet durable.
+	if err := syncFile(filepath.Join(a.directory, databaseFileName)); err != nil {
+		return err
+	}
+	a.state.Store(current)
+	a.bytesSent.Store(current.BytesSent)
+	a.bytesReceived.Store(current.BytesReceived)
+	entries, err := os.ReadDir(a.tensorDirectory)
+	for _, entry := range entries {
+		if !slices.Contains(current.Run.listFiles(), entry.Name()) {
+			removeFile(filepath.Join(a.tensorDirectory, entry.Name()))
+		}
+	}
+	return err
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// commit makes next the durable state, then deletes the files that only the previous state refers to.
+// The caller holds transitionMutex.
+func (a *agent) commit(step string, next state, records ...LedgerRecord) error {
+	previous := a.state.Load()
+	next.BytesSent, next.BytesReceived = a.bytesSent.Load(), a.bytesReceived.Load()
+	a.onStep(step + ".before_commit")
+	if err := writeState(a.directory, previous, &next, records); err != nil {
+		// A full disk fails a transaction before its commit point. After any other failure the outcome is unknown,
+		// and only a restart reads it.
+		if !errors.Is(err, syscall.ENOSPC) {
+			a.stop(err)
+		}
+		return err
+	}
+	a.onStep(step + ".after_commit")
+	a.state.Store(&next)
+	for _, name := range previous.Run.listFiles() {
+		if !slices.Contains(next.Run.listFiles(), name) {
+			removeFile(filepath.Join(a.tensorDirectory, name))
+		}
+	}
+	a.changes.notify()
+	return nil
+}
+
+// changeState commits the result of change, which receives a copy of the current state.
+func (a *agent) changeState(step string, change func(next *state) []LedgerRecord) error {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	next := *a.state.Load()
+	records := change(&next)
+	return a.commit(step, next, records...)
+}
+
+func (a *agent) getPath(run *runState, kind fileKind, number uint64) string {
+	return filepath.Join(a.tensorDirectory, run.getFileName(kind, number))
+}
+
+// reportError shows a failure that the agent retries in the status and, at a limited rate, in the log.
+func (a *agent) reportError(err error) {
+	message := explainError(err).Error()
+	a.lastError.Store(&message)
+	a.warningLimiter.Do(func() { a.logger.Warn("retrying after a failure", "error", message) })
+}
+
+// broadcaster wakes every goroutine that subscribed before a change.
+type broadcaster struct {
+	mutex   sync.Mutex
+	channel chan struct{}
+}
+
+// subscribe returns a channel that the next notify closes. Call it before reading what may change.
+func (b *broadcaster) subscribe() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.channel == nil {
+		b.channel = make(chan struct{})
+	}
+	return b.channel
+}
+
+func (b *broadcaster) notify() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.channel != nil {
+		close(b.channel)
+		b.channel = nil
+	}
+}

@@ -1,0 +1,169 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/protocol"
+)
+
+// Severity grades a Finding.
+type Severity string
+
+// Severities.
+const (
+	SeverityOK      Severity = "ok"
+	SeverityWarning Severity = "warning" // the member can take part
+	SeverityFailure Severity = "failure" // the member cannot take part, or not safely
+)
+
+// Finding is the result of one preflight check.
+type Finding struct {
+	Check    string   `json:"check"`
+	Severity Severity `json:"severity"`
+	Detail   string   `json:"detail"`
+	Fix      string   `json:"fix,omitempty"`
+}
+
+const (
+	// peakVectorCount is two residuals, three versions, the start and the trainer's delta.
+	peakVectorCount   = 7
+	reservedDiskBytes = 64 << 20
+	checkAttemptLimit = 2
+)
+
+// Check finds what would keep the member from taking part. It changes nothing, and works while the agent runs.
+func Check(ctx context.Context, directory string) []Finding {
+	loaded, key, err := loadIdentity(directory)
+	var cluster *client.Client
+	if err == nil {
+		cluster, err = loaded.newClient(key, clientOptions{})
+	}
+	if err != nil {
+		return []Finding{{Check: "identity", Severity: SeverityFailure, Detail: err.Error()}}
+	}
+	findings := []Finding{{Check: "identity", Severity: SeverityOK, Detail: fmt.Sprintf("member %d, %s", loaded.Member, loaded.Name)}, checkPermissions(directory)}
+
+	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
+	var group sync.WaitGroup
+	for index, address := range loaded.Coordinators {
+		group.Go(func() { views[index], failures[index] = cluster.SelectReplica(address, checkAttemptLimit).GetView(ctx, "") })
+	}
+	group.Wait()
+	answerIndex := slices.IndexFunc(failures, isAnswer)
+	for index, address := range loaded.Coordinators {
+		finding := Finding{Check: "coordinator " + address, Severity: SeverityOK, Detail: "reachable, with a certificate of the pinned cluster"}
+		if err := failures[index]; !isAnswer(err) {
+			finding.Severity, finding.Detail, finding.Fix = SeverityWarning, err.Error(), suggestFix(err)
+			if answerIndex < 0 {
+				finding.Severity = SeverityFailure
+			}
+		}
+		findings = append(findings, finding)
+	}
+	if answerIndex < 0 {
+		return append(findings, checkDisk(directory, 0))
+	}
+	view := views[answerIndex]
+	findings = append(findings, checkMembership(view, failures[answerIndex]))
+	parameterCount := 0
+	if !view.Run.IsZero() {
+		specification, _, err := cluster.SelectReplica(loaded.Coordinators[answerIndex], checkAttemptLimit).GetSpecification(ctx, view.Run)
+		parameterCount = specification.ParameterCount
+		finding := Finding{Check: "run", Severity: SeverityOK, Detail: fmt.Sprintf("%s at version %d, %d parameters", view.RunState, view.Version, parameterCount)}
+		if err != nil {
+			finding = Finding{Check: "run", Severity: SeverityFailure, Detail: err.Error(), Fix: suggestFix(err)}
+		}
+		findings = append(findings, finding)
+	}
+	return append(findings, checkState(directory, view), checkDisk(directory, parameterCount))
+}
+
+// isAnswer reports whether a coordinator completed a request, if only with a conclusive refusal.
+func isAnswer(err error) bool {
+	code := protocol.GetCode(err)
+	return err == nil || (code != "" && !code.IsRetryable())
+}
+
+func checkMembership(view client.View, err error) Finding {
+	switch {
+	case err != nil:
+		return Finding{Check: "membership", Severity: SeverityFailure, Detail: err.Error(), Fix: suggestFix(err)}
+	case view.Member.State == protocol.MemberSuspended:
+		return Finding{
+			Check: "membership", Severity: SeverityFailure, Detail: "this member is suspended, and is left out of rounds",
+			Fix: "ask the operator for the reason and to run `sparsemerge member reinstate`",
+		}
+	}
+	return Finding{Check: "membership", Severity: SeverityOK, Detail: string(view.Member.State)}
+}
+
+func checkPermissions(directory string) Finding {
+	for _, name := range []string{KeyFileName, databaseFileName, tensorDirectoryName} {
+		path := filepath.Join(directory, name)
+		if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+			return Finding{
+				Check: "permissions", Severity: SeverityFailure, Detail: fmt.Sprintf("%s has mode %#o, so other users have access", path, info.Mode().Perm()),
+				Fix: fmt.Sprintf("run `chmod -R go-rwx %q`", directory),
+			}
+		}
+	}
+	return Finding{Check: "permissions", Severity: SeverityOK, Detail: "only the owner can read the key and the residual"}
+}
+
+// checkState reads the state after the view, so that a running agent's progress is not mistaken for a rollback.
+func checkState(directory string, view client.View) Finding {
+	const lossFix = "start the agent, which declares the residual lost, reports that to the operator and continues"
+	current, err := readState(directory)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Finding{Check: "state", Severity: SeverityWarning, Detail: databaseFileName + " is missing", Fix: lossFix}
+	case err != nil:
+		return Finding{Check: "state", Severity: SeverityFailure, Detail: err.Error(), Fix: "if the file is damaged, move it away and " + lossFix}
+	}
+	if current.Run.ID != view.Run {
+		current = new(state)
+	}
+	if current.isBehind(&timedView{View: view}) {
+		return Finding{Check: "state", Severity: SeverityWarning, Fix: lossFix, Detail: fmt.Sprintf(
+			"the directory is an old copy: its last saved round is %d, but the cluster's record is %d", current.Run.LastSavedRound, view.Member.LastSavedRound)}
+	}
+	return Finding{Check: "state", Severity: SeverityOK, Detail: fmt.Sprintf("%d deltas accepted in the current run", current.Run.AcceptedSequence)}
+}
+
+func checkDisk(directory string, parameterCount int) Finding {
+	var system unix.Statfs_t
+	if err := unix.Statfs(directory, &system); err != nil {
+		return Finding{Check: "disk", Severity: SeverityFailure, Detail: fmt.Sprintf("statfs %s: %v", directory, err)}
+	}
+	requiredBytes := peakVectorCount * 4 * int64(parameterCount)
+	entries, _ := os.ReadDir(filepath.Join(directory, tensorDirectoryName)) // It is absent until the agent first runs.
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			requiredBytes -= info.Size()
+		}
+	}
+	requiredBytes = max(0, requiredBytes) + reservedDiskBytes
+	freeBytes := int64(system.Bavail) * int64(system.Bsize) //nolint:unconvert // The type of Bsize depends on the system.
+	finding := Finding{Check: "disk", Severity: SeverityOK, Detail: fmt.Sprintf("%d MB free, %d MB needed", freeBytes/1e6, requiredBytes/1e6)}
+	if freeBytes < requiredBytes {
+		finding.Severity = SeverityFailure
+		finding.Fix = fmt.Sprintf("free %d MB, or stop the agent and move %s to a larger disk", (requiredBytes-freeBytes)/1e6+1, directory)
+	}
+	return finding
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstError := os.Stat(firstPath)
+	second, secondError := os.Stat(secondPath)
+	return firstError == nil && secondError == nil && os.SameFile(first, second)
+}

@@ -1,0 +1,179 @@
+// Package member implements a member's side of the protocol: enrolment, and the agent that stands between the trainer
+// and the cluster. The agent owns the residual, the outbox and the verified versions in one member directory.
+package member
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/durable"
+	"sparsemerge/internal/identity"
+)
+
+// File names in a member directory. ConfigFileName and KeyFileName are the member's identity.
+const (
+	ConfigFileName = "member.toml"
+	KeyFileName    = "member.key"
+
+	// pendingKeyFileName holds a new key from before the cluster learns it until the cluster has confirmed it.
+	pendingKeyFileName  = "member.key.pending"
+	databaseFileName    = "state.db"
+	addressFileName     = "agent.address"
+	tensorDirectoryName = "tensors"
+)
+
+// formatVersion is the version of the configuration file, the state database and the tensor files.
+const formatVersion = 1
+
+// Config is the content of ConfigFileName.
+type Config struct {
+	FormatVersion int           `toml:"format_version"`
+	Member        uint32        `toml:"member"`
+	Name          string        `toml:"name"`
+	Coordinators  []string      `toml:"coordinators" comment:"The agent keeps this list up to date."`
+	Proxy         string        `toml:"proxy"        comment:"URL of an HTTP CONNECT proxy. If empty, HTTPS_PROXY and NO_PROXY apply."`
+	Authority     digest.Digest `toml:"authority"    comment:"The cluster's identity, pinned by the invitation."`
+	ClusterKey    PublicKey     `toml:"cluster_key"`
+}
+
+// PublicKey is an Ed25519 public key whose text form is hexadecimal.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PublicKey) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(k) {
+		return fmt.Errorf("key %.80q is not %d hexadecimal digits", text, 2*len(k))
+	}
+	*k = PublicKey(decoded)
+	return nil
+}
+
+// ErrNotJoined reports a directory without a completed enrolment.
+var ErrNotJoined = errors.New("not a member directory; run `sparsemerge member join INVITATION` first, or correct --directory")
+
+// LoadConfig reads the configuration of a member directory.
+func LoadConfig(directory string) (Config, error) {
+	var loaded Config
+	path := filepath.Join(directory, ConfigFileName)
+	switch err := config.ReadTOML(path, &loaded); {
+	case errors.Is(err, fs.ErrNotExist):
+		return loaded, fmt.Errorf("%s: %w", directory, ErrNotJoined)
+	case err != nil:
+		return loaded, err
+	case loaded.FormatVersion != formatVersion:
+		return loaded, fmt.Errorf("%s: format_version is %d, but this release reads only %d", path, loaded.FormatVersion, formatVersion)
+	case len(loaded.Coordinators) == 0:
+		return loaded, fmt.Errorf("%s: coordinators is empty, expected a list of host:port", path)
+	}
+	if err := checkProxy(loaded.Proxy); err != nil {
+		return loaded, fmt.Errorf("%s: %w", path, err)
+	}
+	return loaded, nil
+}
+
+// checkProxy does not quote the URL in its error, because the URL may contain a password.
+func checkProxy(proxy string) error {
+	if proxy == "" {
+		return nil
+	}
+	if parsed, err := url.Parse(proxy); err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "socks5"}, parsed.Scheme) {
+		return errors.New("proxy is not a URL of the form http://[user:password@]host:port or socks5://host:port")
+	}
+	return nil
+}
+
+func (c Config) save(directory string) error {
+	content, err := toml.Marshal(c)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", ConfigFileName, err)
+	}
+	return durable.WriteFile(filepath.Join(directory, ConfigFileName), content)
+}
+
+// clientOptions adjust a client. The zero value retries until the context ends.
+type clientOptions struct {
+	attemptLimit int
+	onFailure    func(address string, err error)
+	dialContext  func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*client.Client, error) {
+	tlsConfig, err := identity.NewMemberTLS(key, c.Authority)
+	if err != nil {
+		return nil, err
+	}
+	transport := client.TransportOptions{Proxy: c.Proxy, UseEnvironmentProxy: true, DialContext: options.dialContext}
+	return client.New(client.Config{
+		HTTP: client.NewHTTPClient(tlsConfig, transport), Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
+		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure,
+	}), nil
+}
+
+// NewClient returns a client with the identity in a member directory. It does not lock the directory.
+func NewClient(directory string) (*client.Client, error) {
+	loaded, key, err := loadIdentity(directory)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.newClient(key, clientOptions{})
+}
+
+func loadIdentity(directory string) (Config, ed25519.PrivateKey, error) {
+	loaded, err := LoadConfig(directory)
+	if err != nil {
+		return loaded, nil, err
+	}
+	key, err := readKey(filepath.Join(directory, KeyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; repeat `sparsemerge member join`, with a new invitation if the key is lost", err)
+	}
+	return loaded, key, err
+}
+
+func readKey(path string) (ed25519.PrivateKey, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(content); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // A failure leaves parsed nil.
+		if key, isEd25519 := parsed.(ed25519.PrivateKey); isEd25519 {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM form; restore it from a backup, "+
+		"or delete it and join with a new invitation", path)
+}
+
+// lockDirectory excludes every other agent and every command that changes the directory.
+func lockDirectory(directory string) (io.Closer, error) {
+	lock, err := durable.LockDirectory(directory)
+	switch {
+	case errors.Is(err, durable.ErrLocked):
+		return nil, fmt.Errorf("%w; stop the agent or trainer that uses it, or give each member its own directory", err)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s: %w", directory, ErrNotJoined)
+	}
+	return lock, err
+}

@@ -1,0 +1,133 @@
+package member
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"sparsemerge/internal/durable"
+)
+
+// The database is opened for each transaction, so that other processes can read it while the agent runs.
+var (
+	stateBucket  = []byte("state")
+	updateBucket = []byte("update") // separate, so that a commit that keeps the update does not rewrite its pages
+	ledgerBucket = []byte("ledger")
+	currentKey   = []byte("current")
+	formatKey    = []byte("format_version")
+)
+
+const databaseLockTimeout = 30 * time.Second
+
+// createDatabase atomically creates the database with an initial state, unless it exists.
+func createDatabase(directory string, initial state) (isCreated bool, err error) {
+	path := filepath.Join(directory, databaseFileName)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	file, err := durable.CreateTemporary(directory)
+	if err != nil {
+		return false, err
+	}
+	defer file.Discard()
+	err = runTransaction(file.Name(), true, func(transaction *bbolt.Tx) error {
+		for _, name := range [][]byte{stateBucket, updateBucket, ledgerBucket} {
+			if _, err := transaction.CreateBucket(name); err != nil {
+				return err
+			}
+		}
+		bucket := transaction.Bucket(stateBucket)
+		return errors.Join(bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))), putJSON(bucket, currentKey, initial))
+	})
+	if err == nil {
+		err = file.Rename(path)
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, durable.SyncDirectory(directory)
+}
+
+func runTransaction(path string, isWritable bool, run func(*bbolt.Tx) error) error {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
+		ReadOnly: !isWritable, Timeout: databaseLockTimeout,
+		OpenFile: func(name string, flags int, mode os.FileMode) (*os.File, error) {
+			return os.OpenFile(name, flags&^os.O_CREATE, mode)
+		},
+	})
+	if err == nil {
+		if isWritable {
+			err = database.Update(run)
+		} else {
+			err = database.View(run)
+		}
+		err = errors.Join(err, database.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("state database %s: %w", path, err)
+	}
+	return nil
+}
+
+// readDatabase passes the committed state to read, which may use the transaction to read more.
+func readDatabase(directory string, read func(current *state, transaction *bbolt.Tx) error) error {
+	return runTransaction(filepath.Join(directory, databaseFileName), false, func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(stateBucket)
+		if bucket == nil {
+			return errors.New("the file is not a member's state database")
+		}
+		if version := string(bucket.Get(formatKey)); version != strconv.Itoa(formatVersion) {
+			return fmt.Errorf("format_version is %q, but this release reads only %d", version, formatVersion)
+		}
+		current := new(state)
+		if err := json.Unmarshal(bucket.Get(currentKey), current); err != nil {
+			return err
+		}
+		if current.Run.Update != nil {
+			current.Run.Update.content = slices.Clone(transaction.Bucket(updateBucket).Get(currentKey))
+		}
+		return read(current, transaction)
+	})
+}
+
+func readState(directory string) (result *state, err error) {
+	err = readDatabase(directory, func(current *state, _ *bbolt.Tx) error {
+		result = current
+		return nil
+	})
+	return result, err
+}
+
+// writeState atomically and durably replaces previous with next and appends records to the ledger.
+func writeState(directory string, previous, next *state, records []LedgerRecord) error {
+	return runTransaction(filepath.Join(directory, databaseFileName), true, func(transaction *bbolt.Tx) error {
+		err := putJSON(transaction.Bucket(stateBucket), currentKey, next)
+		if update := next.Run.Update; update != nil && (previous.Run.Update == nil || previous.Run.Update.Digest != update.Digest) {
+			err = errors.Join(err, transaction.Bucket(updateBucket).Put(currentKey, update.content))
+		}
+		ledger := transaction.Bucket(ledgerBucket)
+		ledger.FillPercent = 1 // Keys only increase.
+		for _, record := range records {
+			number, sequenceError := ledger.NextSequence()
+			err = errors.Join(err, sequenceError, putJSON(ledger, binary.BigEndian.AppendUint64(nil, number), record))
+		}
+		return err
+	})
+}
+
+func putJSON(bucket *bbolt.Bucket, key []byte, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(key, content)
+}

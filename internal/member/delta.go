@@ -1,0 +1,168 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/codec"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/durable"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/sparsify"
+)
+
+// DeltaRequest hands over the file at a task's ResultPath.
+type DeltaRequest struct {
+	Run       protocol.RunID `json:"run_id"`
+	Round     uint32         `json:"round"`
+	Sequence  uint64         `json:"sequence"`
+	StepCount int            `json:"step_count"`
+}
+
+// DeltaResponse confirms that the delta is durable in the residual.
+type DeltaResponse struct {
+	AcceptedSequence uint64 `json:"accepted_sequence"`
+}
+
+// acceptDelta adds a delta to the residual exactly once. Unless its round has closed, the same commit fills the outbox.
+func (a *agent) acceptDelta(request DeltaRequest) error {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	run := &a.state.Load().Run
+	if request.Run == run.ID && request.Sequence >= 1 && request.Sequence <= run.AcceptedSequence {
+		removeFile(a.getPath(run, kindDelta, request.Sequence)) // A restarted trainer may have written it again.
+		return nil
+	}
+	task := run.getOpenTask()
+	if request.Run != run.ID || task == nil || request.Sequence != task.Sequence || request.Round != task.Descriptor.Round {
+		return protocol.Refuse(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
+			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
+	}
+	delta, err := openDelta(a.getPath(run, kindDelta, task.Sequence), run.ParameterCount)
+	if err != nil {
+		return err
+	}
+	defer func() { go func() { _ = delta.Close() }() }() // Closing the deleted file frees its pages, which takes time.
+	values, release, err := allocateVector(run.ParameterCount)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	startTime := time.Now()
+	var residual *residualFile
+	var update *createdUpdate
+	if err := a.useResidual(func(run *runState, reader *residualReader) (err error) {
+		residual, update, err = a.writeResidual(run, reader, delta, values)
+		return err
+	}); errors.Is(err, sparsify.ErrNotFinite) {
+		return protocol.Refuse(protocol.CodeMalformed, "%v; the residual is unchanged", err)
+	} else if err != nil {
+		return err
+	}
+
+	next, plan := *a.state.Load(), task.Descriptor.Plan
+	next.Run.AcceptedSequence, next.Run.Residual, next.Run.Update = task.Sequence, residual, update
+	record := LedgerRecord{
+		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
+		Decay: plan.Decay, Gain: plan.Gain * plan.Anneal,
+	}
+	if update != nil {
+		record.Update, record.LevelValue = update.Digest, update.LevelValue
+	} else {
+		next.Run.MissedCount++
+	}
+	if err := a.commit("delta", next, record); err != nil {
+		return err
+	}
+	a.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "is_late", update == nil, "seconds", time.Since(startTime).Seconds())
+	return nil
+}
+
+func openDelta(path string, parameterCount int) (*os.File, error) {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, protocol.Refuse(protocol.CodeMalformed, "result_path %s does not exist", path)
+	case err != nil:
+		return nil, err
+	case info.Size() != 4*int64(parameterCount):
+		return nil, protocol.Refuse(protocol.CodeMalformed, "result_path %s has %d bytes, expected %d (%d float32 values)",
+			path, info.Size(), 4*parameterCount, parameterCount)
+	}
+	return os.Open(path)
+}
+
+// writeResidual computes the open task's residual in values and makes its file durable. The disk is the bottleneck,
+// so it receives each chunk as soon as that is computed, and the update is built during the fsync.
+func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os.File, values []float32) (*residualFile, *createdUpdate, error) {
+	file, err := durable.CreateTemporary(a.tensorDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Discard()
+	residual := &residualFile{Sequence: run.Task.Sequence, Checksums: make([]uint32, countChunks(len(values)))}
+	err = processChunks(len(values), func(start int, deltaValues, _ []float32) error {
+		chunk := values[start : start+len(deltaValues)]
+		if err := errors.Join(previous.readChunk(chunk, start), readValues(delta, deltaValues, start)); err != nil {
+			return err
+		}
+		if err := sparsify.Accumulate(chunk, deltaValues, run.Task.Descriptor.Plan); err != nil {
+			return err
+		}
+		residual.Checksums[start/chunkLength] = computeChecksum(chunk)
+		defer startWriteback(file.File, start, len(chunk))
+		return writeValues(file.File, chunk, start)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	a.onStep("delta.before_sync")
+	var group errgroup.Group
+	group.Go(func() error {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		if err := file.Rename(a.getPath(run, kindResidual, residual.Sequence)); err != nil {
+			return err
+		}
+		return durable.SyncDirectory(a.tensorDirectory)
+	})
+	update, err := a.createUpdate(run, values)
+	return residual, update, errors.Join(err, group.Wait())
+}
+
+// createUpdate returns the signed update for the open task's round, or nil if that round is known to have closed.
+func (a *agent) createUpdate(run *runState, residual []float32) (*createdUpdate, error) {
+	descriptor, weight := run.Task.Descriptor, run.Task.Weight
+	if view := a.view.Load(); view != nil && (view.Run != run.ID || view.Version != descriptor.BaseVersion || !view.RoundOpen) {
+		return nil, nil //nolint:nilnil // No update is a regular result.
+	}
+	partitioning, err := codec.NewPartitioning(run.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(uint64(run.Member), uint64(descriptor.Round)))
+	built, err := sparsify.BuildUpdate(partitioning, residual, descriptor.Plan, weight, random)
+	if err != nil {
+		return nil, fmt.Errorf("build the update of round %d: %w", descriptor.Round, err)
+	}
+	trainingSeconds := descriptor.TrainingSeconds
+	if a.preparedTask == run.Task {
+		trainingSeconds = time.Since(a.taskTime).Seconds()
+	}
+	content, err := protocol.SignUpdate(a.key, protocol.UpdateHeader{
+		Run: run.ID, Member: run.Member, Round: descriptor.Round, PreviousRound: run.LastSavedRound, Weight: weight,
+		Magnitude: built.Magnitude, Norm: built.Norm,
+		CycleSeconds: float32(trainingSeconds + time.Duration(a.downloadDuration.Load()+a.uploadDuration.Load()).Seconds()),
+	}, built.Payload)
+	return &createdUpdate{
+		Round: descriptor.Round, Digest: digest.Compute(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight), content: content,
+	}, err
+}

@@ -1,0 +1,214 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/durable"
+	"sparsemerge/internal/protocol"
+)
+
+const (
+	initialRetryInterval = 250 * time.Millisecond
+	maximumRetryInterval = 30 * time.Second
+	viewRetryInterval    = 5 * time.Second
+)
+
+// timedView is a view and the monotonic time of its arrival, from which its durations count.
+type timedView struct {
+	client.View
+	arrival time.Time
+}
+
+// getRemainder returns what is left of one of the view's durations.
+func (v *timedView) getRemainder(seconds float64) time.Duration {
+	return max(0, time.Duration(seconds*float64(time.Second))-time.Since(v.arrival))
+}
+
+// watchView keeps a.view current until ctx ends or the member is revoked.
+func (a *agent) watchView(ctx context.Context) {
+	for tag := ""; ctx.Err() == nil; {
+		view, err := a.cluster.GetView(ctx, tag)
+		if err == nil {
+			err = a.publishView(view)
+		}
+		if tag = view.Tag; err == nil || ctx.Err() != nil {
+			continue
+		}
+		if protocol.GetCode(err) == protocol.CodeRevoked {
+			a.stop(explainError(err))
+			return
+		}
+		a.reportError(err)
+		tag = ""
+		select {
+		case <-time.After(viewRetryInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *agent) publishView(view client.View) error {
+	previous := a.view.Swap(&timedView{View: view, arrival: time.Now()})
+	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
+		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
+	}
+	a.changes.notify()
+	if len(view.Coordinators) == 0 || slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
+		return nil
+	}
+	a.cluster.SetCoordinators(view.Coordinators)
+	stored, err := LoadConfig(a.directory) // Reading it again keeps the user's edits.
+	if err != nil {
+		return err
+	}
+	stored.Coordinators = view.Coordinators
+	return stored.save(a.directory)
+}
+
+// followCluster brings the state in line with the view after each change of either.
+func (a *agent) followCluster(ctx context.Context) {
+	retryInterval := initialRetryInterval
+	for {
+		changed := a.changes.subscribe()
+		var wakeUp <-chan time.Time
+		if view := a.view.Load(); view != nil {
+			hold := view.getRemainder(view.Member.HoldSeconds)
+			if err := a.applyView(ctx, view); err == nil {
+				a.lastError.Store(nil)
+				if retryInterval = initialRetryInterval; hold > 0 {
+					wakeUp = time.After(view.getRemainder(view.Member.HoldSeconds))
+				}
+			} else if ctx.Err() == nil {
+				a.reportError(err)
+				wakeUp, retryInterval = time.After(retryInterval), min(2*retryInterval, maximumRetryInterval)
+			}
+		}
+		select {
+		case <-changed:
+		case <-wakeUp:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// applyView takes every step that view makes possible. Each step is skipped when it has nothing to do.
+func (a *agent) applyView(ctx context.Context, view *timedView) error {
+	if view.Run.IsZero() {
+		if a.state.Load().IsRecreated { // Without a run, the missing database held nothing.
+			return a.changeState("run", func(next *state) []LedgerRecord { next.IsRecreated = false; return nil })
+		}
+		return nil
+	}
+	if err := a.enterRun(ctx, view); err != nil {
+		return err
+	}
+	if held := a.state.Load().Run.Version; held != nil && (view.Version < held.Number || (view.Version == held.Number && view.Manifest != held.Manifest)) {
+		return fmt.Errorf("the cluster offers version %d with manifest %s, but this member has verified version %d with manifest %s; "+
+			"tell the operator that the cluster was rolled back", view.Version, view.Manifest, held.Number, held.Manifest)
+	}
+	// A refused upload does not stop the later steps: the round's manifest resolves the outbox.
+	uploadError := a.uploadOutbox(ctx, view)
+	source := &manifestCache{Client: a.cluster}
+	if err := a.resolveOutbox(ctx, source, view); err != nil {
+		return err
+	}
+	if err := a.detectLoss(view); err != nil {
+		return err
+	}
+	return errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeVersion(ctx, source, view))
+}
+
+// enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
+func (a *agent) enterRun(ctx context.Context, view *timedView) error {
+	current := a.state.Load()
+	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
+		return nil
+	}
+	if slices.Contains(current.RetiredRuns, view.Run) {
+		return fmt.Errorf("the cluster offers run %s, which this member has already left for a later run; "+
+			"tell the operator that the cluster was rolled back", view.Run)
+	}
+	if outbox := current.Run.getOutbox(); outbox != nil {
+		// A conclusive refusal means that the cluster no longer has that round.
+		if err := a.resolveByManifest(ctx, a.cluster, outbox); err != nil && protocol.GetCode(err) == "" {
+			return err
+		}
+	}
+	run := runState{ID: view.Run, Member: view.Member.ID}
+	var err error
+	if run.ParameterCount, err = a.storeSpecification(ctx, &run); err != nil {
+		return err
+	}
+	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
+	return a.changeState("run", func(next *state) (records []LedgerRecord) {
+		if previous := next.Run.ID; !previous.IsZero() {
+			records = append(records, LedgerRecord{Event: EventRetired, Run: previous})
+			if previous != run.ID {
+				next.RetiredRuns = append(slices.Clone(next.RetiredRuns), previous)
+			}
+		}
+		next.Run = run
+		return records
+	})
+}
+
+func (a *agent) storeSpecification(ctx context.Context, run *runState) (parameterCount int, err error) {
+	specification, encoded, err := a.cluster.GetSpecification(ctx, run.ID)
+	if err != nil {
+		return 0, err
+	}
+	if specification.FormatVersion != protocol.SpecificationFormatVersion {
+		return 0, fmt.Errorf("the run's specification has format_version %d, but this release reads only %d; upgrade sparsemerge",
+			specification.FormatVersion, protocol.SpecificationFormatVersion)
+	}
+	return specification.ParameterCount, durable.WriteFile(filepath.Join(a.tensorDirectory, run.getSpecificationName()), encoded)
+}
+
+// isBehind reports whether the cluster has saved an update of this member that the state does not account for.
+func (s *state) isBehind(view *timedView) bool {
+	savedRound, outbox := view.Member.LastSavedRound, s.Run.getOutbox()
+	return savedRound > s.Run.LastSavedRound && (outbox == nil || outbox.Round != savedRound)
+}
+
+// detectLoss discards the residual of a rolled-back disk, because an unknown part of it has been merged.
+func (a *agent) detectLoss(view *timedView) error {
+	// The first test keeps a download from waiting for the mutex while a delta is being accepted.
+	if current := a.state.Load(); !current.IsRecreated && !current.isBehind(view) {
+		return nil
+	}
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	next := *a.state.Load()
+	reason := fmt.Sprintf("the member directory is an old copy: its last saved round is %d, but the cluster's record is %d",
+		next.Run.LastSavedRound, view.Member.LastSavedRound)
+	if next.IsRecreated {
+		reason = databaseFileName + " was missing"
+	} else if !next.isBehind(view) {
+		return nil
+	}
+	next.Run.Task = nil // Its delta may have been merged too.
+	return a.declareLoss(next, view.Member.LastSavedRound, reason)
+}
+
+func (a *agent) reportLoss(ctx context.Context) error {
+	run := a.state.Load().Run
+	if run.UnreportedLoss == nil {
+		return nil
+	}
+	if err := a.cluster.ReportStateLoss(ctx, run.ID, *run.UnreportedLoss); err != nil {
+		return fmt.Errorf("report state loss: %w", err)
+	}
+	return a.changeState("loss_report", func(next *state) []LedgerRecord {
+		if next.Run.UnreportedLoss == run.UnreportedLoss {
+			next.Run.UnreportedLoss = nil
+		}
+		return nil
+	})
+}

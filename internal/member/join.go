@@ -1,0 +1,161 @@
+package member
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"sparsemerge/internal/durable"
+	"sparsemerge/internal/protocol"
+)
+
+// Identity describes an enrolled member.
+type Identity struct {
+	Member    uint32    `json:"member"`
+	Name      string    `json:"name"`
+	PublicKey PublicKey `json:"public_key"`
+}
+
+func (c Config) getIdentity(key ed25519.PrivateKey) Identity {
+	return Identity{Member: c.Member, Name: c.Name, PublicKey: PublicKey(key[ed25519.SeedSize:])}
+}
+
+// Join enrols directory with an invitation. The key is generated here and stored before the cluster learns it, so Join
+// can be repeated after any failure. A directory whose key has stopped working keeps its residual and gets a new key.
+// An empty proxy keeps the directory's proxy setting.
+func Join(ctx context.Context, directory string, invitation protocol.Invitation, proxy string) (Identity, error) {
+	if err := checkProxy(proxy); err != nil {
+		return Identity{}, err
+	}
+	if err := durable.MakeDirectory(directory); err != nil {
+		return Identity{}, err
+	}
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer func() { _ = lock.Close() }()
+
+	joined, err := LoadConfig(directory)
+	isNew := errors.Is(err, ErrNotJoined)
+	if err != nil && !isNew {
+		return Identity{}, err
+	}
+	if !isNew && joined.ClusterKey != PublicKey(invitation.ClusterKey) {
+		return Identity{}, fmt.Errorf("%s belongs to member %q of another cluster; join with a new --directory", directory, joined.Name)
+	}
+	joined.FormatVersion, joined.Coordinators = formatVersion, invitation.Coordinators
+	joined.Authority, joined.ClusterKey = invitation.Authority, PublicKey(invitation.ClusterKey)
+	if proxy != "" {
+		joined.Proxy = proxy
+	}
+	key, isPending, err := selectEnrolmentKey(ctx, directory, joined)
+	if err != nil {
+		return Identity{}, err
+	}
+	cluster, err := joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit})
+	if err != nil {
+		return Identity{}, err
+	}
+	enrolment, err := cluster.Enrol(ctx, invitation.Token)
+	if err != nil {
+		return Identity{}, explainError(err)
+	}
+	joined.Member, joined.Name = enrolment.Member, enrolment.Name
+	if isNew {
+		if _, err := createDatabase(directory, state{}); err != nil {
+			return Identity{}, err
+		}
+	}
+	if err := joined.save(directory); err != nil {
+		return Identity{}, err
+	}
+	if isPending {
+		err = promotePendingKey(directory)
+	}
+	return joined.getIdentity(key), err
+}
+
+// commandAttemptLimit outlasts a leader election, and still reports an unreachable cluster within seconds.
+const commandAttemptLimit = 30
+
+// selectEnrolmentKey returns the directory's key while the cluster accepts it, so that a working key is never replaced.
+func selectEnrolmentKey(ctx context.Context, directory string, joined Config) (key ed25519.PrivateKey, isPending bool, err error) {
+	key, err = readKey(filepath.Join(directory, KeyFileName))
+	if err == nil {
+		err = probeKey(ctx, joined, key)
+	}
+	if code := protocol.GetCode(err); errors.Is(err, fs.ErrNotExist) || code == protocol.CodeUnauthenticated || code == protocol.CodeRevoked {
+		key, err = loadPendingKey(directory)
+		return key, true, err
+	}
+	return key, false, explainError(err)
+}
+
+// probeKey returns nil if the cluster accepts key.
+func probeKey(ctx context.Context, joined Config, key ed25519.PrivateKey) error {
+	cluster, err := joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit})
+	if err == nil {
+		_, err = cluster.GetView(ctx, "")
+	}
+	return err
+}
+
+// RotateKey replaces the member's key. It can be repeated after any failure, and then completes the same rotation.
+func RotateKey(ctx context.Context, directory string) (Identity, error) {
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer func() { _ = lock.Close() }()
+	joined, oldKey, err := loadIdentity(directory)
+	if err != nil {
+		return Identity{}, err
+	}
+	cluster, err := joined.newClient(oldKey, clientOptions{attemptLimit: commandAttemptLimit})
+	if err != nil {
+		return Identity{}, err
+	}
+	newKey, err := loadPendingKey(directory)
+	if err != nil {
+		return Identity{}, err
+	}
+	err = cluster.RotateKey(ctx, protocol.NewKeyRotation(ed25519.PublicKey(oldKey[ed25519.SeedSize:]), newKey))
+	if protocol.GetCode(err) == protocol.CodeUnauthenticated { // An earlier attempt may have taken effect.
+		err = probeKey(ctx, joined, newKey)
+	}
+	if err != nil {
+		return Identity{}, explainError(err)
+	}
+	return joined.getIdentity(newKey), promotePendingKey(directory)
+}
+
+// loadPendingKey returns the pending key, after generating and storing one if there is none.
+func loadPendingKey(directory string) (ed25519.PrivateKey, error) {
+	path := filepath.Join(directory, pendingKeyFileName)
+	if key, err := readKey(path); !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, fmt.Errorf("generate key: %w", err)
+	}
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, fmt.Errorf("encode key: %w", err)
+	}
+	return key, durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}))
+}
+
+func promotePendingKey(directory string) error {
+	if err := os.Rename(filepath.Join(directory, pendingKeyFileName), filepath.Join(directory, KeyFileName)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(directory)
+}

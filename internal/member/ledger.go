@@ -1,0 +1,107 @@
+package member
+
+import (
+	"encoding/json"
+	"path/filepath"
+
+	"go.etcd.io/bbolt"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/sparsify"
+)
+
+// LedgerEvent is a movement of gradient mass.
+type LedgerEvent string
+
+// Ledger events.
+const (
+	// EventAccepted sets residual = Decay*residual + Gain*delta, and moves Update, if there is one, to the outbox.
+	EventAccepted LedgerEvent = "accepted"
+	// EventSaved means that the cluster saved the outbox.
+	EventSaved LedgerEvent = "saved"
+	// EventReturned moves the outbox back to the residual.
+	EventReturned LedgerEvent = "returned"
+	// EventLost declares the residual and the outbox lost, and sets both to zero.
+	EventLost LedgerEvent = "lost"
+	// EventRetired discards the residual and the outbox of a run that a later run has replaced.
+	EventRetired LedgerEvent = "retired"
+)
+
+// LedgerRecord is committed atomically with the change that it describes.
+type LedgerRecord struct {
+	Event LedgerEvent    `json:"event"`
+	Run   protocol.RunID `json:"run"`
+	Round uint32         `json:"round,omitempty"`
+
+	Sequence  uint64  `json:"sequence,omitempty"`
+	StepCount int     `json:"step_count,omitempty"`
+	Decay     float64 `json:"decay,omitempty"`
+	Gain      float64 `json:"gain,omitempty"` // includes the annealing factor
+
+	// Update is the digest of a signed update, whose entries are its levels times LevelValue.
+	Update     digest.Digest `json:"update,omitzero"`
+	LevelValue float64       `json:"level_value,omitempty"`
+	// Receipt is absent if the round's manifest resolved the outbox.
+	Receipt *protocol.Signed[protocol.Receipt] `json:"receipt,omitempty"`
+	Reason  string                             `json:"reason,omitempty"`
+}
+
+// Ledger lets a checker verify, for every coordinate of the current run, that
+//
+//	accepted = saved + residual + outbox + decayed + declared lost
+//
+// by replaying Records over the trainer's deltas and the cluster's saved updates.
+type Ledger struct {
+	Records []LedgerRecord // of all runs, in order
+	// Residual and Outbox belong to Run. Outbox is all zeros if it is empty.
+	Run      protocol.RunID
+	Residual []float32
+	Outbox   []float32
+}
+
+// ReadLedger returns a consistent snapshot of a member directory, also while its agent runs.
+func ReadLedger(directory string) (ledger Ledger, err error) {
+	// The open transaction blocks the next commit, and so the deletion of the residual file.
+	err = readDatabase(directory, func(current *state, transaction *bbolt.Tx) error {
+		run := &current.Run
+		ledger = Ledger{Run: run.ID, Residual: make([]float32, run.ParameterCount), Outbox: make([]float32, run.ParameterCount)}
+		if ledger.Records, err = readRecords(transaction); err != nil {
+			return err
+		}
+		reader, err := openResidual(filepath.Join(directory, tensorDirectoryName), run)
+		if err != nil {
+			return err
+		}
+		defer reader.close()
+		if run.getOutbox() != nil {
+			sparsify.Subtract(ledger.Outbox, 0, reader.entries, -reader.levelValue)
+		}
+		return processChunks(run.ParameterCount, func(start int, buffer, _ []float32) error {
+			return reader.readChunk(ledger.Residual[start:start+len(buffer)], start)
+		})
+	})
+	return ledger, err
+}
+
+// ReadReceipts returns every receipt that the member has received, in order, also while its agent runs.
+func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt], err error) {
+	err = readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
+		records, err := readRecords(transaction)
+		for _, record := range records {
+			if record.Receipt != nil {
+				receipts = append(receipts, *record.Receipt)
+			}
+		}
+		return err
+	})
+	return receipts, err
+}
+
+func readRecords(transaction *bbolt.Tx) (records []LedgerRecord, err error) {
+	err = transaction.Bucket(ledgerBucket).ForEach(func(_, content []byte) error {
+		records = append(records, LedgerRecord{})
+		return json.Unmarshal(content, &records[len(records)-1])
+	})
+	return records, err
+}

@@ -1,0 +1,195 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+)
+
+// Routes of the trainer socket.
+const (
+	routeTask       protocol.Route = "GET /v1/task"
+	routeStatus     protocol.Route = "GET /v1/status"
+	routeDelta      protocol.Route = "POST /v1/delta"
+	routeEvaluation protocol.Route = "POST /v1/evaluation"
+)
+
+const (
+	socketFileName = "agent.sock"
+	// maximumSocketPathLength fits sockaddr_un on Linux and macOS.
+	maximumSocketPathLength = 103
+	maximumRequestSize      = 64 << 10
+
+	taskPollTimeout = 20 * time.Second
+	// The trainer waits for its evaluation's delivery for evaluationReplyTimeout; the agent goes on until evaluationTimeout.
+	evaluationReplyTimeout = 2 * time.Second
+	evaluationTimeout      = 2 * time.Minute
+	shutdownTimeout        = time.Minute
+)
+
+// EvaluationRequest is the trainer's loss for one version of a run.
+type EvaluationRequest struct {
+	Run protocol.RunID `json:"run_id"`
+	protocol.Evaluation
+}
+
+// serve answers the trainer until ctx ends, and then completes the requests in progress.
+func (a *agent) serve(ctx context.Context) error {
+	socketPath, err := createSocketPath(a.directory)
+	if err != nil {
+		return err
+	}
+	if socketDirectory := filepath.Dir(socketPath); socketDirectory != a.directory {
+		defer func() { _ = os.Remove(socketDirectory) }()
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "unix", socketPath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	if err := os.Chmod(socketPath, 0o600); err != nil {
+		return err
+	}
+	addressPath := filepath.Join(a.directory, addressFileName)
+	_ = os.Remove(addressPath) // It exists only after a crash.
+	if err := writeRecomputable(a.directory, addressPath, func(file *os.File) error { _, err := file.WriteString(socketPath); return err }); err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(addressPath) }()
+	a.logger.Info("agent started", "member", a.config.Name, "socket", socketPath)
+
+	server := &http.Server{Handler: a.newHandler(ctx), ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
+	go func() { a.stop(server.Serve(listener)) }()
+	<-ctx.Done()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	return server.Shutdown(shutdownContext)
+}
+
+// createSocketPath returns an unused path in directory or, if that is too long, in a private temporary directory.
+func createSocketPath(directory string) (string, error) {
+	if path := filepath.Join(directory, socketFileName); len(path) <= maximumSocketPathLength {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+		return path, nil
+	}
+	pattern := fmt.Sprintf("sparsemerge-%.16s-*", digest.Compute([]byte(directory)))
+	parent := os.TempDir()
+	if len(parent) > maximumSocketPathLength/2 {
+		parent = "/tmp"
+	}
+	staleNames, _ := fs.Glob(os.DirFS(parent), pattern) // The pattern is valid.
+	for _, name := range staleNames {
+		_ = os.RemoveAll(filepath.Join(parent, name))
+	}
+	socketDirectory, err := os.MkdirTemp(parent, pattern)
+	return filepath.Join(socketDirectory, socketFileName), err
+}
+
+func (a *agent) newHandler(ctx context.Context) http.Handler {
+	mux := http.NewServeMux()
+	handle := func(route protocol.Route, respond func(*http.Request) (any, error)) {
+		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
+			request.Body = http.MaxBytesReader(writer, request.Body, maximumRequestSize)
+			result, err := respond(request)
+			if err != nil && protocol.GetCode(err) == "" {
+				a.reportError(err)
+			}
+			writeResponse(writer, result, err)
+		})
+	}
+	handle(routeStatus, func(*http.Request) (any, error) { return a.getStatus(), nil })
+	handle(routeTask, func(request *http.Request) (any, error) {
+		pollContext, cancel := context.WithTimeout(request.Context(), taskPollTimeout)
+		defer cancel()
+		task, err := a.waitForTask(pollContext, request.URL.Query().Get("after"))
+		if task != nil || err != nil {
+			return task, err
+		}
+		if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeRevoked {
+			return nil, cause
+		}
+		return nil, nil //nolint:nilnil // No content.
+	})
+	handle(routeDelta, func(request *http.Request) (any, error) {
+		delta, err := decodeRequest[DeltaRequest](request)
+		if err == nil {
+			err = a.acceptDelta(delta)
+		}
+		return DeltaResponse{AcceptedSequence: delta.Sequence}, err
+	})
+	handle(routeEvaluation, func(request *http.Request) (any, error) {
+		evaluation, err := decodeRequest[EvaluationRequest](request)
+		if err == nil {
+			err = a.forwardEvaluation(ctx, evaluation)
+		}
+		return struct{}{}, err
+	})
+	return mux
+}
+
+func decodeRequest[T any](request *http.Request) (message T, err error) {
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&message); err != nil {
+		return message, protocol.Refuse(protocol.CodeMalformed, "decode request: %v", err)
+	}
+	return message, nil
+}
+
+// writeResponse sends result, or no content if it is nil. An error other than a refusal is retryable.
+func writeResponse(writer http.ResponseWriter, result any, err error) {
+	status := http.StatusOK
+	if err != nil {
+		refusal := &protocol.Refusal{Code: protocol.GetCode(err), Message: err.Error()}
+		if errors.Unwrap(err) == nil {
+			errors.As(err, &refusal)
+		}
+		if refusal.Code == "" {
+			refusal.Code = protocol.CodeUnavailable
+		}
+		status, result = refusal.Code.GetHTTPStatus(), refusal
+	} else if result == nil {
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(result) // The trainer repeats a request whose response it did not get.
+}
+
+// forwardEvaluation reports an evaluation to the cluster. Evaluations are recomputable, so they are not stored, and
+// neither an outage nor a refusal by the cluster stops the trainer.
+func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest) error {
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
+		return protocol.Refuse(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		reportContext, cancel := context.WithTimeout(ctx, evaluationTimeout)
+		defer cancel()
+		if err := a.cluster.ReportEvaluation(reportContext, request.Run, request.Evaluation); err != nil {
+			a.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(evaluationReplyTimeout):
+	}
+	return nil
+}

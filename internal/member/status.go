@@ -1,0 +1,133 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"sparsemerge/internal/protocol"
+)
+
+// Status describes a member directory. Its fields from MemberState on are known only to a running agent.
+type Status struct {
+	Member       uint32 `json:"member"`
+	Name         string `json:"name"`
+	Directory    string `json:"directory"`
+	AgentRunning bool   `json:"agent_running"`
+
+	Run protocol.RunID `json:"run_id,omitzero"`
+	// Version is the newest version that this member has verified.
+	Version          uint32 `json:"version"`
+	TaskID           string `json:"task_id"` // of the task that awaits its delta
+	AcceptedSequence uint64 `json:"accepted_sequence"`
+	// OutboxRound is the round of the update whose outcome is unknown, or 0.
+	OutboxRound    uint32 `json:"outbox_round"`
+	LastSavedRound uint32 `json:"last_saved_round"`
+	// SavedCount and MissedCount count the run's rounds in which this member delivered a delta.
+	SavedCount     int `json:"saved_count"`
+	MissedCount    int `json:"missed_count"`
+	StateLossCount int `json:"state_loss_count"`
+	// UpdateBytes is the size of the current or last saved update.
+	UpdateBytes int `json:"update_bytes"`
+	// BytesSent and BytesReceived count all traffic with the cluster, including TLS.
+	BytesSent     int64 `json:"bytes_sent"`
+	BytesReceived int64 `json:"bytes_received"`
+
+	MemberState protocol.MemberState `json:"member_state"`
+	RunState    protocol.RunState    `json:"run_state"`
+	// Round is the cluster's current round, or 0 between rounds.
+	Round     uint32 `json:"round"`
+	RoundOpen bool   `json:"round_open"`
+	LastError string `json:"last_error"`
+}
+
+// GetStatus asks the directory's agent or, if none runs, reads the stored state.
+func GetStatus(ctx context.Context, directory string) (Status, error) {
+	loaded, err := LoadConfig(directory)
+	if err != nil {
+		return Status{}, err
+	}
+	// The address file of a copied directory names the original's socket.
+	status, err := NewTrainerClient(directory).GetStatus(ctx)
+	if !errors.Is(err, ErrAgentNotRunning) && (err != nil || isSameFile(status.Directory, directory)) {
+		return status, err
+	}
+	current, err := readState(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		current, err = new(state), nil
+	}
+	if err != nil {
+		return Status{}, err
+	}
+	return describeState(directory, loaded, current), nil
+}
+
+func describeState(directory string, loaded Config, current *state) Status {
+	run := &current.Run
+	status := Status{
+		Member: loaded.Member, Name: loaded.Name, Directory: directory, Run: run.ID, AcceptedSequence: run.AcceptedSequence,
+		LastSavedRound: run.LastSavedRound, SavedCount: run.SavedCount, MissedCount: run.MissedCount, StateLossCount: run.StateLossCount,
+		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived,
+	}
+	if run.Version != nil {
+		status.Version = run.Version.Number
+	}
+	if task := run.getOpenTask(); task != nil {
+		status.TaskID = formatTaskID(run.ID, task.Descriptor.Round, task.Sequence)
+	}
+	if run.Update != nil {
+		status.UpdateBytes = len(run.Update.content)
+	}
+	if outbox := run.getOutbox(); outbox != nil {
+		status.OutboxRound = outbox.Round
+	}
+	return status
+}
+
+func (a *agent) getStatus() Status {
+	status := describeState(a.directory, a.config, a.state.Load())
+	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.bytesSent.Load(), a.bytesReceived.Load()
+	if view := a.view.Load(); view != nil {
+		status.MemberState, status.RunState, status.RoundOpen = view.Member.State, view.RunState, view.RoundOpen
+		if view.Round != nil {
+			status.Round = view.Round.Round
+		}
+	} else if task := a.state.Load().Run.getOpenTask(); task != nil {
+		// Until a restarted agent learns otherwise, the trainer should go on with its task.
+		status.Round, status.RoundOpen = task.Descriptor.Round, true
+	}
+	if message := a.lastError.Load(); message != nil {
+		status.LastError = *message
+	}
+	return status
+}
+
+const dialTimeout = 30 * time.Second
+
+func (a *agent) dialCounted(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &countedConnection{Conn: connection, sent: &a.bytesSent, received: &a.bytesReceived}, nil
+}
+
+type countedConnection struct {
+	net.Conn
+	sent, received *atomic.Int64
+}
+
+func (c *countedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.received.Add(int64(count))
+	return count, err
+}
+
+func (c *countedConnection) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	c.sent.Add(int64(count))
+	return count, err
+}

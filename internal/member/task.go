@@ -1,0 +1,161 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/sparsify"
+)
+
+// TaskState says what the trainer does with a Task.
+type TaskState string
+
+// Task states.
+const (
+	TaskTrain    TaskState = "train"
+	TaskFinished TaskState = "finished" // the run is over; VersionPath holds its last version
+)
+
+// Task is one round's work for the trainer. Tensor files are raw little-endian float32 in the run's flat layout.
+type Task struct {
+	ID      string         `json:"id"`
+	State   TaskState      `json:"state"`
+	Run     protocol.RunID `json:"run_id"`
+	Round   uint32         `json:"round"`
+	Version uint32         `json:"version"`
+	// Sequence identifies the task's delta. It increases by one with each accepted delta.
+	Sequence uint64 `json:"sequence"`
+
+	SpecificationPath string `json:"specification_path"`
+	VersionPath       string `json:"version_path"`
+	StartPath         string `json:"start_path"`
+	// ResultPath is where the trainer writes its trained weights minus the start.
+	ResultPath string `json:"result_path"`
+
+	TrainingSeconds float64 `json:"training_seconds"`
+	LocalSteps      int     `json:"local_steps"`
+	LearningRate    float64 `json:"learning_rate"`
+}
+
+func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
+	return fmt.Sprintf("%s-%d-%d", run, round, sequence)
+}
+
+// waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
+func (a *agent) waitForTask(ctx context.Context, previousID string) (*Task, error) {
+	for {
+		changed := a.changes.subscribe()
+		if task, err := a.issueTask(previousID); task != nil || err != nil {
+			return task, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, nil //nolint:nilnil // No task is a regular result.
+		}
+	}
+}
+
+// issueTask returns the task of the current round, or nil if the state is not ready for one or its id is previousID.
+//
+//nolint:nilnil // No task is a regular result.
+func (a *agent) issueTask(previousID string) (*Task, error) {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	view, current := a.view.Load(), a.state.Load()
+	run, held := &current.Run, a.verifiedVersion.Load()
+	if view == nil || view.Run != run.ID || view.Member.ID != run.Member || held == nil || held != run.Version || held.Manifest != view.Manifest ||
+		run.getOutbox() != nil || current.IsRecreated || current.isBehind(view) {
+		return nil, nil
+	}
+	task := &Task{
+		ID: run.ID.String() + "-finished", State: TaskFinished, Run: run.ID, Round: held.Number, Version: held.Number, Sequence: run.AcceptedSequence + 1,
+		SpecificationPath: filepath.Join(a.tensorDirectory, run.getSpecificationName()), VersionPath: a.getPath(run, kindVersion, uint64(held.Number)),
+	}
+	if view.RunState != protocol.RunFinished {
+		if !isTrainable(run, view) {
+			return nil, nil
+		}
+		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
+	}
+	if task.ID == previousID {
+		return nil, nil
+	}
+	if task.State == TaskFinished {
+		task.StartPath = task.VersionPath
+		return task, nil
+	}
+	if err := a.prepareTask(view, task); err != nil {
+		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
+	}
+	task.StartPath, task.ResultPath = a.startPath, a.getPath(run, kindDelta, task.Sequence)
+	task.TrainingSeconds, task.LocalSteps, task.LearningRate = a.computeTrainingSeconds(view), view.Round.LocalSteps, view.Round.Plan.LearningRate
+	return task, nil
+}
+
+// isTrainable reports whether the view's round is open to this member and has not received its delta yet.
+func isTrainable(run *runState, view *timedView) bool {
+	if view.Round == nil || !view.RoundOpen || view.Member.Weight == 0 || run.LastSavedRound >= view.Round.Round {
+		return false
+	}
+	return run.Task == nil || run.Task.Descriptor.Round < view.Round.Round || run.getOpenTask() != nil
+}
+
+// computeTrainingSeconds shortens the round's training budget if the update would otherwise miss the deadline.
+func (a *agent) computeTrainingSeconds(view *timedView) float64 {
+	remainder := max(view.getRemainder(view.RemainingSeconds), time.Millisecond)
+	available := max(remainder*9/10-time.Duration(a.uploadDuration.Load()), remainder/2)
+	return min(view.Round.TrainingSeconds, available.Seconds())
+}
+
+// prepareTask records the task, so that its delta can be accepted after a restart without the cluster, and writes its
+// start file once per process. The caller holds transitionMutex.
+func (a *agent) prepareTask(view *timedView, task *Task) error {
+	next := *a.state.Load()
+	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
+		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight}
+		if err := a.commit("task", next); err != nil {
+			return err
+		}
+	}
+	if a.preparedTask == next.Run.Task {
+		return nil
+	}
+	startTime := time.Now()
+	err := a.useResidual(func(run *runState, residual *residualReader) error {
+		if a.startPath = task.VersionPath; run.Residual == nil || run.Task.Descriptor.Plan.StepAhead == 0 {
+			return nil
+		}
+		a.startPath = a.getPath(run, kindStart, uint64(task.Round))
+		return a.writeStart(run, residual, task.VersionPath)
+	})
+	if err == nil {
+		a.preparedTask, a.taskTime = next.Run.Task, startTime
+	}
+	return err
+}
+
+func (a *agent) writeStart(run *runState, residual *residualReader, versionPath string) error {
+	version, err := os.Open(versionPath)
+	if err != nil {
+		a.setVerifiedVersion(nil)
+		return err
+	}
+	defer func() { _ = version.Close() }()
+	return writeRecomputable(a.tensorDirectory, a.startPath, func(file *os.File) error {
+		return processChunks(run.ParameterCount, func(start int, values, residualValues []float32) error {
+			if err := readValues(version, values, start); err != nil {
+				return err
+			}
+			if err := residual.readChunk(residualValues, start); err != nil {
+				return err
+			}
+			sparsify.AddStepAhead(values, residualValues, run.Task.Descriptor.Plan)
+			return writeValues(file, values, start)
+		})
+	})
+}

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"sparsemerge/internal/protocol"
+)
+
+// ErrAgentNotRunning reports that no agent listens on a member directory's socket.
+var ErrAgentNotRunning = errors.New("no agent is running")
+
+// TrainerClient calls the socket of a member directory's agent. It does not retry; refusals are of type *protocol.Refusal.
+type TrainerClient struct {
+	http *http.Client
+}
+
+// NewTrainerClient returns a client that finds the socket anew for each request, and so outlives agent restarts.
+func NewTrainerClient(directory string) *TrainerClient {
+	return &TrainerClient{http: &http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (connection net.Conn, err error) {
+			socketPath, err := os.ReadFile(filepath.Join(directory, addressFileName))
+			if err == nil {
+				connection, err = new(net.Dialer).DialContext(ctx, "unix", string(socketPath))
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrAgentNotRunning, err)
+			}
+			return connection, nil
+		},
+	}}}
+}
+
+// GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
+func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *Task, err error) {
+	err = c.call(ctx, routeTask, "?after="+url.QueryEscape(previousID), nil, &task)
+	return task, err
+}
+
+// GetStatus returns the agent's status.
+func (c *TrainerClient) GetStatus(ctx context.Context) (status Status, err error) {
+	err = c.call(ctx, routeStatus, "", nil, &status)
+	return status, err
+}
+
+// SubmitDelta hands over the file at the task's ResultPath. After an unknown outcome, call it again.
+func (c *TrainerClient) SubmitDelta(ctx context.Context, task *Task, stepCount int) error {
+	return c.call(ctx, routeDelta, "", DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: stepCount}, new(DeltaResponse))
+}
+
+// SubmitEvaluation hands over the loss of a version.
+func (c *TrainerClient) SubmitEvaluation(ctx context.Context, request EvaluationRequest) error {
+	return c.call(ctx, routeEvaluation, "", request, new(struct{}))
+}
+
+func (c *TrainerClient) call(ctx context.Context, route protocol.Route, query string, input, output any) error {
+	var body bytes.Buffer
+	if input != nil {
+		if err := json.NewEncoder(&body).Encode(input); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "http://agent"+route.FormatPath()+query, &body)
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	switch response.StatusCode {
+	case http.StatusNoContent:
+		return nil
+	case http.StatusOK:
+		return json.NewDecoder(response.Body).Decode(output)
+	}
+	refusal := new(protocol.Refusal)
+	if err := json.NewDecoder(response.Body).Decode(refusal); err != nil {
+		return fmt.Errorf("decode the agent's response with status %s: %w", response.Status, err)
+	}
+	return refusal
+}
