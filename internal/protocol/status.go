@@ -100,8 +100,10 @@ type ReplicaStatus struct {
 	CommitIndex  uint64 `json:"commit_index"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// Recovering is true while the replica may have an old or empty disk; it then waits for AwaitedPeers.
-	Recovering        bool      `json:"recovering"`
-	AwaitedPeers      []uint64  `json:"awaited_peers,omitempty"`
+	Recovering   bool     `json:"recovering"`
+	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
+	// DiskError is the current failure of the replica's disk.
+	DiskError         string    `json:"disk_error,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 }
 

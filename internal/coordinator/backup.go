@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"time"
+
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+func (c *coordinator) handleBackup(*exchange) (_ any, err error) {
+	var backup protocol.Backup
+	c.machine.read(func(state *round.State) {
+		// Pinning under the state's lock precedes any command that could drop these blobs.
+		backup.Blobs = state.ListBlobs()
+		time.AfterFunc(stagingPeriod, c.node.Store().Pin(backup.Blobs...))
+		backup.State, err = state.Encode()
+	})
+	return backup, err
+}
+
+func (c *coordinator) handleRestore(exchange *exchange) (any, error) {
+	var backup protocol.Backup
+	if err := exchange.readJSON(&backup); err != nil {
+		return nil, err
+	}
+	state, err := round.ParseState(backup.State)
+	if err != nil {
+		return nil, protocol.Refuse(protocol.CodeMalformed, "backup: %v", err)
+	}
+	blobs, release, err := c.pinStagedBlobs(state.ListBlobs()...)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	for _, run := range state.Runs {
+		content, err := c.node.ReadBlob(exchange.request.Context(), run.Manifests[0])
+		if err != nil {
+			return nil, err
+		}
+		if _, err := protocol.ParseManifest(c.Credentials.ClusterKey, content); err != nil {
+			return nil, protocol.Refuse(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
+		}
+	}
+	return c.executeOperatorCommand(exchange, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
+}

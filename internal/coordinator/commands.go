@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"sparsemerge/internal/replica"
+	"sparsemerge/internal/round"
+	"sparsemerge/internal/wallclock"
+)
+
+const (
+	// barrierTimeout outlasts one leader election.
+	barrierTimeout = 2 * time.Second
+	commitTimeout  = 30 * time.Second
+	// commitBytesPerSecond is the slowest replication that the commit timeout allows for.
+	commitBytesPerSecond = 1 << 20
+	// stagedCommitTimeout allows for a checkpoint of any supported size.
+	stagedCommitTimeout = time.Hour
+)
+
+// waitForBarrier returns once the local state includes every command that was committed before the call.
+func (c *coordinator) waitForBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if err := c.node.WaitForReadIndex(ctx); err != nil {
+		return fmt.Errorf("replica %d has no quorum or is catching up: %w", c.Node.ID, err)
+	}
+	return nil
+}
+
+// execute returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
+// the local state shows that it changes nothing. Any other error leaves the outcome unknown.
+func (c *coordinator) execute(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
+	command.FormatVersion, command.Time = round.FormatVersion, wallclock.Now().UTC()
+	var changesState bool
+	c.machine.read(func(state *round.State) { result, changesState = state.Preview(command) })
+	if changesState {
+		if result, err = c.replicate(ctx, command, blobs); err != nil {
+			return result, err
+		}
+	}
+	if result.Refusal != nil {
+		return result, result.Refusal
+	}
+	return result, nil
+}
+
+func (c *coordinator) replicate(ctx context.Context, command *round.Command, blobs []replica.Blob) (result round.Result, err error) {
+	content, err := json.Marshal(command)
+	if err != nil {
+		return result, fmt.Errorf("encode command: %w", err)
+	}
+	timeout := commitTimeout
+	for _, blob := range blobs {
+		if blob.Content == nil {
+			timeout = max(timeout, stagedCommitTimeout)
+		}
+		timeout += time.Duration(len(blob.Content)/commitBytesPerSecond) * time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	encoded, err := c.node.Submit(ctx, content, blobs...)
+	if err != nil {
+		return result, fmt.Errorf("replicate command: %w", err)
+	}
+	return result, json.Unmarshal(encoded, &result)
+}

@@ -1,0 +1,132 @@
+// Package coordinator is one replica of the coordinator service: the HTTP API, admission of updates and, on the
+// leader, deadlines and the publication of versions.
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/aggregator"
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/codec"
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/httpserver"
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/replica"
+)
+
+const (
+	manifestCacheSize = 8
+	// pollInterval bounds how long a background task takes to notice a change of leader or the passing of time.
+	pollInterval    = 50 * time.Millisecond
+	handoverTimeout = 2 * time.Second
+)
+
+// Config configures one replica.
+type Config struct {
+	Node        config.Node
+	Credentials *identity.Credentials
+	Logger      *slog.Logger
+}
+
+type coordinator struct {
+	Config
+	machine    *machine
+	node       *replica.Node
+	pool       *aggregator.Pool
+	httpClient *http.Client
+
+	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
+	isConnected  atomic.Bool
+	members      memberTracker
+	uploads      *uploadSlots
+	counts       refusalCounts
+	weights      weightsCache
+	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
+	partitioning atomic.Pointer[codec.Partitioning]
+}
+
+// Run serves one replica until ctx ends or the replica fails.
+func Run(ctx context.Context, settings Config) error {
+	c, err := open(settings)
+	if err != nil {
+		return err
+	}
+	// The replica outlives ctx until it has handed over its leadership.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serving := errgroup.WithContext(serving)
+	group.Go(func() error { return c.node.Run(serving) })
+	group.Go(func() error {
+		return httpserver.Serve(serving, c.Node.Listen, c.Credentials.GetServerTLS(), c.newHandler(), c.Logger)
+	})
+	c.startTasks(serving, group)
+
+	select {
+	case <-serving.Done():
+	case <-ctx.Done():
+		handover, cancel := context.WithTimeout(serving, handoverTimeout)
+		defer cancel()
+		if err := c.node.TransferLeadership(handover); err != nil {
+			c.Logger.Info("stopping without a leadership transfer", "error", err)
+		}
+		stopServing()
+	}
+	return group.Wait()
+}
+
+func open(settings Config) (c *coordinator, err error) {
+	c = &coordinator{
+		Config: settings, machine: newMachine(), uploads: newUploadSlots(),
+		httpClient: client.NewHTTPClient(settings.Credentials.GetClientTLS(), client.TransportOptions{Proxy: settings.Node.Proxy}),
+	}
+	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
+		return nil, err
+	}
+	c.node, err = replica.Open(replica.Config{
+		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join,
+		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
+		Client: c.httpClient, StateMachine: c.machine, Logger: c.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)
+	}
+	c.pool = aggregator.NewPool(aggregator.PoolConfig{
+		Client: c.httpClient, SelfAddress: c.Node.Address, Logger: c.Logger,
+		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators,
+	})
+	return c, nil
+}
+
+// readPayload returns the codec payload of a saved update.
+func (c *coordinator) readPayload(ctx context.Context, update digest.Digest) ([]byte, error) {
+	content, err := c.node.ReadBlob(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) < protocol.UpdateOverhead {
+		return nil, fmt.Errorf("blob %s has %d bytes and is not an update", update, len(content))
+	}
+	return content[protocol.UpdateOverhead:], nil
+}
+
+// getPartitioning returns the partitioning for parameterCount, which changes only between runs.
+func (c *coordinator) getPartitioning(parameterCount int) (*codec.Partitioning, error) {
+	if cached := c.partitioning.Load(); cached != nil && cached.ParameterCount() == parameterCount {
+		return cached, nil
+	}
+	partitioning, err := codec.NewPartitioning(parameterCount)
+	if err == nil {
+		c.partitioning.Store(partitioning)
+	}
+	return partitioning, err
+}

@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+// machine adapts round.State to replica.StateMachine, and shares it with concurrent readers.
+type machine struct {
+	mutex sync.RWMutex
+	state *round.State
+	clock roundClock
+	// progress is closed and replaced when any member's view may have changed.
+	progress    chan struct{}
+	progressTag string
+}
+
+func newMachine() *machine {
+	return &machine{state: round.NewState(), progress: make(chan struct{})}
+}
+
+// Apply implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
+// command would make this replica's state differ from its peers'.
+func (m *machine) Apply(content []byte) []byte {
+	var command round.Command
+	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
+		panic(fmt.Sprintf("log entry %.200q is not a command of format version %d; upgrade this replica: %v", content, round.FormatVersion, err))
+	}
+	m.mutex.Lock()
+	result := m.state.Apply(&command)
+	m.observeChange(command.ChangeMember != nil || command.Invite != nil || (command.Screen != nil && len(command.Screen.Suspensions) > 0))
+	m.mutex.Unlock()
+	encoded, err := json.Marshal(result)
+	if err != nil {
+		panic(fmt.Sprintf("encode command result: %v", err))
+	}
+	return encoded
+}
+
+// Snapshot implements replica.StateMachine.
+func (m *machine) Snapshot() ([]byte, []digest.Digest, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	content, err := m.state.Encode()
+	return content, m.state.ListBlobs(), err
+}
+
+// Restore implements replica.StateMachine.
+func (m *machine) Restore(content []byte) error {
+	state, err := round.ParseState(content)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = state
+	m.observeChange(true)
+	return nil
+}
+
+func (m *machine) observeChange(membersChanged bool) {
+	m.clock.observe(m.state.GetLastRun(), time.Now())
+	if tag := m.state.GetProgressTag(); membersChanged || tag != m.progressTag {
+		close(m.progress)
+		m.progress, m.progressTag = make(chan struct{}), tag
+	}
+}
+
+func (m *machine) wakeWatchers() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.observeChange(true)
+}
+
+// watchProgress returns a channel that closes at the next change of a view. Call it before reading the state.
+func (m *machine) watchProgress() <-chan struct{} {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.progress
+}
+
+// read passes the state to visit, which must not block, change it or keep references to its mutable parts.
+func (m *machine) read(visit func(state *round.State)) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	visit(m.state)
+}
+
+// readWithClock also passes the time that has elapsed in the open round, or since the closed round closed.
+func (m *machine) readWithClock(visit func(state *round.State, elapsed time.Duration)) {
+	m.read(func(state *round.State) { visit(state, time.Since(m.clock.start)) })
+}
+
+// readRun passes the run with the given id to visit.
+func (m *machine) readRun(id protocol.RunID, visit func(run *round.Run) error) (err error) {
+	m.read(func(state *round.State) {
+		var run *round.Run
+		if run, err = state.FindRun(id); err == nil {
+			err = visit(run)
+		}
+	})
+	return err
+}
+
+// roundClock counts the monotonic time of the current round on every replica, so that a new leader continues it.
+// A replica applies a tick only after the leader measured it, so the clock never runs ahead and never shortens a round.
+type roundClock struct {
+	phase roundPhase
+	start time.Time
+}
+
+type roundPhase struct {
+	run      protocol.RunID
+	round    uint32
+	isClosed bool
+}
+
+func (c *roundClock) observe(run *round.Run, now time.Time) {
+	if run == nil || run.Round == nil {
+		return
+	}
+	phase := roundPhase{run: run.ID, round: run.Round.Descriptor.Round, isClosed: run.Round.Closed}
+	start := now
+	if !phase.isClosed {
+		start = now.Add(-run.Round.Elapsed)
+	}
+	if phase != c.phase || start.Before(c.start) {
+		c.phase, c.start = phase, start
+	}
+}

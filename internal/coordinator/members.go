@@ -1,0 +1,129 @@
+package coordinator
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+// memberRequestLimit bounds the concurrent requests of one member on one replica.
+const memberRequestLimit = 32
+
+// memberTracker knows, for this replica only, each member's last contact and requests in progress.
+type memberTracker struct {
+	mutex    sync.Mutex
+	activity map[uint32]*memberActivity
+}
+
+type memberActivity struct {
+	lastContact  time.Time
+	requestCount int
+}
+
+func (t *memberTracker) beginRequest(member uint32) (release func(), err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.activity == nil {
+		t.activity = map[uint32]*memberActivity{}
+	}
+	activity := t.activity[member]
+	if activity == nil {
+		activity = new(memberActivity)
+		t.activity[member] = activity
+	}
+	if activity.requestCount >= memberRequestLimit {
+		return nil, fmt.Errorf("member %d already has %d requests in progress", member, memberRequestLimit)
+	}
+	activity.requestCount++
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		activity.requestCount--
+		activity.lastContact = time.Now()
+	}, nil
+}
+
+func (t *memberTracker) getContactSeconds() map[uint32]float64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	seconds := make(map[uint32]float64, len(t.activity))
+	for member, activity := range t.activity {
+		if seconds[member] = 0; activity.requestCount == 0 {
+			seconds[member] = time.Since(activity.lastContact).Seconds()
+		}
+	}
+	return seconds
+}
+
+// findMember returns the member that holds the key of the connection.
+func findMember(state *round.State, exchange *exchange) (*round.Member, error) {
+	member := state.FindMemberByKey(exchange.peer.MemberKey)
+	if member == nil {
+		return nil, protocol.Refuse(protocol.CodeUnauthenticated, "this key is not enrolled; join with an invitation from the operator")
+	}
+	if member.State == protocol.MemberRevoked {
+		return nil, protocol.Refuse(protocol.CodeRevoked, "the operator has revoked member %q", member.Name)
+	}
+	return member, nil
+}
+
+// authenticateMember sets exchange.member.
+func (c *coordinator) authenticateMember(exchange *exchange) (err error) {
+	c.machine.read(func(state *round.State) {
+		var member *round.Member
+		if member, err = findMember(state, exchange); err == nil {
+			exchange.member = member.ID
+		}
+	})
+	return err
+}
+
+// executeRequest executes a command whose response carries no data.
+func (c *coordinator) executeRequest(exchange *exchange, command *round.Command) (any, error) {
+	_, err := c.execute(exchange.request.Context(), command)
+	return acknowledged, err
+}
+
+func (c *coordinator) handleEnrol(exchange *exchange) (any, error) {
+	var request protocol.EnrolmentRequest
+	if err := exchange.readJSON(&request); err != nil {
+		return nil, err
+	}
+	enrol := &round.Enrol{TokenDigest: digest.Compute([]byte(request.Token)), PublicKey: exchange.peer.MemberKey}
+	result, err := c.execute(exchange.request.Context(), &round.Command{Enrol: enrol})
+	return result.Enrolment, err
+}
+
+func (c *coordinator) handleRotateKey(exchange *exchange) (any, error) {
+	var rotation protocol.KeyRotation
+	if err := exchange.readJSON(&rotation); err != nil {
+		return nil, err
+	}
+	if err := rotation.Verify(exchange.peer.MemberKey); err != nil {
+		return nil, err
+	}
+	return c.executeRequest(exchange, &round.Command{RotateKey: &round.RotateKey{OldKey: exchange.peer.MemberKey, NewKey: rotation.NewKey}})
+}
+
+func (c *coordinator) handleEvaluation(exchange *exchange) (_ any, err error) {
+	evaluate := &round.Evaluate{Member: exchange.member}
+	if evaluate.Run, err = exchange.readRunRequest(&evaluate.Evaluation); err != nil {
+		return nil, err
+	}
+	if err := evaluate.Evaluation.Validate(); err != nil {
+		return nil, err
+	}
+	return c.executeRequest(exchange, &round.Command{Evaluate: evaluate})
+}
+
+func (c *coordinator) handleStateLoss(exchange *exchange) (_ any, err error) {
+	report := &round.LogStateLoss{Member: exchange.member}
+	if report.Run, err = exchange.readRunRequest(&report.Loss); err != nil {
+		return nil, err
+	}
+	return c.executeRequest(exchange, &round.Command{LogStateLoss: report})
+}

@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"sparsemerge/internal/aggregator"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/recipe"
+	"sparsemerge/internal/replica"
+	"sparsemerge/internal/round"
+)
+
+// publisher is the leader's task that opens rounds, and merges and publishes closed ones. The result depends only on
+// the committed round, so a new leader that repeats the work produces the same manifest.
+type publisher struct {
+	*coordinator
+	// prepared is kept until it is committed, because the weights cache has already advanced to it.
+	prepared *publication
+	// prefetched is the job that the aggregators were last told about.
+	prefetched aggregator.Job
+}
+
+type publication struct {
+	command round.Publish
+	blobs   []replica.Blob
+}
+
+// unpublishedRound is a copy of what the publisher needs from the state.
+type unpublishedRound struct {
+	isClosed    bool
+	job         aggregator.Job
+	manifest    protocol.Manifest
+	settings    recipe.Settings
+	recipe      recipe.State
+	outcome     recipe.MergeOutcome
+	uploadBytes int
+}
+
+func readUnpublishedRound(run *round.Run) *unpublishedRound {
+	descriptor := run.Round.Descriptor
+	current := &unpublishedRound{
+		isClosed: run.Round.Closed, settings: run.Settings.Learning, recipe: run.Recipe,
+		job: aggregator.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount},
+		manifest: protocol.Manifest{
+			FormatVersion: protocol.ManifestFormatVersion, Run: run.ID, Version: descriptor.Round, Specification: run.Specification,
+			Previous: descriptor.BaseManifest, Plan: descriptor.Plan, Scale: 1, Updates: run.Round.ListUpdates(),
+		},
+		outcome: recipe.MergeOutcome{
+			Plan: descriptor.Plan, TrainedRoundCount: run.TrainedRoundCount, SavedCount: len(run.Round.Saved),
+			QuorumCount: descriptor.QuorumCount, RosterCount: descriptor.RosterCount,
+		},
+	}
+	for _, update := range current.manifest.Updates {
+		saved := run.Round.Saved[update.Member]
+		current.job.Updates = append(current.job.Updates, saved.Digest)
+		current.job.Checksum += saved.Checksum
+		current.uploadBytes = max(current.uploadBytes, saved.Size)
+	}
+	current.outcome.SavedWeight = current.manifest.GetSavedWeight()
+	for _, weight := range run.Round.Roster {
+		current.outcome.RosterWeight += uint64(weight)
+	}
+	return current
+}
+
+// planNextRound returns nil if no round may open.
+func planNextRound(state *round.State, run *round.Run, recipeState recipe.State) *recipe.Plan {
+	input, mayOpen := state.GetNextRoundInput(run)
+	if !mayOpen {
+		return nil
+	}
+	plan := recipe.PlanRound(run.Settings.Learning, recipeState, input)
+	return &plan
+}
+
+func (p *publisher) advanceRound(ctx context.Context) error {
+	var opening *round.OpenRound
+	var current *unpublishedRound
+	p.machine.read(func(state *round.State) {
+		switch run := state.GetLastRun(); {
+		case run == nil:
+		case run.Round == nil:
+			if plan := planNextRound(state, run, run.Recipe); plan != nil {
+				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Plan: *plan}
+			}
+		default:
+			current = readUnpublishedRound(run)
+		}
+	})
+	switch {
+	case opening != nil:
+		_, err := p.execute(ctx, &round.Command{OpenRound: opening})
+		return err
+	case current == nil:
+	case current.isClosed:
+		return p.publishRound(ctx, current)
+	case current.job.ID != p.prefetched.ID || len(current.job.Updates) != len(p.prefetched.Updates):
+		p.prefetched = current.job
+		p.pool.Prefetch(current.job)
+	}
+	return nil
+}
+
+func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound) (err error) {
+	if p.prepared == nil || p.prepared.command.Run != current.manifest.Run || p.prepared.command.Round != current.manifest.Version {
+		if p.prepared, err = p.prepareVersion(ctx, current); err != nil {
+			return fmt.Errorf("prepare version %d: %w", current.manifest.Version, err)
+		}
+	}
+	command := p.prepared.command
+	p.machine.readWithClock(func(state *round.State, sinceClose time.Duration) {
+		command.NextPlan, command.SinceClose = planNextRound(state, state.GetLastRun(), command.Recipe), sinceClose
+	})
+	start := time.Now()
+	if _, err := p.execute(ctx, &round.Command{Publish: &command}, p.prepared.blobs...); err != nil {
+		return fmt.Errorf("publish version %d: %w", command.Round, err)
+	}
+	p.prepared = nil
+	p.Logger.Info("published version", "run", command.Run, "version", command.Round, "saved_count", command.Publication.SavedCount,
+		"delta_bytes", command.Delta.Size, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
+		"prepare_seconds", command.SinceClose.Seconds(), "commit_seconds", time.Since(start).Seconds())
+	return nil
+}
+
+// prepareVersion merges the round and signs its manifest.
+func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRound) (_ *publication, err error) {
+	manifest, start := current.manifest, time.Now()
+	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version, Recipe: current.recipe}}
+	var merged aggregator.Result
+	if len(manifest.Updates) > 0 {
+		if merged, err = p.pool.Merge(ctx, current.job); err != nil {
+			return nil, err
+		}
+		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
+		manifest.Scale, prepared.command.Recipe = recipe.ComputeScale(current.settings, current.recipe, current.outcome)
+		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
+		prepared.blobs = append(prepared.blobs, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
+	}
+	prepared.command.Delta = manifest.Delta
+	prepared.command.Publication = protocol.Publication{
+		SavedCount: len(manifest.Updates), Scale: manifest.Scale, DeltaBytes: manifest.Delta.Size, UploadBytes: current.uploadBytes,
+		MergeSeconds: time.Since(start).Seconds(), EntryCounts: merged.EntryCounts,
+	}
+	if manifest.Weights, err = p.advanceWeights(ctx, manifest, current.job.ParameterCount, merged.Delta); err != nil {
+		return nil, err
+	}
+	signed, err := p.signManifest(manifest)
+	prepared.command.Manifest, prepared.blobs = signed.Digest, append(prepared.blobs, signed)
+	return prepared, err
+}
+
+func (c *coordinator) signManifest(manifest protocol.Manifest) (blob replica.Blob, err error) {
+	signed, err := protocol.Sign(c.Credentials.SigningKey, manifest)
+	if err != nil {
+		return blob, err
+	}
+	blob.Content, blob.Digest, err = signed.Encode()
+	return blob, err
+}

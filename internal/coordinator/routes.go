@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/protocol"
+)
+
+// handler serves an authorized request. It returns the value to send as JSON, or nil if it has written the response.
+type handler func(exchange *exchange) (any, error)
+
+// acknowledged is the response of a request that returns no data.
+var acknowledged = struct{}{}
+
+// access states who may call a route, and how current the replica's state must be.
+type access struct {
+	roles []identity.Role
+	// allowsUnenrolled admits a member key that is not in the roster.
+	allowsUnenrolled bool
+	// skipsBarrier serves the route without a quorum. By default every request starts with a linearizable read barrier.
+	skipsBarrier bool
+}
+
+func (c *coordinator) newHandler() http.Handler {
+	var (
+		member   = access{roles: []identity.Role{identity.RoleMember}}
+		reader   = access{roles: []identity.Role{identity.RoleMember, identity.RoleOperator}}
+		operator = access{roles: []identity.Role{identity.RoleOperator}}
+		monitor  = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor}}
+		probe    = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor, identity.RoleCoordinator}, skipsBarrier: true}
+	)
+	mux := http.NewServeMux()
+	handle := func(route protocol.Route, rule access, serve handler) {
+		mux.Handle(string(route), c.newRouteHandler(rule, serve))
+	}
+
+	handle(protocol.RouteEnrol, access{roles: member.roles, allowsUnenrolled: true}, c.handleEnrol)
+	// Receipts are final whichever replica's committed state they come from, so an upload needs no barrier.
+	handle(protocol.RouteSubmitUpdate, access{roles: member.roles, skipsBarrier: true}, c.handleUpdate)
+	handle(protocol.RouteRotateKey, member, c.handleRotateKey)
+	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
+	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
+
+	handle(protocol.RouteView, reader, c.handleView)
+	handle(protocol.RouteSpecification, reader, c.handleSpecification)
+	handle(protocol.RouteManifest, reader, c.handleManifest)
+	handle(protocol.RoutePlan, reader, c.handlePlan)
+	handle(protocol.RouteDelta, reader, c.handleDelta)
+	handle(protocol.RouteCheckpoint, reader, c.handleCheckpoint)
+
+	handle(protocol.RouteAudit, operator, c.handleAudit)
+	handle(protocol.RouteGetBlob, operator, c.handleGetBlob)
+	handle(protocol.RoutePutBlob, operator, c.handlePutBlob)
+	handle(protocol.RouteCreateRun, operator, c.handleCreateRun)
+	handle(protocol.RouteControlRun, operator, c.handleControlRun)
+	handle(protocol.RouteInvite, operator, c.handleInvite)
+	handle(protocol.RouteChangeMember, operator, c.handleChangeMember)
+	handle(protocol.RouteBackup, operator, c.handleBackup)
+	handle(protocol.RouteRestore, operator, c.handleRestore)
+	handle(protocol.RouteReplaceReplica, access{roles: operator.roles, skipsBarrier: true}, c.handleReplaceReplica)
+	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
+
+	handle(protocol.RouteStatus, monitor, c.handleStatus)
+	handle(protocol.RouteReadiness, monitor, func(*exchange) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteHealth, probe, func(*exchange) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteReplicaStatus, probe, func(*exchange) (any, error) { return c.getReport(), nil })
+
+	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.Handler()))
+	mux.Handle("/v1/aggregation/", c.restrictToRole(identity.RoleAggregator, c.pool.Handler()))
+	return mux
+}
+
+// restrictToRole guards a handler that is internal to the cluster.
+func (c *coordinator) restrictToRole(role identity.Role, inner http.Handler) http.Handler {
+	refuse := c.newRouteHandler(access{}, nil)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if c.Credentials.IdentifyPeer(request.TLS).Role == role {
+			inner.ServeHTTP(writer, request)
+		} else {
+			refuse.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		exchange := &exchange{response: newResponse(writer, request), request: request, peer: c.Credentials.IdentifyPeer(request.TLS)}
+		defer exchange.response.stopHeartbeat()
+		output, err := c.authorizeAndServe(exchange, rule, serve)
+		if err != nil {
+			c.writeRefusal(exchange, err)
+		} else if output != nil {
+			exchange.writeJSON(http.StatusOK, output)
+		}
+	})
+}
+
+func (c *coordinator) authorizeAndServe(exchange *exchange, rule access, serve handler) (any, error) {
+	ctx := exchange.request.Context()
+	if exchange.peer.Role == identity.RoleNone {
+		return nil, protocol.Refuse(protocol.CodeUnauthenticated, "the client certificate is expired or not from this cluster's authority")
+	}
+	if !slices.Contains(rule.roles, exchange.peer.Role) {
+		return nil, protocol.Refuse(protocol.CodeForbidden, "role %s may not call %s", exchange.peer.Role, exchange.request.Pattern)
+	}
+	needsRoster := exchange.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
+	// Only a current roster may turn a member away, and a replica that is cut off or catching up answers no member.
+	if !rule.skipsBarrier || (needsRoster && (!c.isConnected.Load() || c.authenticateMember(exchange) != nil)) {
+		if err := c.waitForBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if needsRoster {
+		if err := c.authenticateMember(exchange); err != nil {
+			return nil, err
+		}
+		release, err := c.members.beginRequest(exchange.member)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	return serve(exchange)
+}
+
+// writeRefusal answers with the refusal in err. Any other error is this replica's own, and another one may succeed.
+func (c *coordinator) writeRefusal(exchange *exchange, err error) {
+	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	if !isRefusal {
+		refusal = protocol.Refuse(protocol.CodeUnavailable, "%v", err)
+	}
+	switch refusal.Code {
+	case protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation:
+		c.counts.addRefusal(refusal.Code)
+		exchange.response.Header().Set("Connection", "close")
+	default:
+	}
+	exchange.writeJSON(refusal.Code.GetHTTPStatus(), refusal)
+}

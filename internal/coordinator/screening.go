@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"sparsemerge/internal/round"
+	"sparsemerge/internal/screening"
+)
+
+// screenMembers judges the oldest published round that is not yet judged and whose updates are retained.
+func (c *coordinator) screenMembers(ctx context.Context) error {
+	var command *round.Screen
+	var parameterCount int
+	var updates []screening.Update
+	c.machine.read(func(state *round.State) {
+		run := state.GetLastRun()
+		if run == nil || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
+			return
+		}
+		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
+		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
+		parameterCount = run.ParameterCount
+		for _, saved := range run.Retained.Payloads[command.Version] {
+			updates = append(updates, screening.Update{
+				Member: saved.Member, Weight: saved.Weight,
+				ReadPayload: func() ([]byte, error) { return c.readPayload(ctx, saved.Update) },
+			})
+		}
+	})
+	if command == nil {
+		return nil
+	}
+	partitioning, err := c.getPartitioning(parameterCount)
+	if err != nil {
+		return err
+	}
+	// The seed is drawn after the round has closed, so no member can know which coordinates are examined.
+	scores, err := screening.Measure(partitioning, rand.Uint64(), updates)
+	if err != nil {
+		return fmt.Errorf("measure round %d: %w", command.Version, err)
+	}
+	command.State, command.Suspensions = screening.Judge(command.State, scores)
+	_, err = c.execute(ctx, &round.Command{Screen: command})
+	return err
+}

@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"context"
+	"io"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+// These methods implement model.Source on the replica's own state and blobs.
+
+func (c *coordinator) GetManifest(ctx context.Context, id protocol.RunID, version uint32) (manifest protocol.Manifest, name digest.Digest, err error) {
+	err = c.machine.readRun(id, func(run *round.Run) error {
+		if err := run.CheckPublished(version); err != nil {
+			return err
+		}
+		name = run.Manifests[version]
+		return nil
+	})
+	if err != nil {
+		return manifest, name, err
+	}
+	if cached, found := c.manifests.Get(name); found {
+		return cached, name, nil
+	}
+	content, err := c.node.ReadBlob(ctx, name)
+	if err != nil {
+		return manifest, name, err
+	}
+	if manifest, err = protocol.ParseManifest(c.Credentials.ClusterKey, content); err == nil {
+		c.manifests.Add(name, manifest)
+	}
+	return manifest, name, err
+}
+
+func (c *coordinator) GetPlan(_ context.Context, id protocol.RunID, version uint32, from *uint32) (plan protocol.DownloadPlan, err error) {
+	err = c.machine.readRun(id, func(run *round.Run) (err error) {
+		plan, err = run.PlanDownload(version, from)
+		return err
+	})
+	return plan, err
+}
+
+func (c *coordinator) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
+	return c.node.OpenBlob(ctx, manifest.Delta.Digest)
+}
+
+func (c *coordinator) OpenCheckpoint(ctx context.Context, _ protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {
+	return c.node.OpenBlob(ctx, plan.Checkpoint.Digest)
+}

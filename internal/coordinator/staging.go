@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/replica"
+	"sparsemerge/internal/round"
+)
+
+const (
+	maximumBlobSize = 32 << 30
+	// stagingPeriod is how long a staged blob, or the blobs of a backup, are kept without a reference from the state.
+	stagingPeriod = time.Hour
+)
+
+func (e *exchange) parseDigest() (digest.Digest, error) {
+	name, err := digest.Parse(e.request.PathValue("digest"))
+	if err != nil {
+		return name, protocol.Refuse(protocol.CodeMalformed, "%v", err)
+	}
+	return name, nil
+}
+
+func (c *coordinator) handlePutBlob(exchange *exchange) (any, error) {
+	expected, err := exchange.parseDigest()
+	if err != nil {
+		return nil, err
+	}
+	if size := exchange.request.ContentLength; size < 0 || size > maximumBlobSize {
+		return nil, protocol.Refuse(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
+	}
+	actual, _, release, err := c.node.Store().PutStream(func(writer io.Writer) error {
+		_, err := io.Copy(writer, exchange.request.Body)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("store blob %s: %w", expected, err)
+	}
+	if actual != expected {
+		release()
+		return nil, protocol.Refuse(protocol.CodeMalformed, "blob has digest %s, expected %s", actual, expected)
+	}
+	time.AfterFunc(stagingPeriod, release)
+	return acknowledged, nil
+}
+
+func (c *coordinator) handleGetBlob(exchange *exchange) (any, error) {
+	name, err := exchange.parseDigest()
+	if err != nil {
+		return nil, err
+	}
+	if err = c.serveBlob(exchange, name); err != nil {
+		c.machine.read(func(state *round.State) {
+			if !slices.Contains(state.ListBlobs(), name) {
+				err = protocol.Refuse(protocol.CodeGone, "blob %s is unknown or no longer retained", name)
+			}
+		})
+	}
+	return nil, err
+}
+
+// pinStagedBlobs keeps blobs that the operator has staged on this replica until release is called.
+func (c *coordinator) pinStagedBlobs(names ...digest.Digest) (blobs []replica.Blob, release func(), err error) {
+	release = c.node.Store().Pin(names...)
+	for _, name := range names {
+		if !c.node.Store().Has(name) {
+			release()
+			return nil, nil, fmt.Errorf("blob %s is not staged on replica %d", name, c.Node.ID)
+		}
+		blobs = append(blobs, replica.Blob{Digest: name})
+	}
+	return blobs, release, nil
+}

@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+const peerReportTimeout = time.Second
+
+func (c *coordinator) listCoordinators() []string {
+	var addresses []string
+	for _, voter := range c.node.GetStatus().Voters {
+		addresses = append(addresses, voter.Address)
+	}
+	return addresses
+}
+
+// getReport returns what this replica knows without a quorum.
+func (c *coordinator) getReport() protocol.ReplicaReport {
+	status := c.node.GetStatus()
+	report := protocol.ReplicaReport{
+		Replica: protocol.ReplicaStatus{
+			ID: status.ID, Address: c.Node.Address, Role: status.Role, Leader: status.Leader, Term: status.Term,
+			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
+			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
+		},
+		Aggregators: []protocol.AggregatorStatus{}, ContactSeconds: c.members.getContactSeconds(),
+	}
+	for _, health := range c.pool.ListAggregators() {
+		report.Aggregators = append(report.Aggregators, protocol.AggregatorStatus(health))
+	}
+	return report
+}
+
+// collectReports asks every replica about itself.
+func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaReport {
+	ctx, cancel := context.WithTimeout(ctx, peerReportTimeout)
+	defer cancel()
+	voters := c.node.GetStatus().Voters
+	reports := make([]protocol.ReplicaReport, len(voters))
+	var group sync.WaitGroup
+	for index, voter := range voters {
+		if voter.ID == c.Node.ID {
+			reports[index] = c.getReport()
+			continue
+		}
+		group.Go(func() {
+			var err error
+			peer := client.New(client.Config{HTTP: c.httpClient})
+			if reports[index], err = peer.GetReplicaReport(ctx, voter.Address); err != nil {
+				reports[index].Replica = protocol.ReplicaStatus{ID: voter.ID, Address: voter.Address, Error: err.Error()}
+			}
+		})
+	}
+	group.Wait()
+	return reports
+}
+
+// getStatus combines the local state with the replicas' reports. The state is current only after a barrier.
+func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
+	reports := c.collectReports(ctx)
+	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { status = state.GetStatus(elapsed) })
+	for _, report := range reports {
+		status.Replicas = append(status.Replicas, report.Replica)
+		// Only the leader learns that an aggregator is slow or wrong.
+		if report.Replica.Role == "leader" || (status.Aggregators == nil && report.Replica.ID == c.Node.ID) {
+			status.Aggregators = report.Aggregators
+		}
+		for index := range status.Members {
+			member := &status.Members[index]
+			if seconds, found := report.ContactSeconds[member.ID]; found && (member.LastContactSeconds == nil || seconds < *member.LastContactSeconds) {
+				member.LastContactSeconds = &seconds
+			}
+		}
+	}
+	return status
+}
+
+func (c *coordinator) handleStatus(exchange *exchange) (any, error) {
+	return c.getStatus(exchange.request.Context()), nil
+}

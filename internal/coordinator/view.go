@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+const viewTimeout = 30 * time.Second
+
+// handleView returns the view once its tag differs from the client's. The state only moves forward from the barrier
+// at the start of the request, so the answer is linearizable whenever it is sent.
+func (c *coordinator) handleView(exchange *exchange) (any, error) {
+	knownTag := exchange.request.URL.Query().Get("tag")
+	timeout := time.After(viewTimeout)
+	for hasTimedOut, hasWaited := false, false; ; hasWaited = true {
+		progress := c.machine.watchProgress()
+		view, descriptor, err := c.readView(exchange)
+		if err != nil {
+			return nil, err
+		}
+		if view.Tag != knownTag || hasTimedOut {
+			return c.completeView(view, descriptor)
+		}
+		if hasWaited && !c.isConnected.Load() {
+			return nil, errors.New("this replica has lost its quorum")
+		}
+		select {
+		case <-progress:
+		case <-timeout:
+			hasTimedOut = true
+		case <-exchange.request.Context().Done():
+			return nil, exchange.request.Context().Err()
+		}
+	}
+}
+
+func (c *coordinator) readView(exchange *exchange) (view protocol.View, descriptor *protocol.Descriptor, err error) {
+	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
+		var member *round.Member
+		if exchange.peer.Role == identity.RoleMember {
+			if member, err = findMember(state, exchange); err != nil {
+				return
+			}
+		}
+		view, descriptor = state.GetView(member, elapsed)
+	})
+	return view, descriptor, err
+}
+
+func (c *coordinator) completeView(view protocol.View, descriptor *protocol.Descriptor) (protocol.View, error) {
+	view.Coordinators = c.listCoordinators()
+	if descriptor == nil {
+		return view, nil
+	}
+	signed, err := protocol.Sign(c.Credentials.SigningKey, *descriptor)
+	view.Descriptor = &signed
+	return view, err
+}
