@@ -1,0 +1,282 @@
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/digest"
+)
+
+const testTimeout = 60 * time.Second
+
+// listMachine is a list of distinct blob digests, of which it retains the last retainedCount.
+type listMachine struct {
+	retainedCount int
+	mutex         sync.Mutex
+	names         []digest.Digest
+}
+
+func (m *listMachine) Apply(command []byte) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !slices.Contains(m.names, digest.Digest(command)) {
+		m.names = append(m.names, digest.Digest(command))
+	}
+	return command
+}
+
+func (m *listMachine) Snapshot() ([]byte, []digest.Digest, error) {
+	names := m.listNames()
+	data, err := json.Marshal(names)
+	return data, names[max(0, len(names)-m.retainedCount):], err
+}
+
+func (m *listMachine) Restore(data []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return json.Unmarshal(data, &m.names)
+}
+
+func (m *listMachine) listNames() []digest.Digest {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.names)
+}
+
+// testReplica keeps its listener and directories across restarts.
+type testReplica struct {
+	config  Config
+	server  *httptest.Server
+	node    atomic.Pointer[Node]
+	machine *listMachine
+	stop    func()
+	// isolation is write-locked while the replica's connections carry no bytes in either direction.
+	isolation     sync.RWMutex
+	receivedBytes atomic.Int64
+}
+
+// testCluster runs replicas in one process on loopback TLS sockets.
+type testCluster struct {
+	t             testing.TB
+	replicas      map[uint64]*testReplica
+	peers         map[uint64]string
+	retainedCount int
+}
+
+func newTestCluster(t testing.TB, voterCount uint64) *testCluster {
+	cluster := &testCluster{t: t, replicas: map[uint64]*testReplica{}, peers: map[uint64]string{}, retainedCount: 1 << 30}
+	for id := range voterCount {
+		cluster.peers[id+1] = cluster.addReplica(id+1, false).server.Listener.Addr().String()
+	}
+	return cluster
+}
+
+func startTestCluster(t testing.TB, voterCount uint64) *testCluster {
+	cluster := newTestCluster(t, voterCount)
+	cluster.startAll()
+	return cluster
+}
+
+func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
+	replica := &testReplica{stop: func() {}}
+	replica.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if node := replica.node.Load(); node != nil {
+			node.Handler().ServeHTTP(writer, request)
+		} else {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	replica.server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	replica.server.Listener = observedListener{replica.server.Listener, replica}
+	replica.server.StartTLS()
+	httpTransport := &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: replica.server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs},
+		MaxIdleConnsPerHost: 64,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return observedConnection{connection, replica}, nil
+		},
+	}
+	directory := c.t.TempDir()
+	logOutput := io.Discard // a benchmark always prints its log
+	if _, isTest := c.t.(*testing.T); isTest {
+		logOutput = c.t.Output()
+	}
+	replica.config = Config{
+		ID: id, Peers: c.peers, Join: join, SnapshotEntryCount: 16,
+		DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "runtime"),
+		Client: &http.Client{Transport: httpTransport},
+		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("replica", id),
+	}
+	c.replicas[id] = replica
+	c.t.Cleanup(func() {
+		replica.stop()
+		httpTransport.CloseIdleConnections()
+		replica.server.CloseClientConnections()
+		replica.server.Close()
+	})
+	return replica
+}
+
+func (c *testCluster) startReplica(id uint64) *Node {
+	replica := c.replicas[id]
+	replica.machine = &listMachine{retainedCount: c.retainedCount}
+	replica.config.StateMachine = replica.machine
+	node, err := Open(replica.config)
+	require.NoError(c.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	finished := make(chan error)
+	go func() { finished <- node.Run(ctx) }()
+	replica.node.Store(node)
+	replica.stop = sync.OnceFunc(func() {
+		replica.node.Store(nil)
+		cancel()
+		require.NoError(c.t, <-finished)
+	})
+	return node
+}
+
+func (c *testCluster) startAll() {
+	for id := range c.replicas {
+		c.startReplica(id)
+	}
+	for id := range c.replicas {
+		c.waitForStatus(id, func(status Status) bool { return status.Ready })
+	}
+}
+
+func (c *testCluster) getNode(id uint64) *Node {
+	return c.replicas[id].node.Load()
+}
+
+func (c *testCluster) waitForStatus(id uint64, isExpected func(Status) bool) Status {
+	c.t.Helper()
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(5 * time.Millisecond) {
+		status := c.getNode(id).GetStatus()
+		if isExpected(status) {
+			return status
+		}
+		require.True(c.t, time.Now().Before(deadline), "replica %d has the status %+v", id, status)
+	}
+}
+
+// findRoles returns the leader that replica 1 knows, and the other replicas.
+func (c *testCluster) findRoles() (leader uint64, followers []uint64) {
+	leader = c.waitForStatus(1, func(status Status) bool { return status.Leader != 0 }).Leader
+	for id := range c.replicas {
+		if id != leader {
+			followers = append(followers, id)
+		}
+	}
+	return leader, followers
+}
+
+// isolateReplica stops all traffic of a replica without closing a connection.
+func (c *testCluster) isolateReplica(id uint64) (heal func()) {
+	c.replicas[id].isolation.Lock()
+	heal = sync.OnceFunc(c.replicas[id].isolation.Unlock)
+	c.t.Cleanup(heal)
+	return heal
+}
+
+func newRandomBlob(size int) Blob {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8(digest.Compute(fmt.Append(nil, rand.Uint64()))).Read(content)
+	return Blob{Digest: digest.Compute(content), Content: content}
+}
+
+// retryWhileUnavailable repeats request as a client does.
+func (c *testCluster) retryWhileUnavailable(request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	for {
+		if err := request(ctx); !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (c *testCluster) submitBlob(id uint64, submitted Blob) error {
+	return c.retryWhileUnavailable(func(ctx context.Context) error {
+		result, err := c.getNode(id).Submit(ctx, submitted.Digest[:], submitted)
+		if err == nil && !slices.Equal(result, submitted.Digest[:]) {
+			return fmt.Errorf("result %x belongs to another command", result)
+		}
+		return err
+	})
+}
+
+func (c *testCluster) submitBlobs(id uint64, blobCount int) (names []digest.Digest) {
+	c.t.Helper()
+	for range blobCount {
+		submitted := newRandomBlob(1000)
+		require.NoError(c.t, c.submitBlob(id, submitted))
+		names = append(names, submitted.Digest)
+	}
+	return names
+}
+
+// requireReplicated checks that a replica has applied exactly names, and has every blob on its own disk.
+func (c *testCluster) requireReplicated(id uint64, names []digest.Digest) {
+	c.t.Helper()
+	require.NoError(c.t, c.retryWhileUnavailable(c.getNode(id).WaitForReadIndex))
+	require.ElementsMatch(c.t, names, c.replicas[id].machine.listNames())
+	for _, name := range names {
+		_, err := c.getNode(id).Store().Read(name)
+		require.NoError(c.t, err)
+	}
+}
+
+type observedListener struct {
+	net.Listener
+	replica *testReplica
+}
+
+func (l observedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return observedConnection{connection, l.replica}, nil
+}
+
+type observedConnection struct {
+	net.Conn
+	replica *testReplica
+}
+
+func (c observedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.replica.isolation.RLock()
+	defer c.replica.isolation.RUnlock()
+	c.replica.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func (c observedConnection) Write(buffer []byte) (int, error) {
+	c.replica.isolation.RLock()
+	c.replica.isolation.RUnlock() //nolint:staticcheck,gocritic // only waits for the isolation to end
+	return c.Conn.Write(buffer)
+}

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sparsemerge/internal/digest"
+)
+
+// StateMachine is the replicated application state. Its methods are called from one goroutine.
+type StateMachine interface {
+	// Apply executes a committed command. It must be deterministic.
+	Apply(command []byte) (result []byte)
+	// Snapshot returns the state and every blob that it refers to.
+	Snapshot() (data []byte, blobs []digest.Digest, err error)
+	// Restore replaces the state by that of a snapshot.
+	Restore(data []byte) error
+}
+
+// Task is work for the state machine: apply entries, restore a snapshot or take one.
+// It runs outside the Core, so that a slow state machine does not delay heartbeats.
+type Task struct {
+	entries   []*raftpb.Entry
+	responses []*raftpb.Message
+	restore   *Position
+	snapshot  bool
+
+	state  []byte
+	blobs  []digest.Digest
+	values [][]byte // the result of each entry
+}
+
+// Run carries out the task. After an error the replica must stop.
+func (t *Task) Run(machine StateMachine) (err error) {
+	switch {
+	case t.snapshot:
+		if t.state, t.blobs, err = machine.Snapshot(); err != nil {
+			return fmt.Errorf("take a snapshot: %w", err)
+		}
+	case t.restore != nil && t.restore.Index > bootstrapIndex:
+		if err := machine.Restore(t.state); err != nil {
+			return fmt.Errorf("restore the snapshot at index %d: %w", t.restore.Index, err)
+		}
+	}
+	t.values = make([][]byte, len(t.entries))
+	for index, entry := range t.entries {
+		if proposal := decodeCommandEntry(entry); proposal != nil {
+			t.values[index] = machine.Apply(proposal.Command)
+		}
+	}
+	return nil
+}
+
+// applyState describes what the state machine has applied.
+type applyState struct {
+	position   Position
+	membership Membership
+	confState  *raftpb.ConfState
+	// restoredIndex is the index of the latest snapshot that Raft accepted. Tasks that were already running
+	// then must not change the membership.
+	restoredIndex uint64
+	// lastChangeIndex is the index of the latest configuration change that entered the log.
+	lastChangeIndex uint64
+
+	// These decide when the next snapshot is due.
+	snapshotIndex   uint64
+	blobBytes       int64
+	snapshotRunning bool
+}
+
+// CompleteTask reports that task has run without error.
+func (c *Core) CompleteTask(task *Task) {
+	applied := &c.applied
+	switch {
+	case task.snapshot:
+		c.queueCompaction(task)
+	case task.restore != nil:
+		applied.position, applied.snapshotIndex, applied.blobBytes = *task.restore, task.restore.Index, 0
+	}
+	for index, entry := range task.entries {
+		applied.position = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		proposal := decodeCommandEntry(entry)
+		if proposal == nil {
+			proposal = c.applyChange(entry)
+		}
+		if proposal == nil {
+			continue
+		}
+		for _, name := range proposal.Blobs {
+			applied.blobBytes += c.config.Blobs.GetSize(name)
+		}
+		// The leader answers for the origin, so that a slow disk there does not delay the result.
+		if proposal.Origin == c.config.ID || c.leader == c.config.ID {
+			c.replyToOrigin(proposal, RemoteResult{Value: task.values[index]})
+		}
+	}
+	for _, response := range task.responses {
+		c.step(response)
+	}
+	c.completeReads()
+	if !applied.snapshotRunning && c.isSnapshotDue() {
+		applied.snapshotRunning = true
+		c.output.Tasks = append(c.output.Tasks, &Task{snapshot: true})
+	}
+}
+
+// isSnapshotDue is also true after a membership change, because Raft ignores a snapshot that does not list
+// its receiver.
+func (c *Core) isSnapshotDue() bool {
+	applied := &c.applied
+	return applied.position.Index > max(applied.snapshotIndex, applied.restoredIndex) &&
+		(applied.position.Index-applied.snapshotIndex >= c.config.SnapshotEntryCount ||
+			applied.blobBytes >= c.config.SnapshotBlobBytes ||
+			applied.membership.Index > applied.snapshotIndex)
+}
+
+func (c *Core) queueCompaction(task *Task) {
+	applied := &c.applied
+	applied.snapshotRunning = false
+	if applied.position.Index <= applied.restoredIndex {
+		return
+	}
+	applied.snapshotIndex, applied.blobBytes = applied.position.Index, 0
+	content := snapshotContent{Membership: applied.membership, Blobs: task.blobs, State: task.state}
+	c.pinSnapshot(applied.position.Index, task.blobs)
+	c.storage.compaction = &batch{
+		write:    Write{Snapshot: newSnapshot(applied.position, applied.confState, content)},
+		required: true, compaction: true, content: content,
+	}
+}
+
+func newSnapshot(position Position, confState *raftpb.ConfState, content snapshotContent) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data:     encodeSnapshot(content),
+		Metadata: &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term, ConfState: confState},
+	}
+}

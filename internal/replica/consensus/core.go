@@ -1,0 +1,255 @@
+// Package consensus is the replication protocol without I/O: Raft stepping, holding of messages until their
+// blobs are durable, recovery of an old or empty disk, compaction and voter replacement.
+//
+// A driver feeds a Core with ticks, messages, requests and completions from one goroutine, then calls Flush
+// and carries out the Output. Package replica is the production driver; the tests drive the same Core in a
+// deterministic simulation.
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sparsemerge/internal/digest"
+)
+
+// TickInterval is the period at which the driver calls Tick.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	electionTicks  = 20
+
+	// maximumAppendBytes is small because a follower holds a whole MsgApp until all its blobs are durable.
+	maximumAppendBytes     = 64 << 10
+	maximumInflightAppends = 512
+)
+
+// BlobStore is the in-memory index of the local durable blobs.
+type BlobStore interface {
+	Has(name digest.Digest) bool
+	GetSize(name digest.Digest) int64
+	Pin(names ...digest.Digest) (release func())
+}
+
+// Config describes a replica at start-up.
+type Config struct {
+	ID uint64
+	// Peers maps the initial voters to their addresses.
+	Peers map[uint64]string
+	// Join states that the cluster exists, so that this replica never creates one.
+	Join bool
+	// Disk is the content of the log. The Core takes ownership of it.
+	Disk *Disk
+	// Marker is the stamp in the runtime marker, or nil if there is no valid marker.
+	Marker *Stamp
+	Blobs  BlobStore
+	// A snapshot is taken once the entries since the last one reach either limit.
+	SnapshotEntryCount uint64
+	SnapshotBlobBytes  int64
+	Random             *rand.Rand
+	Logger             *slog.Logger
+}
+
+// Output is the work that the driver must carry out.
+type Output struct {
+	Messages []Message
+	// Write must be made durable, then reported to CompleteWrite. At most one is outstanding.
+	Write *Write
+	// Tasks must be run in order, and each reported to CompleteTask.
+	Tasks []*Task
+	// Fetches must each be reported to CompleteFetch.
+	Fetches []Fetch
+	// Results complete the requests passed to Propose and Read.
+	Results []Result
+	// Addresses, unless nil, replaces the set of replicas that the transport connects to.
+	Addresses map[uint64]string
+}
+
+// Core is one replica's protocol state. It is not safe for concurrent use.
+type Core struct {
+	config Config
+	// node is nil until the recovery protocol has persisted a new term.
+	node      *raft.RawNode
+	output    Output
+	tickCount int
+	addresses map[uint64]string
+
+	leader uint64
+	role   raft.StateType
+	term   uint64
+
+	storage  storageState
+	applied  applyState
+	holding  holdingState
+	election electionState
+	requests requestState
+	reads    readState
+	recovery *recoveryState // nil once the replica has caught up
+}
+
+// New returns the Core of a starting replica. The driver must call Flush before anything else.
+func New(config Config) (*Core, error) {
+	c := &Core{config: config, addresses: make(map[uint64]string)}
+	c.holding.fetching = make(map[digest.Digest]bool)
+	c.holding.transfers = make(map[uint64]*snapshotTransfer)
+	c.election.health = make(map[uint64]Health)
+	c.requests.pending = make(map[uint64]*request)
+	c.reads.nextContext = config.Random.Uint64()
+	c.addAddresses(config.Peers)
+	if err := c.loadDisk(); err != nil {
+		return nil, err
+	}
+	if config.Marker != nil && config.Disk.Stamp.Covers(*config.Marker) {
+		c.storage.stamp = config.Disk.Stamp
+		c.storage.next.required = true // renews the marker before any response relies on the disk
+		c.startRaft()
+	} else {
+		c.storage.stamp = Stamp{Epoch: config.Random.Uint64()}
+		c.startRecovery()
+	}
+	return c, nil
+}
+
+func (c *Core) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        c.config.ID,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   c.config.Disk.Log,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maximumAppendBytes,
+		MaxCommittedSizePerReady:  16 << 20,
+		MaxInflightMsgs:           maximumInflightAppends,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{c.config.Logger},
+	})
+	checkInvariant(err)
+	c.node = node
+	c.term = node.BasicStatus().GetTerm()
+	c.election.countdown = c.getCampaignStagger()
+}
+
+// Tick advances the logical clock by TickInterval.
+func (c *Core) Tick() {
+	c.tickCount++
+	c.tickStorage()
+	c.tickRecovery()
+	c.tickRequests()
+	c.tickReads()
+	if c.node != nil {
+		c.tickElection()
+		c.tickSnapshotTransfers()
+		c.promoteLearner()
+	}
+}
+
+// Receive processes a message from a peer. The transport may drop and delay messages, but must deliver
+// those of one peer and one Lane in order, also across a restart of that peer.
+func (c *Core) Receive(message Message) {
+	switch {
+	case message.To != c.config.ID:
+	case message.Probe != nil:
+		c.answerProbe(message.From, *message.Probe)
+	case message.Report != nil:
+		c.receiveReport(message.From, message.Report)
+	case message.Health != nil:
+		c.receiveHealth(message.From, *message.Health)
+	case message.Proposal != nil:
+		c.holdProposal(message.Proposal)
+	case message.Result != nil:
+		c.completeRequest(message.Result.toResult())
+	case message.Raft != nil && c.node != nil:
+		c.receiveRaft(message.Raft)
+	}
+}
+
+func (c *Core) receiveRaft(message *raftpb.Message) {
+	if c.recovery != nil && c.recovery.forbids(message) {
+		return
+	}
+	c.observeElectionMessage(message)
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		c.holdMessage(message)
+	case raftpb.MsgHeartbeat:
+		c.stepHeartbeat(message)
+	default:
+		c.step(message)
+	}
+}
+
+// step ignores the error of Step, which only reports a message from an unknown peer or a dropped proposal.
+func (c *Core) step(message *raftpb.Message) {
+	_ = c.node.Step(message)
+}
+
+// Flush returns the work that has accumulated since the previous call.
+func (c *Core) Flush() Output {
+	for progress := true; progress; {
+		if c.node != nil {
+			c.drainReady()
+			c.releaseHeldMessages()
+			c.dispatchRequests()
+			c.proposeHeldProposals()
+			c.dispatchReads()
+			c.drainReady()
+		}
+		progress = c.startWrite()
+	}
+	output := c.output
+	c.output = Output{}
+	return output
+}
+
+// drainReady moves everything that Raft has produced into the output and the write queue.
+func (c *Core) drainReady() {
+	for c.node.HasReady() {
+		ready := c.node.Ready()
+		c.observeRole()
+		c.receiveReadStates(ready.ReadStates)
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				c.queueAppend(message)
+			case raft.LocalApplyThread:
+				c.output.Tasks = append(c.output.Tasks, &Task{entries: message.GetEntries(), responses: message.GetResponses()})
+			default:
+				c.sendRaft(message)
+			}
+		}
+	}
+}
+
+func (c *Core) sendRaft(message *raftpb.Message) {
+	switch {
+	case message.GetTo() == c.config.ID:
+		c.step(message)
+		return
+	case message.GetType() == raftpb.MsgSnap:
+		c.startSnapshotTransfer(message)
+	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
+		c.election.countdown = electionTicks + c.getCampaignStagger()
+	}
+	c.send(message.GetTo(), Message{Raft: message})
+}
+
+func (c *Core) send(to uint64, message Message) {
+	message.From, message.To = c.config.ID, to
+	c.output.Messages = append(c.output.Messages, message)
+}
+
+// checkInvariant panics on an error that only a programming error or damaged memory can cause, as Raft does.
+func checkInvariant(err error) {
+	if err != nil {
+		panic(fmt.Errorf("replication invariant violated: %w", err))
+	}
+}

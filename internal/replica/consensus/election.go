@@ -1,0 +1,211 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"sparsemerge/internal/digest"
+)
+
+// Only the leader calls Raft's Tick. The other replicas run the election timer in this file and call
+// ForgetLeader and Campaign: Raft's timer is random between one and two timeouts, also after a split vote,
+// and cannot be seeded. See journal/election-timer.md.
+const (
+	// staggerTicks separates the campaigns of two voters by more than a wide-area round trip.
+	staggerTicks = 5
+	// reconnectTicks is what remains of the election timeout after the connection to the leader closed.
+	reconnectTicks = 6
+	// campaignRetryTicks is the shortest interval between two campaigns of one replica.
+	campaignRetryTicks = 8
+	// impairedTicks is how long a replica counts as impaired after it failed to store or to repair a blob.
+	impairedTicks = 100
+
+	// A leader hands over if its fastest recent write is slower than this function of a follower's median.
+	slowDiskFactor = 4
+	slowDiskMargin = 30 * time.Millisecond
+)
+
+type electionState struct {
+	// silentTicks counts the ticks since the last message from the leader.
+	silentTicks int
+	// countdown is the number of ticks until the next campaign.
+	countdown int
+	// candidacyCount counts the candidacies since the last leader; each one waits longer for its votes.
+	candidacyCount int
+
+	blobFailure     error
+	blobFailureTick int
+	health          map[uint64]Health
+}
+
+// getCampaignStagger orders the voters other than the leader by ID.
+func (c *Core) getCampaignStagger() int {
+	ticks := heartbeatTicks
+	for _, id := range c.applied.membership.Voters {
+		if id < c.config.ID && id != c.leader {
+			ticks += staggerTicks
+		}
+	}
+	return ticks
+}
+
+// getImpairment returns the reason why this replica should not lead, or nil.
+func (c *Core) getImpairment() error {
+	if c.storage.failure == nil && c.tickCount < c.election.blobFailureTick+impairedTicks {
+		return c.election.blobFailure
+	}
+	return c.storage.failure
+}
+
+func (c *Core) tickElection() {
+	election := &c.election
+	if c.tickCount%heartbeatTicks == 0 {
+		c.broadcastHealth()
+	}
+	if c.role == raft.StateLeader {
+		c.node.Tick()
+		c.checkLeaderDisk()
+		return
+	}
+	if election.silentTicks++; election.silentTicks >= electionTicks {
+		_ = c.node.ForgetLeader() // never fails
+	}
+	isPersistingVote := c.role == raft.StateCandidate && c.storage.current != nil
+	isYielding := c.getImpairment() != nil && c.tickCount%4 != 0 // lets a healthy replica campaign first
+	if c.recovery != nil || c.storage.failure != nil || isPersistingVote || isYielding {
+		return
+	}
+	if election.countdown--; election.countdown <= 0 && c.applied.membership.canVote(c.config.ID) {
+		election.countdown = campaignRetryTicks + c.config.Random.IntN(campaignRetryTicks)
+		_ = c.node.Campaign() // never fails
+	}
+}
+
+func (c *Core) observeElectionMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
+		if message.GetTerm() >= c.term {
+			c.election.silentTicks, c.election.countdown = 0, electionTicks+c.getCampaignStagger()
+		}
+	case raftpb.MsgPreVote:
+		if message.GetFrom() == c.leader && message.GetTerm() > c.term {
+			_ = c.node.ForgetLeader() // the leader has stepped down, so its lease protects nothing
+		}
+	}
+}
+
+// observeRole reacts to a change of the term, the role or the leader.
+func (c *Core) observeRole() {
+	status := c.node.BasicStatus()
+	if status.Lead == c.leader && status.RaftState == c.role && status.GetTerm() == c.term {
+		return
+	}
+	election := &c.election
+	if c.role == raft.StateLeader {
+		election.countdown = 1 // a recovering replica deposes the leader, which is still the best candidate
+	}
+	if status.RaftState == raft.StateCandidate {
+		election.candidacyCount = min(election.candidacyCount+1, 8)
+		election.countdown = election.candidacyCount*campaignRetryTicks + c.config.Random.IntN(campaignRetryTicks)
+	}
+	if c.leader != raft.None {
+		c.rejectHeldProposals("the leader changed", func(*heldProposal) bool { return true })
+		c.failSentRequests("the leader changed")
+	}
+	c.leader, c.role, c.term = status.Lead, status.RaftState, status.GetTerm()
+	if c.leader != raft.None {
+		c.config.Logger.Info("leader elected", "leader", c.leader, "term", c.term)
+		election.candidacyCount, c.requests.leaderlessTicks = 0, 0
+		c.retryReads()
+	}
+}
+
+// ReportDisconnect tells the Core that a connection with peer ended, so that messages may be lost.
+func (c *Core) ReportDisconnect(peer uint64) {
+	if peer != c.leader {
+		return
+	}
+	c.failSentRequests("the connection to the leader ended")
+	if skippedTicks := electionTicks - reconnectTicks - c.election.silentTicks; skippedTicks > 0 {
+		c.election.silentTicks += skippedTicks
+		c.election.countdown -= skippedTicks
+	}
+}
+
+// ReportLostBlob tells the Core that a blob is corrupt here and that no peer could supply it. A leader that
+// has it in an uncommitted entry steps down: no follower can append that entry, so a new leader must replace it.
+func (c *Core) ReportLostBlob(name digest.Digest, err error) {
+	if c.role == raft.StateLeader && slices.Contains(listEntryBlobs(c.config.Disk.listEntriesAfter(c.node.BasicStatus().GetCommit())), name) {
+		c.config.Logger.Error("stepping down because the blob of an uncommitted entry is lost", "error", err)
+		c.election.blobFailure, c.election.blobFailureTick = err, c.tickCount
+		c.advanceTerm(c.term + 1)
+		c.election.countdown = electionTicks
+	}
+}
+
+// advanceTerm makes this replica a follower without a leader in term.
+func (c *Core) advanceTerm(term uint64) {
+	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.drainReady()
+}
+
+func (c *Core) broadcastHealth() {
+	health := &Health{Eligible: c.recovery == nil && c.getImpairment() == nil, HoldingSnapshot: c.isHoldingSnapshot()}
+	if latencies := slices.Sorted(slices.Values(c.storage.latencies)); len(latencies) > 0 {
+		health.WriteLatency = latencies[len(latencies)/2]
+	}
+	for _, id := range c.listPeers() {
+		c.send(id, Message{Health: health})
+	}
+}
+
+func (c *Core) receiveHealth(from uint64, health Health) {
+	c.election.health[from] = health
+	if transfer := c.holding.transfers[from]; transfer != nil && health.HoldingSnapshot {
+		transfer.deadlineTick = c.tickCount + snapshotTimeoutTicks
+	}
+}
+
+// checkLeaderDisk hands the leadership over if the leader's disk is full or much slower than a follower's,
+// because every command waits for the leader's copy of its blobs.
+func (c *Core) checkLeaderDisk() {
+	impairment, latencies := c.getImpairment(), c.storage.latencies
+	if impairment == nil && (len(latencies) < latencySampleCount || slices.Min(latencies) < slowDiskMargin) {
+		return
+	}
+	successor := c.selectSuccessor()
+	if successor == raft.None || c.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	if impairment != nil || slices.Min(latencies) > slowDiskFactor*c.election.health[successor].WriteLatency+slowDiskMargin {
+		c.config.Logger.Warn("transferring the leadership because the disk is slow or failing", "successor", successor, "error", impairment)
+		c.storage.latencies = nil
+		c.node.TransferLeader(successor)
+	}
+}
+
+// selectSuccessor returns the eligible follower with the longest log, or raft.None.
+func (c *Core) selectSuccessor() (successor uint64) {
+	var bestMatch uint64
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if c.election.health[id].Eligible && slices.Contains(c.applied.membership.Voters, id) &&
+			progress.RecentActive && progress.Match > bestMatch {
+			successor, bestMatch = id, progress.Match
+		}
+	})
+	return successor
+}
+
+// TransferLeadership starts to hand the leadership to the best follower, if this replica is the leader.
+func (c *Core) TransferLeadership() {
+	if c.role != raft.StateLeader || c.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	if successor := c.selectSuccessor(); successor != raft.None {
+		c.node.TransferLeader(successor)
+	}
+}

@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Replacement swaps the voter OldID for a new replica. The new replica is a learner until it has caught up,
+// then the leader swaps the two in one joint consensus.
+type Replacement struct {
+	OldID   uint64 `json:"old_id"`
+	NewID   uint64 `json:"new_id"`
+	Address string `json:"address"`
+}
+
+// Membership is the replicated set of replicas. Its maps and slices are never modified in place.
+type Membership struct {
+	// Index is the log index of the change that produced it.
+	Index  uint64
+	Voters []uint64
+	// OutgoingVoters are the previous voters during a joint consensus.
+	OutgoingVoters []uint64
+	Addresses      map[uint64]string
+	// Replacement is the one in progress, or nil.
+	Replacement *Replacement
+	// RetiredIDs were members once and cannot be used again.
+	RetiredIDs []uint64
+}
+
+func (m Membership) canVote(id uint64) bool {
+	return slices.Contains(m.Voters, id) || slices.Contains(m.OutgoingVoters, id)
+}
+
+func (c *Core) setMembership(membership Membership) {
+	c.applied.membership = membership
+	if c.recovery == nil && membership.Index > 0 {
+		clear(c.addresses)
+	}
+	c.addAddresses(membership.Addresses)
+}
+
+func (c *Core) addAddresses(addresses map[uint64]string) {
+	maps.Copy(c.addresses, addresses)
+	c.output.Addresses = maps.Clone(c.addresses)
+}
+
+func (c *Core) listPeers() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.addresses)), func(id uint64) bool { return id == c.config.ID })
+}
+
+// canChangeMembership reports whether Raft would accept a configuration change now.
+func (c *Core) canChangeMembership() bool {
+	applied := &c.applied
+	return c.role == raft.StateLeader && applied.position.Term == c.term &&
+		applied.lastChangeIndex <= applied.position.Index && len(applied.membership.OutgoingVoters) == 0
+}
+
+// proposeReplacement adds the learner. It cancels an earlier replacement that has not completed.
+func (c *Core) proposeReplacement(proposal *Proposal) {
+	replacement, membership := *proposal.Replacement, c.applied.membership
+	isInProgress := membership.Replacement != nil && *membership.Replacement == replacement
+	isComplete := slices.Contains(membership.RetiredIDs, replacement.OldID) && membership.Addresses[replacement.NewID] == replacement.Address
+	switch {
+	case !c.canChangeMembership():
+		c.replyToOrigin(proposal, RemoteResult{Failure: "an election or another membership change is in progress"})
+	case isInProgress || isComplete:
+		c.replyToOrigin(proposal, RemoteResult{})
+	case !slices.Contains(membership.Voters, replacement.OldID):
+		c.replyToOrigin(proposal, RemoteResult{Invalid: true, Failure: fmt.Sprintf("replica %d is not one of the voters %v", replacement.OldID, membership.Voters)})
+	case membership.Addresses[replacement.NewID] != "" || slices.Contains(membership.RetiredIDs, replacement.NewID):
+		c.replyToOrigin(proposal, RemoteResult{Invalid: true, Failure: fmt.Sprintf("ID %d has been used before; choose a new one", replacement.NewID)})
+	default:
+		context, err := json.Marshal(proposal)
+		checkInvariant(err)
+		changes := []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &replacement.NewID}}
+		if previous := membership.Replacement; previous != nil {
+			changes = append(changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(previous.NewID)})
+		}
+		c.proposeChange(&raftpb.ConfChangeV2{Changes: changes, Context: context})
+	}
+}
+
+func (c *Core) proposeChange(change *raftpb.ConfChangeV2) {
+	_ = c.node.ProposeConfChange(change) // a dropped change is proposed again
+	c.drainReady()
+}
+
+// promoteLearner completes a replacement once the learner has recovered and holds the latest snapshot.
+func (c *Core) promoteLearner() {
+	replacement := c.applied.membership.Replacement
+	if replacement == nil || !c.canChangeMembership() || !c.election.health[replacement.NewID].Eligible {
+		return
+	}
+	progress := c.node.Status().Progress[replacement.NewID]
+	if progress.RecentActive && progress.Match >= max(c.storage.snapshotIndex, c.applied.membership.Index) {
+		c.proposeChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{
+			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(replacement.NewID)},
+			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(replacement.OldID)},
+		}})
+	}
+}
+
+// applyChange applies entry if it is a configuration change, and returns the proposal that caused it, if any.
+func (c *Core) applyChange(entry *raftpb.Entry) *Proposal {
+	change, proposal := decodeChangeEntry(entry)
+	if change == nil || entry.GetIndex() <= c.applied.restoredIndex {
+		return proposal
+	}
+	previous, confState := c.applied.membership, c.node.ApplyConfChange(change)
+	next := Membership{
+		Index: entry.GetIndex(), Voters: confState.GetVoters(), OutgoingVoters: confState.GetVotersOutgoing(),
+		Addresses: maps.Clone(previous.Addresses), Replacement: previous.Replacement, RetiredIDs: slices.Clone(previous.RetiredIDs),
+	}
+	if proposal != nil {
+		next.Replacement = proposal.Replacement
+		next.Addresses[proposal.Replacement.NewID] = proposal.Replacement.Address
+	}
+	for _, id := range slices.Sorted(maps.Keys(next.Addresses)) {
+		if !next.canVote(id) && !slices.Contains(confState.GetLearners(), id) {
+			delete(next.Addresses, id)
+			next.RetiredIDs = append(next.RetiredIDs, id)
+		}
+	}
+	if next.Replacement != nil && !next.canVote(next.Replacement.OldID) {
+		next.Replacement = nil
+	}
+	c.applied.confState = confState
+	c.setMembership(next)
+	c.config.Logger.Info("membership changed", "voters", next.Voters, "outgoing_voters", next.OutgoingVoters, "learners", confState.GetLearners())
+	return proposal
+}

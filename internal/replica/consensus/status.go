@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Status describes a replica as it sees itself and its peers.
+type Status struct {
+	ID uint64 `json:"id"`
+	// Role is "leader", "follower", "candidate", "learner" or "removed".
+	Role string `json:"role"`
+	// Leader is 0 if the replica knows none.
+	Leader        uint64 `json:"leader"`
+	Term          uint64 `json:"term"`
+	LastIndex     uint64 `json:"last_index"`
+	CommitIndex   uint64 `json:"commit_index"`
+	AppliedIndex  uint64 `json:"applied_index"`
+	SnapshotIndex uint64 `json:"snapshot_index"`
+	// Voters lists the members by ID, including a learner.
+	Voters []Voter `json:"voters"`
+	// Ready reports that the replica has caught up since it started, so that it may answer clients.
+	Ready      bool `json:"ready"`
+	Recovering bool `json:"recovering"`
+	// AwaitedPeers are the replicas without which the recovery cannot continue.
+	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
+	// DiskError is the current failure of the local disk.
+	DiskError string `json:"disk_error,omitempty"`
+}
+
+// Voter describes one member of the cluster.
+type Voter struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// Replaces, unless 0, marks a learner and names the voter that it will replace.
+	Replaces uint64 `json:"replaces,omitempty"`
+	// MatchIndex is the end of the member's log as far as the leader knows; 0 on other replicas.
+	MatchIndex uint64 `json:"match_index"`
+	// Reachable reports a recent message from the member. The driver sets it.
+	Reachable bool `json:"reachable"`
+}
+
+// IsLeader reports whether this replica is the leader as of the last Flush.
+func (c *Core) IsLeader() bool {
+	return c.role == raft.StateLeader
+}
+
+// GetStatus returns the current status.
+func (c *Core) GetStatus() Status {
+	var raftStatus raft.Status
+	if c.node != nil {
+		raftStatus = c.node.Status()
+	}
+	membership := c.applied.membership
+	status := Status{
+		ID: c.config.ID, Leader: c.leader, Term: c.storage.hardState.GetTerm(),
+		LastIndex: c.storage.lastIndex, CommitIndex: c.storage.hardState.GetCommit(),
+		AppliedIndex: c.applied.position.Index, SnapshotIndex: c.storage.snapshotIndex,
+		Ready: c.reads.ready, Recovering: c.recovery != nil,
+	}
+	if c.recovery != nil {
+		status.AwaitedPeers = c.listAwaitedPeers()
+		if c.recovery.membership.Index > membership.Index {
+			membership = c.recovery.membership
+		}
+	}
+	if impairment := c.getImpairment(); impairment != nil {
+		status.DiskError = impairment.Error()
+	}
+	if membership.Index == 0 {
+		membership.Addresses = c.config.Peers
+	}
+	for _, id := range slices.Sorted(maps.Keys(membership.Addresses)) {
+		voter := Voter{ID: id, Address: membership.Addresses[id], MatchIndex: raftStatus.Progress[id].Match}
+		if membership.Replacement != nil && membership.Replacement.NewID == id {
+			voter.Replaces = membership.Replacement.OldID
+		}
+		status.Voters = append(status.Voters, voter)
+	}
+	status.Role = c.describeRole(membership)
+	return status
+}
+
+func (c *Core) describeRole(membership Membership) string {
+	switch {
+	case c.role == raft.StateLeader:
+		return "leader"
+	case slices.Contains(membership.RetiredIDs, c.config.ID):
+		return "removed"
+	case c.role != raft.StateFollower:
+		return "candidate"
+	case c.config.Join && !membership.canVote(c.config.ID):
+		return "learner"
+	default:
+		return "follower"
+	}
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/blob"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/replica/consensus"
+)
+
+const (
+	// maximumEventBatch bounds the events between two flushes.
+	maximumEventBatch = 256
+
+	collectionInterval = time.Second
+	// collectionGracePeriod keeps a pushed blob until the entry that refers to it arrives. Safety does not
+	// depend on it: a blob that was collected too early is fetched again.
+	collectionGracePeriod = 10 * time.Second
+)
+
+// Run runs the replica until ctx ends or the state machine fails. It may be called once.
+func (n *Node) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	writes, tasks := make(chan *consensus.Write, 1), make(chan []*consensus.Task)
+	group.Go(func() error { return n.runTasks(ctx, tasks) })
+	group.Go(func() error { n.runWrites(ctx, writes); return nil })
+	group.Go(func() error { n.runCollector(ctx); return nil })
+	n.runEventLoop(ctx, writes, tasks)
+	close(n.stopped)
+	n.transport.Close()
+	n.fetches.Wait()
+	return errors.Join(group.Wait(), n.closeFiles())
+}
+
+// runEventLoop never waits for the disk, the network or the state machine.
+func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write, tasks chan<- []*consensus.Task) {
+	// A ticker drops ticks while the process is starved or paused, so such time never counts against the leader.
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
+	var queuedTasks []*consensus.Task
+	for {
+		output := n.core.Flush()
+		n.publishStatus()
+		n.dispatchOutput(ctx, output)
+		if output.Write != nil {
+			writes <- output.Write
+		}
+		var taskSink chan<- []*consensus.Task
+		if queuedTasks = append(queuedTasks, output.Tasks...); len(queuedTasks) > 0 {
+			taskSink = tasks
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case taskSink <- queuedTasks:
+			queuedTasks = nil
+		case <-ticker.C:
+			n.core.Tick()
+		case event := <-n.events:
+			event()
+			for range len(n.events) {
+				(<-n.events)()
+			}
+		}
+	}
+}
+
+func (n *Node) dispatchOutput(ctx context.Context, output consensus.Output) {
+	if output.Addresses != nil {
+		n.transport.SetAddresses(output.Addresses)
+	}
+	for _, message := range output.Messages {
+		n.transport.Send(message)
+	}
+	for _, result := range output.Results {
+		n.completeRequest(result)
+	}
+	for _, fetch := range output.Fetches {
+		n.fetches.Go(func() {
+			err := n.transport.FetchBlob(ctx, fetch)
+			if errors.Is(err, blob.ErrWriteFailed) {
+				err = fmt.Errorf("%w: %w", consensus.ErrDiskFailed, err)
+			}
+			n.notifyCore(func() { n.core.CompleteFetch(fetch.Digest, err) })
+		})
+	}
+}
+
+func (n *Node) runWrites(ctx context.Context, writes <-chan *consensus.Write) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case write := <-writes:
+			start := time.Now()
+			err := n.log.Write(write)
+			latency := time.Since(start)
+			n.notifyCore(func() { n.core.CompleteWrite(latency, err) })
+		}
+	}
+}
+
+func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case batch := <-tasks:
+			for _, task := range batch {
+				if err := task.Run(n.config.StateMachine); err != nil {
+					return err
+				}
+				n.notifyCore(func() { n.core.CompleteTask(task) })
+			}
+		}
+	}
+}
+
+// runCollector leaves the blobs of a recovering replica alone: those of a lost log save transfers.
+func (n *Node) runCollector(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(collectionInterval):
+		}
+		if status := n.status.Load(); status.Recovering && status.DiskError == "" {
+			continue
+		}
+		if err := n.store.Collect(collectionGracePeriod); err != nil {
+			n.config.Logger.Error("blob garbage collection failed", "error", err)
+		}
+	}
+}
+
+// eventReceiver passes the transport's notifications to the event loop.
+type eventReceiver struct{ node *Node }
+
+func (r eventReceiver) Receive(message consensus.Message) {
+	r.node.notifyCore(func() { r.node.core.Receive(message) })
+}
+
+func (r eventReceiver) ReportDisconnect(peer uint64) {
+	r.node.notifyCore(func() { r.node.core.ReportDisconnect(peer) })
+}
+
+func (r eventReceiver) ReportLostBlob(name digest.Digest, err error) {
+	r.node.notifyCore(func() { r.node.core.ReportLostBlob(name, err) })
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"sparsemerge/internal/blob"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/replica/consensus"
+)
+
+// Blob is content that a command refers to.
+type Blob struct {
+	Digest digest.Digest
+	// Content is nil if the blob is in the local store and pinned by the caller.
+	Content []byte
+}
+
+// Submit replicates command and its blobs from any replica, and returns the state machine's result once the
+// command is committed. The result may come from the leader before the local state machine has applied it.
+//
+// After an error the outcome is unknown, so commands must be idempotent. The caller must not modify command
+// or the blobs' content afterwards, because transfers to slower replicas may continue.
+func (n *Node) Submit(ctx context.Context, command []byte, blobs ...Blob) (result []byte, err error) {
+	names := make([]digest.Digest, len(blobs))
+	var storedNames []digest.Digest
+	for index, candidate := range blobs {
+		names[index] = candidate.Digest
+		if candidate.Content == nil {
+			storedNames = append(storedNames, candidate.Digest)
+		}
+	}
+	defer n.store.Pin(names...)()
+	if err := n.transport.OfferBlobs(ctx, storedNames); err != nil {
+		return nil, err
+	}
+	for _, candidate := range blobs {
+		if candidate.Content != nil {
+			if err := n.transport.DistributeBlob(ctx, candidate.Digest, candidate.Content); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return n.waitForResult(ctx, func(requestID uint64) {
+		n.core.Propose(&consensus.Proposal{RequestID: requestID, Command: command, Blobs: names})
+	})
+}
+
+// WaitForReadIndex returns once the local state machine has applied every command that was committed before
+// the call. Concurrent calls share a round trip.
+func (n *Node) WaitForReadIndex(ctx context.Context) error {
+	_, err := n.waitForResult(ctx, n.core.Read)
+	return err
+}
+
+// ReplaceVoter commits that the replica newID at address replaces oldID. The new replica, started with
+// Config.Join before or after this call, is a learner until it has caught up; then the leader swaps the two.
+// A repeated call succeeds. A different call cancels a replacement that has not completed.
+func (n *Node) ReplaceVoter(ctx context.Context, oldID, newID uint64, address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil || newID == 0 || newID > maximumReplicaID {
+		return fmt.Errorf("%w: expected a new ID from 1 to %d and a host:port address, got %d and %q",
+			ErrInvalidReplacement, maximumReplicaID, newID, address)
+	}
+	replacement := &consensus.Replacement{OldID: oldID, NewID: newID, Address: address}
+	_, err := n.waitForResult(ctx, func(requestID uint64) {
+		n.core.Propose(&consensus.Proposal{RequestID: requestID, Replacement: replacement})
+	})
+	return err
+}
+
+// maximumReplicaID is exact in JSON, and below the IDs that Raft reserves.
+const maximumReplicaID uint64 = 1<<53 - 1
+
+// OverrideRecovery makes a recovering replica continue with the peers that answer within 2 s.
+// Commands that only the other peers hold can be lost.
+func (n *Node) OverrideRecovery() error {
+	_, err := n.waitForResult(context.Background(), func(requestID uint64) {
+		n.completeRequest(consensus.Result{RequestID: requestID, Err: n.core.OverrideRecovery()})
+	})
+	return err
+}
+
+// TransferLeadership returns once another replica leads. It returns at once if this one is not the leader
+// or no peer is reachable.
+func (n *Node) TransferLeadership(ctx context.Context) error {
+	wasLeader := n.IsLeader()
+	for wasLeader && (n.IsLeader() || n.status.Load().Leader == 0) && n.transport.HasReachablePeer() {
+		if err := n.postEvent(ctx, n.core.TransferLeadership); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("transfer the leadership: %w", ctx.Err())
+		case <-time.After(consensus.TickInterval / 5):
+		}
+	}
+	return nil
+}
+
+// waitForResult calls start in the event loop with a new request ID and waits for that request's result.
+func (n *Node) waitForResult(ctx context.Context, start func(requestID uint64)) ([]byte, error) {
+	requestID, results := n.lastRequestID.Add(1), make(chan consensus.Result, 1)
+	err := n.postEvent(ctx, func() {
+		n.waiters[requestID] = results
+		start(requestID)
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case result := <-results:
+		return result.Value, result.Err
+	case <-n.stopped:
+		return nil, errStopped
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *Node) completeRequest(result consensus.Result) {
+	n.waiters[result.RequestID] <- result
+	delete(n.waiters, result.RequestID)
+}
+
+// ReadBlob returns the verified content of a blob. A corrupt or missing blob is first fetched from a peer.
+// The error wraps blob.ErrNotFound if no reachable replica has it.
+func (n *Node) ReadBlob(ctx context.Context, name digest.Digest) ([]byte, error) {
+	return readWithRepair(ctx, n, name, n.store.Read)
+}
+
+// OpenBlob is ReadBlob for a large blob. The caller must close the file.
+func (n *Node) OpenBlob(ctx context.Context, name digest.Digest) (*os.File, error) {
+	return readWithRepair(ctx, n, name, n.store.OpenFile)
+}
+
+func readWithRepair[T any](ctx context.Context, n *Node, name digest.Digest, read func(digest.Digest) (T, error)) (T, error) {
+	defer n.store.Pin(name)()
+	value, err := read(name)
+	if errors.Is(err, blob.ErrCorrupt) {
+		n.config.Logger.Warn("repairing a corrupt blob", "error", err)
+	} else if !errors.Is(err, blob.ErrNotFound) {
+		return value, err
+	}
+	if err := n.transport.FetchBlob(ctx, consensus.Fetch{Digest: name}); err != nil {
+		return value, err
+	}
+	return read(name)
+}

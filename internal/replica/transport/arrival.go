@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/digest"
+)
+
+// arrival coordinates the local write, the push and the fetch of one blob, so that it is written once.
+type arrival struct {
+	// writer holds a token while a goroutine writes the blob.
+	writer chan struct{}
+	// done is closed when a write has succeeded.
+	done      chan struct{}
+	markDone  func()
+	userCount int // guarded by Transport.mutex
+}
+
+// joinArrival pins the blob and returns its arrival. The caller must call leave.
+func (t *Transport) joinArrival(name digest.Digest) (joined *arrival, leave func()) {
+	release := t.config.Store.Pin(name)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if joined = t.arrivals[name]; joined == nil {
+		done := make(chan struct{})
+		joined = &arrival{writer: make(chan struct{}, 1), done: done, markDone: sync.OnceFunc(func() { close(done) })}
+		t.arrivals[name] = joined
+	}
+	joined.userCount++
+	return joined, func() {
+		release()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if joined.userCount--; joined.userCount == 0 {
+			delete(t.arrivals, name)
+		}
+	}
+}
+
+// claimBlob makes the caller the only writer of a blob, who must then call release. It returns nil if the
+// blob is present or has a writer.
+func (t *Transport) claimBlob(name digest.Digest) (release func()) {
+	joined, leave := t.joinArrival(name)
+	select {
+	case joined.writer <- struct{}{}:
+	default:
+		leave()
+		return nil
+	}
+	release = func() {
+		if t.config.Store.Has(name) {
+			joined.markDone()
+		}
+		<-joined.writer
+		leave()
+	}
+	if t.config.Store.Has(name) {
+		release()
+		return nil
+	}
+	return release
+}
+
+// waitForBlob returns once the blob is present, or timeout has passed and it has no writer.
+func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout time.Duration) (isPresent bool) {
+	joined, leave := t.joinArrival(name)
+	defer leave()
+	if t.config.Store.Has(name) {
+		return true
+	}
+	select {
+	case <-joined.done:
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	for len(joined.writer) > 0 && ctx.Err() == nil {
+		select {
+		case <-joined.done:
+			return t.config.Store.Has(name)
+		case <-time.After(keepaliveInterval):
+		}
+	}
+	return t.config.Store.Has(name)
+}
+
+// stageBlob copies source into the store and verifies it. The caller must call commit, which waits for the disk.
+func (t *Transport) stageBlob(name digest.Digest, source io.Reader) (commit func() error, err error) {
+	staged, err := t.config.Store.Stage(func(writer io.Writer) error {
+		_, err := io.Copy(writer, source)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if staged.Digest != name {
+		staged.Discard()
+		return nil, fmt.Errorf("%d bytes for blob %s have the digest %s", staged.Size, name, staged.Digest)
+	}
+	return staged.Commit, nil
+}
+
+func (t *Transport) storeBlob(name digest.Digest, source io.Reader) error {
+	commit, err := t.stageBlob(name, source)
+	if err != nil {
+		return err
+	}
+	return commit()
+}

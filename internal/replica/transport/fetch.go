@@ -1,0 +1,201 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"sparsemerge/internal/blob"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/replica/consensus"
+)
+
+const (
+	maximumDownloadCount = 32
+	// pushWait is how long a fetch waits for a push before it asks the origin whether one is on its way.
+	pushWait = 100 * time.Millisecond
+	// A fetch asks every reachable peer fetchPassCount times, fetchRetryInterval apart.
+	fetchPassCount     = 3
+	fetchRetryInterval = 200 * time.Millisecond
+	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
+	offerGracePeriod = time.Second
+)
+
+var errInFlight = errors.New("the blob is already on its way")
+
+// FetchBlob makes a blob durable on the local disk. The error wraps blob.ErrWriteFailed if the disk refused
+// it, and blob.ErrNotFound if no reachable peer supplied it.
+func (t *Transport) FetchBlob(ctx context.Context, fetch consensus.Fetch) error {
+	results := t.fetches.DoChan(string(fetch.Digest[:]), func() (any, error) {
+		if !t.addWorker() {
+			return nil, errClosed
+		}
+		defer t.workers.Done()
+		return nil, t.fetchFromPeers(fetch)
+	})
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case result := <-results:
+		return result.Err
+	}
+}
+
+func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
+	var wait time.Duration
+	if t.IsReachable(fetch.Origin) {
+		wait = pushWait
+	}
+	cause := errors.New("no peer is reachable")
+	for range fetchPassCount {
+		if t.waitForBlob(t.lifetime, fetch.Digest, wait) {
+			return nil
+		}
+		for _, source := range t.listSources(fetch) {
+			if cause = t.fetchFromPeer(source, fetch.Digest); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
+				return cause
+			}
+		}
+		wait = fetchRetryInterval
+	}
+	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
+}
+
+// listSources puts the origin first, because only it knows whether a push is on its way.
+func (t *Transport) listSources(fetch consensus.Fetch) []*peer {
+	preferred := []uint64{fetch.Source, fetch.Origin}
+	sources := t.listReachablePeers()
+	slices.SortFunc(sources, func(left, right *peer) int {
+		return cmp.Compare(slices.Index(preferred, right.id), slices.Index(preferred, left.id))
+	})
+	return sources
+}
+
+func (t *Transport) fetchFromPeer(source *peer, name digest.Digest) error {
+	for {
+		session := source.getSession()
+		if err := t.downloadBlob(session, source, name); !errors.Is(err, errInFlight) {
+			return err
+		}
+		if t.waitForBlob(session, name, fetchRetryInterval) {
+			return nil
+		}
+	}
+}
+
+func (t *Transport) downloadBlob(session context.Context, source *peer, name digest.Digest) error {
+	if err := t.downloadSlots.Acquire(session, 1); err != nil {
+		return err
+	}
+	defer t.downloadSlots.Release(1)
+	if t.config.Store.Has(name) {
+		return nil
+	}
+	ctx, watchdog, stop := startWatchdog(session, transferStallTimeout)
+	defer stop()
+	response, err := t.callPeer(ctx, source, http.MethodGet, blobsPath+"/"+name.String(), url.Values{}, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusAccepted {
+		return errInFlight
+	}
+	release := t.claimBlob(name)
+	if release == nil {
+		return errInFlight
+	}
+	defer release()
+	return t.storeBlob(name, watchdog.observeReader(response.Body))
+}
+
+// serveBlob replies 202 instead of sending a blob that is in the requester's push queue.
+func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request, from uint64) error {
+	name, err := digest.Parse(request.PathValue("digest"))
+	if err != nil {
+		return err
+	}
+	if requester := t.findPeer(from); requester != nil && requester.pushes.isPending(name) {
+		writer.WriteHeader(http.StatusAccepted)
+		return nil
+	}
+	file, err := t.config.Store.OpenFile(name)
+	if errors.Is(err, blob.ErrCorrupt) {
+		t.workers.Go(func() {
+			t.config.Logger.Warn("repairing a corrupt blob", "error", errors.Join(err, t.FetchBlob(t.lifetime, consensus.Fetch{Digest: name})))
+		})
+	}
+	if errors.Is(err, blob.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) {
+		t.config.Receiver.ReportLostBlob(name, err)
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	writer.Header().Set("Content-Length", strconv.FormatInt(t.config.Store.GetSize(name), 10))
+	if _, err := io.Copy(responseStream{t.lifetime, writer}, file); err != nil {
+		t.config.Logger.Debug("sending a blob failed", "peer", from, "error", err)
+	}
+	return nil
+}
+
+// OfferBlobs asks the peers to fetch those of the local blobs that they lack, and waits for a majority.
+// Calling it before the proposal keeps a large transfer from holding up the log. Peers that fail are ignored.
+func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error {
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		if !t.config.Store.Has(name) {
+			return fmt.Errorf("%w: %s has no content and is not in the local store", blob.ErrNotFound, name)
+		}
+	}
+	targets := t.listReachablePeers()
+	finished := make(chan struct{}, len(targets))
+	for _, target := range targets {
+		go func() {
+			t.offerToPeer(target, names)
+			finished <- struct{}{}
+		}()
+	}
+	var grace <-chan time.Time
+	for finishedCount := range len(targets) {
+		if 2*finishedCount >= len(targets) && grace == nil {
+			grace = time.After(offerGracePeriod)
+		}
+		select {
+		case <-finished:
+		case <-grace:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (t *Transport) offerToPeer(target *peer, names []digest.Digest) {
+	for _, name := range names {
+		response, err := t.callPeer(target.getSession(), target, http.MethodPost, offersPath+"/"+name.String(), url.Values{}, nil)
+		if err != nil {
+			t.config.Logger.Debug("offer failed", "peer", target.id, "error", err)
+			return
+		}
+		_ = response.Body.Close() // the body is empty
+	}
+}
+
+func (t *Transport) serveOffer(_ http.ResponseWriter, request *http.Request, from uint64) error {
+	name, err := digest.Parse(request.PathValue("digest"))
+	if err != nil {
+		return err
+	}
+	return t.FetchBlob(request.Context(), consensus.Fetch{Digest: name, Source: from})
+}

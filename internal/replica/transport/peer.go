@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/replica/consensus"
+)
+
+const (
+	keepaliveInterval = 100 * time.Millisecond
+	// After this many keepalive intervals without a message, a peer is unreachable and its transfers are aborted.
+	unreachableIntervalCount = 10
+	// After this many, a peer that is not a member is forgotten.
+	expiryIntervalCount = 100
+
+	messageQueueLength = 4096
+)
+
+// peer is the connection state of one other replica.
+type peer struct {
+	id      uint64
+	address string
+	// lifetime ends when the peer is forgotten.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	lanes    [consensus.LaneCount]lane
+	pushes   *pushQueue
+
+	mutex sync.Mutex
+	// session lasts while the peer is reachable. Blob transfers run under it.
+	session             context.Context
+	endSession          context.CancelFunc
+	silentIntervalCount int
+}
+
+// lane is the queue of outgoing messages. The peer's latest stream request drains it.
+type lane struct {
+	messages     chan consensus.Message
+	cancelStream context.CancelFunc // guarded by peer.mutex
+}
+
+// connectPeer returns the peer with id, and starts its goroutines if it is new. It requires t.mutex.
+func (t *Transport) connectPeer(id uint64, address string) *peer {
+	existing := t.peers[id]
+	if t.lifetime.Err() != nil || address == "" || existing != nil && existing.address == address {
+		return existing
+	}
+	if existing != nil {
+		existing.cancel()
+	}
+	created := &peer{id: id, address: address, pushes: newPushQueue()}
+	created.lifetime, created.cancel = context.WithCancel(t.lifetime)
+	created.session, created.endSession = context.WithCancel(created.lifetime)
+	created.endSession()
+	t.peers[id] = created
+	for index := range consensus.LaneCount {
+		created.lanes[index].messages = make(chan consensus.Message, messageQueueLength)
+		t.workers.Go(func() { t.runStreamReader(created, index) })
+	}
+	for range pushConnectionCount {
+		t.workers.Go(func() { t.runPusher(created) })
+	}
+	t.workers.Go(func() { t.runMonitor(created) })
+	return created
+}
+
+// runMonitor counts intervals instead of reading the clock, so that a pause of this process does not count.
+func (t *Transport) runMonitor(target *peer) {
+	for sleepUntilCanceled(target.lifetime, keepaliveInterval) {
+		target.mutex.Lock()
+		target.silentIntervalCount++
+		silentIntervalCount := target.silentIntervalCount
+		target.mutex.Unlock()
+		if silentIntervalCount >= unreachableIntervalCount {
+			t.markUnreachable(target, context.DeadlineExceeded)
+		}
+		if silentIntervalCount >= expiryIntervalCount {
+			t.forgetFormerMember(target)
+		}
+	}
+}
+
+func (t *Transport) forgetFormerMember(target *peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.addresses[target.id] == "" && t.peers[target.id] == target {
+		target.cancel()
+		delete(t.peers, target.id)
+	}
+}
+
+func (t *Transport) markReachable(target *peer) {
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	target.silentIntervalCount = 0
+	if target.session.Err() != nil && target.lifetime.Err() == nil {
+		target.session, target.endSession = context.WithCancel(target.lifetime)
+		t.config.Logger.Info("peer is reachable", "peer", target.id)
+	}
+}
+
+func (t *Transport) markUnreachable(target *peer, cause error) {
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if target.session.Err() == nil {
+		target.endSession()
+		t.config.Logger.Warn("peer is unreachable", "peer", target.id, "error", cause)
+	}
+}
+
+func (p *peer) getSession() context.Context {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.session
+}
+
+// sleepUntilCanceled sleeps for duration and reports whether ctx is still live.
+func sleepUntilCanceled(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"sparsemerge/internal/replica/consensus"
+)
+
+const (
+	// streamTimeout is how long a stream may be silent before its reader opens a new connection.
+	streamTimeout     = 2 * time.Second
+	reconnectInterval = 50 * time.Millisecond
+
+	unreachableQueueLength = 16
+)
+
+// Send queues a message. If the peer does not drain its queue, the oldest message is dropped.
+// It must be called from one goroutine.
+func (t *Transport) Send(message consensus.Message) {
+	target := t.findPeer(message.To)
+	if target == nil {
+		return
+	}
+	queue := target.lanes[message.GetLane()].messages
+	// A backlog for an unreachable peer is obsolete by the time that it returns.
+	isReachable := target.getSession().Err() == nil
+	for len(queue) == cap(queue) || !isReachable && len(queue) >= unreachableQueueLength {
+		select {
+		case <-queue:
+		default:
+		}
+	}
+	queue <- message
+}
+
+// serveStream sends one lane's messages, gob-encoded, until the peer disconnects or opens a newer stream.
+// The request names the peer's address, so that a replica with an obsolete membership can connect back.
+func (t *Transport) serveStream(writer http.ResponseWriter, request *http.Request, from uint64) error {
+	query := request.URL.Query()
+	laneIndex, err := strconv.ParseUint(query.Get("lane"), 10, 8)
+	if err != nil || consensus.Lane(laneIndex) >= consensus.LaneCount {
+		return fmt.Errorf("lane %q does not exist", query.Get("lane"))
+	}
+	t.mutex.Lock()
+	target := t.peers[from]
+	if t.addresses[from] == "" {
+		target = t.connectPeer(from, query.Get("address"))
+	}
+	t.mutex.Unlock()
+	if target == nil {
+		return fmt.Errorf("replica %d is not a member", from)
+	}
+	if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(target.lifetime, cancel)()
+	served := &target.lanes[laneIndex]
+	target.mutex.Lock()
+	if served.cancelStream != nil {
+		served.cancelStream()
+	}
+	served.cancelStream = cancel
+	target.mutex.Unlock()
+
+	err = t.writeStream(ctx, writer, served.messages)
+	t.config.Logger.Debug("outgoing stream ended", "peer", from, "lane", laneIndex, "error", err)
+	t.config.Receiver.ReportDisconnect(from)
+	return nil
+}
+
+func (t *Transport) writeStream(ctx context.Context, writer http.ResponseWriter, messages <-chan consensus.Message) error {
+	encoder, controller := gob.NewEncoder(responseStream{t.lifetime, writer}), http.NewResponseController(writer)
+	keepalive := time.NewTimer(0)
+	defer keepalive.Stop()
+	for {
+		var message consensus.Message // the zero message is a keepalive
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case message = <-messages:
+		case <-keepalive.C:
+		}
+		if err := encoder.Encode(&message); err != nil {
+			return err
+		}
+		if len(messages) == 0 {
+			if err := controller.Flush(); err != nil {
+				return err
+			}
+		}
+		keepalive.Reset(keepaliveInterval)
+	}
+}
+
+// runStreamReader reads one connection at a time, which keeps a lane's messages in order.
+func (t *Transport) runStreamReader(source *peer, lane consensus.Lane) {
+	for {
+		wasConnected, err := t.readStream(source, lane)
+		t.config.Logger.Debug("incoming stream ended", "peer", source.id, "lane", int(lane), "error", err)
+		if wasConnected {
+			if lane == consensus.LaneControl {
+				t.markUnreachable(source, err)
+			}
+			t.config.Receiver.ReportDisconnect(source.id)
+		}
+		if !sleepUntilCanceled(source.lifetime, reconnectInterval) {
+			return
+		}
+	}
+}
+
+func (t *Transport) readStream(source *peer, lane consensus.Lane) (wasConnected bool, err error) {
+	ctx, watchdog, stop := startWatchdog(source.lifetime, streamTimeout)
+	defer stop()
+	t.mutex.Lock()
+	query := url.Values{"lane": {strconv.Itoa(int(lane))}, "address": {t.addresses[t.config.ID]}}
+	t.mutex.Unlock()
+	response, err := t.callPeer(ctx, source, http.MethodGet, streamPath, query, nil)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	decoder := gob.NewDecoder(watchdog.observeReader(response.Body))
+	for {
+		var message consensus.Message
+		if err := decoder.Decode(&message); err != nil {
+			return true, errors.Join(err, context.Cause(ctx))
+		}
+		t.markReachable(source)
+		if message.From == source.id {
+			t.config.Receiver.Receive(message)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+)
+
+// transferStallTimeout ends a transfer that makes no progress although the peer is reachable. It is long,
+// because the peer may be verifying a checkpoint or waiting for its disk.
+const transferStallTimeout = 30 * time.Second
+
+var errStalled = errors.New("the connection made no progress")
+
+// watchdog cancels a client request that makes no progress for timeout.
+type watchdog struct {
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func startWatchdog(parent context.Context, timeout time.Duration) (ctx context.Context, started watchdog, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(timeout, func() { cancel(errStalled) })
+	return ctx, watchdog{timer: timer, timeout: timeout}, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// observeReader counts every read from reader as progress.
+func (w watchdog) observeReader(reader io.Reader) io.Reader {
+	return progressReader{reader: reader, extendDeadline: func() error { w.timer.Reset(w.timeout); return nil }}
+}
+
+type progressReader struct {
+	reader         io.Reader
+	extendDeadline func() error
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	if err := r.extendDeadline(); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(buffer)
+}
+
+// extendDeadline gives the next read or write of a served request transferStallTimeout, in place of the
+// server's limit for the whole request.
+func extendDeadline(ctx context.Context, setDeadline func(time.Time) error) error {
+	if err := setDeadline(time.Now().Add(transferStallTimeout)); err != nil {
+		return err
+	}
+	return ctx.Err() // after setDeadline, which may have undone interruptOnCancel
+}
+
+// interruptOnCancel makes a handler's blocked reads and writes fail when ctx ends.
+// The handler must call stop before it returns.
+func interruptOnCancel(ctx context.Context, writer http.ResponseWriter) (stop func()) {
+	controller, interrupted := http.NewResponseController(writer), make(chan struct{})
+	cancel := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		_ = errors.Join(controller.SetReadDeadline(time.Now()), controller.SetWriteDeadline(time.Now())) // fails if already closed
+	})
+	return func() {
+		if !cancel() {
+			<-interrupted
+		}
+	}
+}
+
+// responseStream writes a response of any duration.
+type responseStream struct {
+	lifetime context.Context
+	writer   http.ResponseWriter
+}
+
+func (s responseStream) Write(content []byte) (int, error) {
+	if err := extendDeadline(s.lifetime, http.NewResponseController(s.writer).SetWriteDeadline); err != nil {
+		return 0, err
+	}
+	return s.writer.Write(content)
+}

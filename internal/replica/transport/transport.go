@@ -1,0 +1,195 @@
+// Package transport carries messages and blobs between replicas over HTTPS.
+//
+// Each replica reads one long-lived response per peer and lane. Blobs use other connections, so bulk data
+// never delays a heartbeat. Every peer has its own queues and goroutines, and Send never blocks, so a paused
+// or unreachable peer delays no other.
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"sparsemerge/internal/blob"
+	"sparsemerge/internal/digest"
+	"sparsemerge/internal/replica/consensus"
+)
+
+const (
+	streamPath = "/v1/raft/stream"
+	blobsPath  = "/v1/raft/blobs"
+	offersPath = "/v1/raft/offers"
+)
+
+var errClosed = fmt.Errorf("%w: it has stopped", consensus.ErrUnavailable)
+
+// Receiver takes the transport's notifications. They mean the same as the methods of consensus.Core.
+type Receiver interface {
+	Receive(message consensus.Message)
+	ReportDisconnect(peer uint64)
+	ReportLostBlob(name digest.Digest, err error)
+}
+
+// Config configures the transport of one replica.
+type Config struct {
+	ID       uint64
+	Client   *http.Client
+	Store    *blob.Store
+	Receiver Receiver
+	Logger   *slog.Logger
+}
+
+// Transport is safe for concurrent use.
+type Transport struct {
+	config Config
+	// lifetime ends with Close, which then waits for workers.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+
+	localWriteBytes *semaphore.Weighted
+	downloadSlots   *semaphore.Weighted
+	fetches         singleflight.Group
+
+	mutex     sync.Mutex
+	addresses map[uint64]string
+	peers     map[uint64]*peer
+	arrivals  map[digest.Digest]*arrival
+}
+
+// New returns a transport without peers.
+func New(config Config) *Transport {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config: config, lifetime: lifetime, cancel: cancel,
+		localWriteBytes: semaphore.NewWeighted(maximumQueuedBytes),
+		downloadSlots:   semaphore.NewWeighted(maximumDownloadCount),
+		peers:           make(map[uint64]*peer),
+		arrivals:        make(map[digest.Digest]*arrival),
+	}
+}
+
+// Close ends all connections and waits until the transport no longer writes to the store.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.workers.Wait()
+}
+
+// addWorker registers work that Close waits for. Unless it returns false, the caller must call t.workers.Done.
+func (t *Transport) addWorker() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.lifetime.Err() != nil {
+		return false
+	}
+	t.workers.Add(1)
+	return true
+}
+
+// Handler serves the requests of the peers.
+func (t *Transport) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+streamPath, t.adaptHandler(t.serveStream))
+	mux.Handle("POST "+blobsPath, t.adaptHandler(t.servePush))
+	mux.Handle("GET "+blobsPath+"/{digest}", t.adaptHandler(t.serveBlob))
+	mux.Handle("POST "+offersPath+"/{digest}", t.adaptHandler(t.serveOffer))
+	return mux
+}
+
+// peerHandler returns an error only before it has written a response.
+type peerHandler func(writer http.ResponseWriter, request *http.Request, from uint64) error
+
+// adaptHandler checks the parameters "from" and "to" of a request. The latter matters when a replacement
+// takes over the address of a retired replica.
+func (t *Transport) adaptHandler(handle peerHandler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		query := request.URL.Query()
+		from, err := strconv.ParseUint(query.Get("from"), 10, 64)
+		if err != nil || from == t.config.ID || query.Get("to") != strconv.FormatUint(t.config.ID, 10) {
+			http.Error(writer, fmt.Sprintf("expected a request from a peer to replica %d", t.config.ID), http.StatusMisdirectedRequest)
+			return
+		}
+		if err = errClosed; t.addWorker() {
+			defer t.workers.Done()
+			defer interruptOnCancel(t.lifetime, writer)()
+			err = handle(writer, request, from)
+		}
+		switch {
+		case errors.Is(err, blob.ErrNotFound), errors.Is(err, blob.ErrCorrupt):
+			http.Error(writer, err.Error(), http.StatusNotFound)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// callPeer returns a response with a 2xx status. The caller must close its body.
+func (t *Transport) callPeer(ctx context.Context, target *peer, method, path string, query url.Values, body io.Reader) (*http.Response, error) {
+	query.Set("from", strconv.FormatUint(t.config.ID, 10))
+	query.Set("to", strconv.FormatUint(target.id, 10))
+	location := url.URL{Scheme: "https", Host: target.address, Path: path, RawQuery: query.Encode()}
+	request, err := http.NewRequestWithContext(ctx, method, location.String(), body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := t.config.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // the status is the error; the text only explains it
+		return nil, fmt.Errorf("replica %d replied %s: %q", target.id, response.Status, text)
+	}
+	return response, nil
+}
+
+// SetAddresses sets the replicas to stay connected with. The map includes this replica and must not change.
+func (t *Transport) SetAddresses(addresses map[uint64]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.addresses = addresses
+	for id, address := range addresses {
+		if id != t.config.ID {
+			t.connectPeer(id, address)
+		}
+	}
+}
+
+// IsReachable reports whether a message from the peer has arrived within the last second.
+func (t *Transport) IsReachable(id uint64) bool {
+	found := t.findPeer(id)
+	return found != nil && found.getSession().Err() == nil
+}
+
+// HasReachablePeer reports whether IsReachable is true for any member.
+func (t *Transport) HasReachablePeer() bool {
+	return len(t.listReachablePeers()) > 0
+}
+
+func (t *Transport) findPeer(id uint64) *peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers[id]
+}
+
+func (t *Transport) listReachablePeers() []*peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(t.peers)), func(candidate *peer) bool {
+		return t.addresses[candidate.id] == "" || candidate.getSession().Err() != nil
+	})
+}

@@ -1,0 +1,174 @@
+// Package wal stores the Raft log in one append-only file, and keeps the runtime marker that tells a process
+// restart from an old or empty disk.
+//
+// The file is a version line followed by records. Each record is one consensus.Write and costs one fsync.
+// A write with a snapshot replaces the file atomically.
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"sparsemerge/internal/durable"
+	"sparsemerge/internal/replica/consensus"
+)
+
+// versionLine covers the record format and the encodings of entries and snapshots.
+const versionLine = "sparsemerge raft log 1\n"
+
+// Log is the open log of one replica. It is not safe for concurrent use.
+type Log struct {
+	path   string
+	id     uint64
+	marker *marker
+	// file is nil while the log does not exist or is being replaced.
+	file *os.File
+	// size is the end of the last complete record.
+	size int64
+	// stamp is that of the last write that reached the disk.
+	stamp consensus.Stamp
+}
+
+// State is what a replica finds at start-up.
+type State struct {
+	Disk *consensus.Disk
+	// Marker is nil without a valid runtime marker.
+	Marker *consensus.Stamp
+}
+
+// Open reads the log of replica id. The caller must hold the lock of dataDirectory.
+//
+// A damaged record ends the log. That is normal for the last write before a power loss. Damage to an earlier
+// record leaves an old disk, which the marker exposes and the recovery protocol repairs.
+func Open(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Logger) (*Log, State, error) {
+	log := &Log{path: filepath.Join(dataDirectory, "raft.log"), id: id}
+	state := State{Disk: consensus.NewDisk()}
+	if err := durable.RemoveTemporaries(dataDirectory); err != nil {
+		return nil, state, err
+	}
+	var err error
+	if log.marker, state.Marker, err = openMarker(runtimeDirectory); err != nil {
+		return nil, state, err
+	}
+	content, err := os.ReadFile(log.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return log, state, nil
+	}
+	if err == nil {
+		err = log.replayRecords(content, state.Disk)
+	}
+	if err != nil {
+		return nil, state, fmt.Errorf("read %q: %w", log.path, err)
+	}
+	if discardedBytes := int64(len(content)) - log.size; discardedBytes > 0 {
+		logger.Warn("discarding an incomplete or damaged end of the log", "path", log.path, "bytes", discardedBytes)
+	}
+	// The previous process may have ended before its fsync.
+	if err := errors.Join(log.openFile(), durable.SyncDirectory(dataDirectory)); err != nil {
+		return nil, state, fmt.Errorf("open %q: %w", log.path, err)
+	}
+	return log, state, nil
+}
+
+func (l *Log) replayRecords(content []byte, disk *consensus.Disk) error {
+	const advice = "to restore this replica from its peers, move its data directory away and start it again"
+	remainder, found := bytes.CutPrefix(content, []byte(versionLine))
+	if !found {
+		return fmt.Errorf("the file starts with %.32q, expected %q; use the release that wrote it, or, %s", content, versionLine, advice)
+	}
+	for recordCount := 0; ; recordCount++ {
+		l.size = int64(len(content) - len(remainder))
+		record, size := decodeRecord(remainder)
+		switch {
+		case record == nil && recordCount == 0:
+			return fmt.Errorf("the first record is damaged; %s", advice)
+		case record == nil:
+			return nil
+		case record.replicaID != l.id:
+			return fmt.Errorf("the log belongs to replica %d, not to replica %d; check the data directory in the configuration", record.replicaID, l.id)
+		}
+		if err := disk.Apply(&record.write); err != nil {
+			return err
+		}
+		remainder = remainder[size:]
+	}
+}
+
+func (l *Log) openFile() (err error) {
+	if l.file, err = os.OpenFile(l.path, os.O_WRONLY, 0); err != nil {
+		return err
+	}
+	return errors.Join(l.file.Truncate(l.size), l.file.Sync())
+}
+
+// Write makes write durable and updates the marker. After an error, the next call must repeat the same write.
+// It rewrites the same bytes, because a failed fsync may have marked the pages clean.
+func (l *Log) Write(write *consensus.Write) error {
+	if !write.Recovered {
+		if err := l.marker.remove(); err != nil {
+			return err
+		}
+	}
+	if write.Stamp != l.stamp { // equal if only the marker failed
+		if err := l.writeRecord(write); err != nil {
+			return err
+		}
+		l.stamp = write.Stamp
+	}
+	if !write.Recovered {
+		return nil
+	}
+	return l.marker.write(write.Stamp)
+}
+
+func (l *Log) writeRecord(write *consensus.Write) error {
+	record, err := encodeRecord(l.id, write)
+	switch {
+	case err != nil:
+		return err
+	case write.Snapshot != nil || l.file == nil:
+		return l.replaceFile(record)
+	default:
+		return l.appendRecord(record)
+	}
+}
+
+func (l *Log) replaceFile(record []byte) error {
+	if l.file != nil {
+		_ = l.file.Close() // every write to it has been synced
+		l.file = nil
+	}
+	if err := durable.WriteFile(l.path, append([]byte(versionLine), record...)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(l.path, os.O_WRONLY, 0)
+	if err == nil {
+		l.file, l.size = file, int64(len(versionLine)+len(record))
+	}
+	return err
+}
+
+func (l *Log) appendRecord(record []byte) error {
+	if _, err := l.file.WriteAt(record, l.size); err != nil {
+		return err
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	l.size += int64(len(record))
+	return nil
+}
+
+// Close closes the files. The marker stays valid.
+func (l *Log) Close() error {
+	err := l.marker.closeFile()
+	if l.file != nil {
+		err = errors.Join(err, l.file.Close())
+	}
+	return err
+}
