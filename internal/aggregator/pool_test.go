@@ -95,10 +95,7 @@ func dropFirstUpdate(writer http.ResponseWriter, request *http.Request, next htt
 	if frames, _ := splitFrames(body, maximumBatchCount); len(frames) > 0 {
 		partitioning, _ := codec.NewPartitioning(testParameterCount)
 		empty, _ := codec.EncodeUpdate(partitioning, codec.Entries{})
-		replacement, start := beginFrame(nil)
-		replacement = append(replacement, empty...)
-		endFrame(replacement, start)
-		body = append(replacement, body[frameLengthSize+len(frames[0]):]...)
+		body = append(appendFrame(nil, empty), body[frameLengthSize+len(frames[0]):]...)
 	}
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	next.ServeHTTP(writer, request)

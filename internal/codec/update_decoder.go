@@ -138,7 +138,7 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int) ([]localEn
 		d.buffer = make([]localEntry, 2*count)
 	}
 	entries := d.buffer[:count]
-	result := decodeEntries(entries, &update.tables, update.frame.body[start+size:end+updatePaddingSize])
+	result := kernels.decodeEntries(entries, &update.tables, update.frame.body[start+size:end+updatePaddingSize])
 	switch {
 	case (result.bitCount+7)/8 != uint64(end-start-size) || result.states != 0:
 		return nil, newMalformedError("%d entries of partition %d do not end with its %d bytes", count, partition, end-start)
@@ -162,8 +162,9 @@ type segmentResult struct {
 	states uint64
 }
 
-// decodeEntries fills entries from input, which includes updatePaddingSize bytes after the segment.
-func decodeEntries(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) segmentResult {
+// decodeEntriesPortable fills entries, which is not empty, from input, which includes
+// updatePaddingSize bytes after the segment.
+func decodeEntriesPortable(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) segmentResult {
 	window := binary.LittleEndian.Uint64(input)
 	gapState, magnitudeState := window%stateCount, window>>stateBits%stateCount
 	result := segmentResult{bitCount: 2 * stateBits}
@@ -176,23 +177,23 @@ func decodeEntries(entries []localEntry, tables *[updateContextCount]decodingTab
 		// An entry has at most 1 + (9 + 15) + (9 + 13) bits, and the window at least 57.
 		window = binary.LittleEndian.Uint64(input[offset:]) >> (result.bitCount % 8)
 		table := &tables[selectUpdateContext(history)]
-		gap, magnitude := &table.gaps[gapState%stateCount], &table.magnitudes[magnitudeState%stateCount]
+		gap, magnitude := table.gaps[gapState], table.magnitudes[magnitudeState]
 		var gapValue, magnitudeValue uint64
 		gapState, gapValue = gap.decodeValue(window >> 1)
 		magnitudeState, magnitudeValue = magnitude.decodeValue(window >> 1 >> (gap.bitCount % 64))
-		history = advanceHistory(history, uint32(gap.class))
+		history = advanceHistory(history, uint32(gap.classAndBase>>stateBits))
 		result.bitCount += uint64(1 + gap.bitCount + magnitude.bitCount)
 		result.endIndex += gapValue + 1
 		result.magnitudeUnion |= magnitudeValue + 1
 		sign := -int32(window & 1)
-		entries[position] = localEntry{uint32(result.endIndex - 1), int32(magnitudeValue+1) ^ sign - sign}
+		entries[position] = localEntry{uint32(result.endIndex - 1), (int32(magnitudeValue+1) ^ sign) - sign}
 	}
 	result.states = gapState | magnitudeState
 	return result
 }
 
-func (s *decodingState) decodeValue(window uint64) (nextState, value uint64) {
-	nextState = uint64(s.nextBase) + window&(1<<(s.stateBitCount%64)-1)
-	extraBits := window >> (s.stateBitCount % 64) & (1<<(s.extraBitCount%64) - 1)
-	return nextState, uint64(s.valueBase)<<(s.extraBitCount%64) + extraBits
+func (s decodingState) decodeValue(window uint64) (nextState, value uint64) {
+	nextState = (uint64(s.classAndBase) + window&(1<<(s.stateBitCount%64)-1)) % stateCount
+	extraBits := window & (1<<(s.bitCount%64) - 1) >> (s.stateBitCount % 64)
+	return nextState, uint64(classBases[s.classAndBase>>stateBits%64]) + extraBits
 }

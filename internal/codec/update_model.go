@@ -34,16 +34,26 @@ func selectUpdateContext(history uint32) uint32 {
 	return min(history>>3, updateContextCount-1)
 }
 
-// decodingState is one state of a tANS decoding table.
+// classBases holds the smallest value of each class.
+var classBases = func() (bases [64]uint32) {
+	for class := range uint32(len(bases)) {
+		extraBitCount := countExtraBits(class)
+		bases[class] = (class - 2*extraBitCount) << extraBitCount
+	}
+	return bases
+}()
+
+func countExtraBits(class uint32) uint32 {
+	return max(class/2, 1) - 1
+}
+
+// decodingState is one state of a tANS decoding table. The assembly depends on its layout.
 type decodingState struct {
-	// nextBase plus the next stateBitCount bits is the next state.
-	nextBase      uint16
-	stateBitCount uint8
-	class         uint8
-	// valueBase plus the next extraBitCount bits is the value.
-	extraBitCount uint8
+	// bitCount is stateBitCount plus the number of extra bits.
 	bitCount      uint8
-	valueBase     uint16
+	stateBitCount uint8
+	// classAndBase is class<<stateBits | base; base plus the next stateBitCount bits is the next state.
+	classAndBase uint16
 }
 
 // spreadClasses returns the class of every state. The step is odd, so it visits each state once.
@@ -66,14 +76,10 @@ func buildDecodingTable(table *[stateCount]decodingState, frequencies []uint32) 
 		rank := ranks[class]
 		ranks[class]++
 		stateBitCount := uint8(stateBits + 1 - bits.Len32(rank))
-		extraBitCount := max(class/2, 1) - 1
 		table[state] = decodingState{
-			nextBase:      uint16(rank<<stateBitCount - stateCount),
+			bitCount:      stateBitCount + uint8(countExtraBits(uint32(class))),
 			stateBitCount: stateBitCount,
-			class:         class,
-			extraBitCount: extraBitCount,
-			bitCount:      stateBitCount + extraBitCount,
-			valueBase:     uint16(class - 2*extraBitCount),
+			classAndBase:  uint16(class)<<stateBits | uint16(rank<<stateBitCount-stateCount),
 		}
 	}
 }

@@ -16,6 +16,9 @@ import (
 // digestFormatVersion is the first byte of the hashed list of chunk digests.
 const digestFormatVersion = 1
 
+// chunkLength is the number of values that are hashed together.
+const chunkLength = codec.BlockLength
+
 // Apply sets destination[i] = source[i] + float32(factor*float32(sum[i])) for the sums in delta and
 // returns the digest of destination. It decodes on all cores while delta is read, and reads delta
 // to its end. destination may be source. After an error, the content of destination is undefined.
@@ -27,7 +30,7 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 	err := codec.ReadDelta(p, delta, func(start int, sums []int32) {
 		chunk := destination[start : start+len(sums)]
 		addScaledSums(chunk, source[start:], sums, factor)
-		chunkDigests[start/codec.BlockLength] = digest.Compute(viewBytes(chunk))
+		chunkDigests[start/chunkLength] = digest.Compute(viewBytes(chunk))
 	})
 	if err != nil {
 		return digest.Digest{}, err
@@ -39,14 +42,14 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(values)))
 	parallel.RunLoop(len(chunkDigests), func(index int) {
-		start := index * codec.BlockLength
-		chunkDigests[index] = digest.Compute(viewBytes(values[start:min(start+codec.BlockLength, len(values))]))
+		start := index * chunkLength
+		chunkDigests[index] = digest.Compute(viewBytes(values[start:min(start+chunkLength, len(values))]))
 	})
 	return combineDigests(p, chunkDigests)
 }
 
 func countChunks(valueCount int) int {
-	return (valueCount + codec.BlockLength - 1) / codec.BlockLength
+	return (valueCount + chunkLength - 1) / chunkLength
 }
 
 func combineDigests(p *codec.Partitioning, chunkDigests []digest.Digest) digest.Digest {

@@ -1,0 +1,140 @@
+package aggregator
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/codec"
+	"sparsemerge/internal/codec/codectest"
+)
+
+const fuzzParameterCount = 3000
+
+func newTestServer() *Server {
+	return NewServer(ServerConfig{Logger: slog.New(slog.DiscardHandler)})
+}
+
+func postToHandler(handler http.Handler, target string, body []byte) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, target, bytes.NewReader(body)))
+	return recorder
+}
+
+func formatTarget(path, id string, shard shard, updateCount int) string {
+	query := sessionQuery{id: id, parameterCount: fuzzParameterCount, shard: shard, updateCount: updateCount}
+	return path + "?" + query.formatQuery()
+}
+
+func appendFrame(output, content []byte) []byte {
+	output, start := beginFrame(output)
+	output = append(output, content...)
+	endFrame(output, start)
+	return output
+}
+
+func createBatch(t testing.TB) (*codec.Partitioning, []byte) {
+	t.Helper()
+	partitioning, err := codec.NewPartitioning(fuzzParameterCount)
+	require.NoError(t, err)
+	payload, err := codec.EncodeUpdate(partitioning, codectest.Workload{ParameterCount: fuzzParameterCount, Density: 0.02, MeanExcess: 1}.GenerateEntries(1))
+	require.NoError(t, err)
+	return partitioning, appendFrame(nil, payload)
+}
+
+func TestServerRefusesInvalidRequests(t *testing.T) {
+	_, batch := createBatch(t)
+	validTarget := formatTarget(UpdatesPath, "a", shard{0, 3}, 0)
+	cases := []struct {
+		expectedMessage, target string
+		body                    []byte
+	}{
+		{"is not a non-negative integer", UpdatesPath, nil},
+		{"parameter count 0", SumsPath + "?parameters=0&first=0&end=1&updates=0", nil},
+		{"not a range of the 3 partitions", formatTarget(SumsPath, "a", shard{0, 4}, 0), nil},
+		{"does not hold the session", formatTarget(SumsPath, "a", shard{0, 3}, 1), nil},
+		{"frame 0 is truncated", validTarget, batch[:len(batch)-1]},
+		{"more than 64 frames", validTarget, bytes.Repeat(batch, maximumBatchCount+1)},
+		{"fewer than its header", validTarget, appendFrame(nil, nil)},
+		{"too large", validTarget, make([]byte, 2*batchSize)},
+	}
+	for _, testCase := range cases {
+		response := postToHandler(newTestServer().Handler(), testCase.target, testCase.body)
+		require.GreaterOrEqual(t, response.Code, http.StatusBadRequest)
+		require.Contains(t, response.Body.String(), testCase.expectedMessage)
+	}
+}
+
+func TestServerRefusesARepeatedBatch(t *testing.T) {
+	_, batch := createBatch(t)
+	handler := newTestServer().Handler()
+	for _, step := range []struct{ updateCount, expectedStatus int }{{0, http.StatusOK}, {1, http.StatusOK}, {1, http.StatusConflict}, {2, http.StatusOK}} {
+		require.Equal(t, step.expectedStatus, postToHandler(handler, formatTarget(UpdatesPath, "a", shard{0, 3}, step.updateCount), batch).Code)
+	}
+}
+
+func TestServerHoldsAtMostOneAdapter(t *testing.T) {
+	_, batch := createBatch(t)
+	handler := newTestServer().Handler()
+	for _, id := range []string{"a", "b", "c", "d"} {
+		require.Equal(t, http.StatusOK, postToHandler(handler, formatTarget(UpdatesPath, id, shard{0, 1}, 0), batch).Code)
+	}
+	for id, expectedStatus := range map[string]int{"a": http.StatusConflict, "b": http.StatusOK, "d": http.StatusOK} {
+		require.Equal(t, expectedStatus, postToHandler(handler, formatTarget(SumsPath, id, shard{0, 1}, 1), nil).Code, id)
+	}
+}
+
+func TestPoolRefusesInvalidHeartbeats(t *testing.T) {
+	pool := NewPool(PoolConfig{})
+	for _, body := range []string{"", "[]", `{"address":"no port"}`, `{"address":"` + strings.Repeat("a", maximumControlSize) + `:1"}`} {
+		require.Equal(t, http.StatusBadRequest, postToHandler(pool.Handler(), HeartbeatPath, []byte(body)).Code)
+	}
+	require.Empty(t, pool.ListAggregators())
+}
+
+// FuzzBatch requires that a server refuses a batch or returns sums with the batch's checksum.
+func FuzzBatch(f *testing.F) {
+	partitioning, batch := createBatch(f)
+	f.Add(batch)
+	f.Add(bytes.Repeat(batch, 2))
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		handler, whole := newTestServer().Handler(), shard{0, partitioning.PartitionCount()}
+		if response := postToHandler(handler, formatTarget(UpdatesPath, "a", whole, 0), batch); response.Code != http.StatusOK {
+			require.Contains(t, response.Body.String(), codec.ErrMalformed.Error())
+			return
+		}
+		payloads, err := splitFrames(batch, maximumBatchCount)
+		require.NoError(t, err)
+		var expectedChecksum uint64
+		for _, payload := range payloads {
+			summary, err := codec.InspectUpdate(partitioning, payload)
+			require.NoError(t, err)
+			expectedChecksum += summary.Checksum
+		}
+		encoded := postToHandler(handler, formatTarget(SumsPath, "a", whole, len(payloads)), nil).Body.Bytes()
+		summary, err := decodeSums(partitioning, whole, encoded, make([]int32, fuzzParameterCount))
+		require.NoError(t, err)
+		require.Equal(t, expectedChecksum, summary.Checksum)
+	})
+}
+
+// FuzzSums requires that any response of an aggregator is refused or writes only its own shard.
+func FuzzSums(f *testing.F) {
+	partitioning, batch := createBatch(f)
+	handler, firstTwo := newTestServer().Handler(), shard{0, 2}
+	postToHandler(handler, formatTarget(UpdatesPath, "a", firstTwo, 0), batch)
+	f.Add(postToHandler(handler, formatTarget(SumsPath, "a", firstTwo, 1), nil).Body.Bytes())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		sums := make([]int32, fuzzParameterCount)
+		if _, err := decodeSums(partitioning, firstTwo, encoded, sums); err != nil {
+			require.ErrorIs(t, err, codec.ErrMalformed)
+		}
+		length := partitioning.GetPartitionLength(2)
+		require.Equal(t, make([]int32, length), sums[partitioning.GetFlatIndex(2, 0):][:length])
+	})
+}

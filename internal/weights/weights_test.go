@@ -1,0 +1,122 @@
+package weights
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/codec"
+)
+
+type testVersion struct {
+	partitioning *codec.Partitioning
+	source       []float32
+	sums         []int32
+	delta        []byte
+}
+
+func createVersion(t testing.TB, parameterCount int) testVersion {
+	t.Helper()
+	partitioning, err := codec.NewPartitioning(parameterCount)
+	require.NoError(t, err)
+	version := testVersion{partitioning: partitioning, source: make([]float32, parameterCount), sums: make([]int32, parameterCount)}
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range parameterCount {
+		version.source[index], version.sums[index] = float32(0.01*random.NormFloat64()), int32(math.Round(1.7*random.NormFloat64()))
+	}
+	version.sums[0] = math.MaxInt32 - 100 // Not representable as float32.
+	version.delta, err = codec.EncodeDelta(partitioning, version.sums)
+	require.NoError(t, err)
+	return version
+}
+
+// The product and the sum are exact in float64 or rounded innocuously, so this reference cannot be fused.
+func applyInFloat64(source float32, sum int32, factor float32) float32 {
+	product := math.Float32frombits(math.Float32bits(float32(float64(factor) * float64(float32(sum)))))
+	return float32(float64(source) + float64(product))
+}
+
+func TestApplyRoundsTheProductAndTheSumSeparately(t *testing.T) {
+	const factor = float32(0.0012345)
+	for _, parameterCount := range []int{1, 7, 8, 1031, chunkLength, 2*chunkLength + 13} {
+		version := createVersion(t, parameterCount)
+		expected := make([]float32, parameterCount)
+		for index := range expected {
+			expected[index] = applyInFloat64(version.source[index], version.sums[index], factor)
+		}
+		for _, destination := range [][]float32{make([]float32, parameterCount), version.source} {
+			actual, err := Apply(version.partitioning, destination, version.source, iotest.HalfReader(bytes.NewReader(version.delta)), factor)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(viewBytes(expected), viewBytes(destination)))
+			require.Equal(t, ComputeDigest(version.partitioning, expected), actual)
+		}
+	}
+}
+
+func TestApplyReportsErrors(t *testing.T) {
+	version := createVersion(t, 1000)
+	p, values := version.partitioning, version.source
+	_, err := Apply(p, values[1:], values, bytes.NewReader(version.delta), 1)
+	require.ErrorContains(t, err, "999 values")
+	// A download reports a wrong digest in place of io.EOF.
+	errDownload := errors.New("download failed")
+	for _, length := range []int{0, len(version.delta) / 2, len(version.delta)} {
+		_, err = Apply(p, values, values, io.MultiReader(bytes.NewReader(version.delta[:length]), iotest.ErrReader(errDownload)), 1)
+		require.ErrorIs(t, err, errDownload)
+	}
+}
+
+func TestDigestDependsOnEveryChunk(t *testing.T) {
+	version := createVersion(t, 2*chunkLength+1)
+	original := ComputeDigest(version.partitioning, version.source)
+	for _, index := range []int{0, chunkLength, 2 * chunkLength} {
+		changed := slices.Clone(version.source)
+		changed[index] = -changed[index]
+		require.NotEqual(t, original, ComputeDigest(version.partitioning, changed))
+	}
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	values := []float32{1, -0.5, 3e-40}
+	var checkpoint bytes.Buffer
+	require.NoError(f, WriteCheckpoint(&checkpoint, values))
+	require.EqualValues(f, GetCheckpointSize(len(values)), checkpoint.Len())
+	decoded := make([]float32, len(values))
+	require.NoError(f, ReadCheckpoint(bytes.NewReader(checkpoint.Bytes()), decoded))
+	require.Equal(f, values, decoded)
+	for length := range checkpoint.Len() + 1 {
+		f.Add(checkpoint.Bytes()[:length])
+	}
+	f.Add(append(checkpoint.Bytes(), 0))
+	// Only the bytes that WriteCheckpoint produces are accepted.
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if ReadCheckpoint(bytes.NewReader(input), decoded) == nil {
+			var rewritten bytes.Buffer
+			require.NoError(t, WriteCheckpoint(&rewritten, decoded))
+			require.Equal(t, input, rewritten.Bytes())
+		}
+	})
+}
+
+// BenchmarkVersion is meant to run with -cpu 2 (agent) and -cpu 4 (coordinator).
+func BenchmarkVersion(b *testing.B) {
+	version := createVersion(b, 40_000_000)
+	b.Run("apply", func(b *testing.B) {
+		for b.Loop() {
+			_, err := Apply(version.partitioning, version.source, version.source, bytes.NewReader(version.delta), 1e-9)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("digest", func(b *testing.B) {
+		for b.Loop() {
+			ComputeDigest(version.partitioning, version.source)
+		}
+	})
+}
