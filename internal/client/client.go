@@ -146,7 +146,7 @@ func (c *Client) call(ctx context.Context, message request, decode func(content 
 		if err != nil {
 			return err
 		}
-		defer func() { _ = body.Close() }()
+		defer body.Close()
 		content, err := io.ReadAll(io.LimitReader(body, maximumMessageSize))
 		if err != nil {
 			return err

@@ -19,7 +19,7 @@ const unknownSize = -1
 // download reads immutable content. It resumes at its offset, on any replica, after a failure, and fails at the end
 // if the bytes do not have the expected digest.
 type download struct {
-	ctx      context.Context //nolint:containedctx // io.Reader has no context parameter.
+	ctx      context.Context
 	client   *Client
 	message  request
 	expected protocol.BlobReference

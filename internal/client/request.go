@@ -55,7 +55,7 @@ func (c *Client) send(ctx context.Context, address string, stallTimeout time.Dur
 		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(stallTimeout) },
 		Got1xxResponse:    func(int, textproto.MIMEHeader) error { timer.Reset(stallTimeout); return nil },
 	})
-	response, err := c.roundTrip(traced, address, message)
+	response, err := c.roundTrip(traced, address, message) //nolint:bodyclose // watchedBody closes it.
 	if err != nil {
 		cancel(nil)
 		return nil, err
@@ -68,7 +68,7 @@ func (c *Client) send(ctx context.Context, address string, stallTimeout time.Dur
 	if response.StatusCode == expectedStatus {
 		return body, nil
 	}
-	defer func() { _ = body.Close() }()
+	defer body.Close()
 	content, _ := io.ReadAll(io.LimitReader(body, maximumRefusalSize)) // A truncated body fails to decode below.
 	refusal := new(protocol.Refusal)
 	if json.Unmarshal(content, refusal) != nil || refusal.Code == "" {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/aggregator"
@@ -44,6 +45,8 @@ type coordinator struct {
 	node       *replica.Node
 	pool       *aggregator.Pool
 	httpClient *http.Client
+
+	requestDurations *prometheus.HistogramVec
 
 	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
 	isConnected  atomic.Bool
@@ -86,7 +89,7 @@ func Run(ctx context.Context, settings Config) error {
 
 func open(settings Config) (c *coordinator, err error) {
 	c = &coordinator{
-		Config: settings, machine: newMachine(), uploads: newUploadSlots(),
+		Config: settings, machine: newMachine(), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
 		httpClient: client.NewHTTPClient(settings.Credentials.GetClientTLS(), client.TransportOptions{Proxy: settings.Node.Proxy}),
 	}
 	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {

@@ -54,7 +54,7 @@ func (c *coordinator) serveBlob(exchange *exchange, name digest.Digest) error {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }()
+	defer file.Close()
 	exchange.response.Header().Set("Content-Type", "application/octet-stream")
 	exchange.response.Header().Set("ETag", `"`+name.String()+`"`)
 	http.ServeContent(exchange.response, exchange.request, "", time.Time{}, file)

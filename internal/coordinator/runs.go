@@ -73,7 +73,7 @@ func (c *coordinator) inspectCheckpoint(ctx context.Context, partitioning *codec
 	if err != nil {
 		return digest.Digest{}, err
 	}
-	defer func() { _ = file.Close() }()
+	defer file.Close()
 	values := make([]float32, partitioning.ParameterCount())
 	if err := weights.ReadCheckpoint(file, values); err != nil {
 		return digest.Digest{}, protocol.Refuse(protocol.CodeMalformed, "initial checkpoint: %v", err)

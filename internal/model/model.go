@@ -96,7 +96,7 @@ func (m *Model) loadCheckpoint(ctx context.Context, source Source, plan protocol
 	if err != nil {
 		return err
 	}
-	defer func() { _ = reader.Close() }()
+	defer reader.Close()
 	m.Valid = false
 	if err := weights.ReadCheckpoint(reader, m.Values); err != nil {
 		return err
@@ -128,7 +128,7 @@ func (m *Model) applyDelta(ctx context.Context, source Source, manifest protocol
 		if delta, err = source.OpenDelta(ctx, manifest); err != nil {
 			return err
 		}
-		defer func() { _ = delta.Close() }()
+		defer delta.Close()
 	}
 	if err := m.Advance(manifest, delta); err != nil {
 		return err

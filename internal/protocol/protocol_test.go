@@ -45,7 +45,7 @@ func TestDocumentedVectorsMatch(t *testing.T) {
 	require.NoError(t, err)
 	text := strings.ReplaceAll(string(document), "\n", "")
 	for _, expected := range []string{hex.EncodeToString(signUpdate(t, header)), hex.EncodeToString(publicKey), string(receipt)} {
-		require.True(t, strings.Contains(text, expected), "docs/protocol.md lacks %s", expected)
+		require.Contains(t, text, expected)
 	}
 }
 

@@ -33,7 +33,7 @@ const (
 )
 
 // Refusal is the body of every error response. A refusal never resolves an agent's outbox.
-type Refusal struct {
+type Refusal struct { //nolint:errname // It is a wire message first, and an error second.
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 }
