@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 	"errors"
-	"net/url"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/protocol"
 )
 
@@ -43,9 +43,8 @@ func getExitCode(err error) int {
 	if explicit, ok := errors.AsType[*exitError](err); ok {
 		return explicit.code
 	}
-	_, isTransportError := errors.AsType[*url.Error](err)
 	switch code := protocol.GetCode(err); {
-	case code.IsRetryable(), isTransportError, errors.Is(err, context.DeadlineExceeded):
+	case code.IsRetryable(), errors.Is(err, client.ErrUnreachable), errors.Is(err, context.DeadlineExceeded):
 		return exitUnavailable
 	case code != "":
 		return exitRefused

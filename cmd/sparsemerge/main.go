@@ -32,7 +32,9 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().String(logFormatFlag, "text", "log format: text or json")
 	root.PersistentFlags().String(logLevelFlag, "info", "lowest log level: debug, info, warn or error")
 	root.AddCommand(
-		newMemberCommand(),
+		newClusterCommand(), newCoordinatorCommand(), newAggregatorCommand(),
+		newRunCommand(), newMemberCommand(),
+		newStatusCommand(), newDashboardCommand(), newAuditCommand(), newExportCommand(), newEvidenceCommand(), newVerifyCommand(),
 	)
 	return root
 }

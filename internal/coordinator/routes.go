@@ -4,8 +4,11 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
+	"sparsemerge/internal/dashboard"
 	"sparsemerge/internal/identity"
+	"sparsemerge/internal/monitoring"
 	"sparsemerge/internal/protocol"
 )
 
@@ -68,6 +71,9 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteHealth, probe, func(*exchange) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteReplicaStatus, probe, func(*exchange) (any, error) { return c.getReport(), nil })
 
+	handle(monitoring.Route, probe, c.newMetricsHandler())
+	handle("GET "+dashboard.Path, access{roles: operator.roles, skipsBarrier: true}, c.newDashboardHandler())
+
 	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.Handler()))
 	mux.Handle("/v1/aggregation/", c.restrictToRole(identity.RoleAggregator, c.pool.Handler()))
 	return mux
@@ -89,7 +95,9 @@ func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		exchange := &exchange{response: newResponse(writer, request), request: request, peer: c.Credentials.IdentifyPeer(request.TLS)}
 		defer exchange.response.stopHeartbeat()
+		start := time.Now()
 		output, err := c.authorizeAndServe(exchange, rule, serve)
+		c.observeRequest(request, start, err)
 		if err != nil {
 			c.writeRefusal(exchange, err)
 		} else if output != nil {

@@ -89,6 +89,8 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 	switch replica := report.Replica; {
 	case replica.Error != "":
 		return errors.New(replica.Error)
+	case replica.DiskError != "":
+		return errors.New(replica.DiskError)
 	case replica.Recovering:
 		return fmt.Errorf("still recovering, awaited peers %v", replica.AwaitedPeers)
 	case replica.Leader == 0:

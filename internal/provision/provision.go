@@ -76,7 +76,7 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 	}
 	for _, name := range []string{authorityDirectory, OperatorDirectory} {
 		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
-			return fmt.Errorf("%q already holds a cluster; choose another directory, or run `sparsemerge cluster apply` after editing its %s",
+			return fmt.Errorf("%q already holds a cluster; choose another directory, or run `sparsemerge cluster renew` after editing its %s",
 				directory, ClusterFile)
 		}
 	}
@@ -86,15 +86,27 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 	if _, err := identity.CreateAuthority(filepath.Join(directory, authorityDirectory)); err != nil {
 		return err
 	}
-	return SaveCluster(directory, cluster)
+	return saveCluster(directory, cluster)
 }
 
-// SaveCluster writes every node's directory and then the cluster file.
-func SaveCluster(directory string, cluster config.Cluster) error {
+// saveCluster writes every node's directory and then the cluster file.
+func saveCluster(directory string, cluster config.Cluster) error {
 	if err := WriteNodes(directory, cluster); err != nil {
 		return err
 	}
+	return writeClusterFile(directory, cluster)
+}
+
+func writeClusterFile(directory string, cluster config.Cluster) error {
 	return config.WriteCluster(filepath.Join(directory, ClusterFile), cluster)
+}
+
+func loadAuthority(directory string) (*identity.Authority, error) {
+	authority, err := identity.LoadAuthority(filepath.Join(directory, authorityDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
+	}
+	return authority, nil
 }
 
 // WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.
@@ -103,9 +115,9 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 	if err := cluster.Validate(); err != nil {
 		return err
 	}
-	authority, err := identity.LoadAuthority(filepath.Join(directory, authorityDirectory))
+	authority, err := loadAuthority(directory)
 	if err != nil {
-		return fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
+		return err
 	}
 	lifetime := time.Duration(cluster.CertificateDays) * 24 * time.Hour
 	for _, role := range []identity.Role{identity.RoleOperator, identity.RoleMonitor} {

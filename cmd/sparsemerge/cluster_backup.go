@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/operator"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy the members, runs, versions and audit log of a running cluster",
+		Long: "Write a consistent copy of the replicated state to a new DIRECTORY while rounds continue.\n" +
+			"The backup holds no private keys; keep the cluster directory too.",
+		Args: cobra.ExactArgs(1),
+	}
+	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+		summary, err := cluster.CreateBackup(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return printMessage(command, summary, "Wrote %d files (%s) to %s.", summary.BlobCount, formatBytes(summary.ByteCount), arguments[0])
+	})
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Load a backup into an empty cluster",
+		Long: "Load a backup into a running cluster that has the original keys and empty data directories.\n\n" +
+			"Members may already hold versions newer than the backup, so a restored run never continues: export its last\n" +
+			"version and create a new run from it. Members keep their keys.",
+		Args: cobra.ExactArgs(1),
+	}
+	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+		summary, err := cluster.RestoreBackup(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return printMessage(command, summary, "Restored the backup of %s. Repeat the revocations made since then. To continue training:\n"+
+			"  sparsemerge export restored-adapter\n  sparsemerge run create --adapter restored-adapter", summary.Time.Format(time.RFC3339))
+	})
+	return command
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/protocol"
+)
+
+func addRunFlag(command *cobra.Command) *string {
+	return command.Flags().String("run", "", "name or id of the run (default: the newest run)")
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export DIRECTORY",
+		Short: "Write a version as a PEFT adapter directory",
+		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
+			"PeftModel.from_pretrained loads. The default is the newest version of the newest run.",
+		Example: "  sparsemerge export adapter --best",
+		Args:    cobra.ExactArgs(1),
+	}
+	selector := addRunFlag(command)
+	version := command.Flags().Uint32("version", 0, "export this version, if it is still retained")
+	best := command.Flags().Bool("best", false, "export the version with the lowest held-out loss")
+	force := command.Flags().Bool("force", false, "replace an adapter in DIRECTORY")
+	command.MarkFlagsMutuallyExclusive("version", "best")
+	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+		if err := operator.CheckExportDirectory(arguments[0]); err != nil && !*force {
+			return err
+		}
+		run, err := cluster.FindRun(ctx, *selector)
+		switch {
+		case err != nil:
+			return err
+		case *best && run.BestVersion == nil:
+			return protocol.Refuse(protocol.CodeNotFound, "run %q has no best version, because no version has losses from half of the members; omit --best", run.Name)
+		case *best:
+			*version = *run.BestVersion
+		case !command.Flags().Changed("version"):
+			*version = run.Version
+		case *version > run.Version:
+			return protocol.Refuse(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)
+		}
+		export, err := cluster.ExportVersion(ctx, run.ID, *version, arguments[0])
+		if err != nil {
+			return err
+		}
+		return printMessage(command, export, "Exported version %d of run %q to %s.", export.Version, run.Name, export.Directory)
+	})
+	return command
+}

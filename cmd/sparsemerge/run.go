@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/adapter"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/protocol"
+)
+
+func newRunCommand() *cobra.Command {
+	command := newGroupCommand("run", "Create and control training runs")
+	command.AddCommand(
+		newRunCreateCommand(), newRunListCommand(), newRunDefaultsCommand(),
+		newRunControlCommand(protocol.ActionPause, "Let the open round finish, and open no further round"),
+		newRunControlCommand(protocol.ActionResume, "Continue a paused run"),
+		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run for good"),
+	)
+	return command
+}
+
+func newRunCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create --adapter DIRECTORY",
+		Short: "Start a run from a PEFT adapter directory",
+		Long: "Start a run with every active member. Only one run is active at a time, and its settings are fixed.\n" +
+			"Settings come from the defaults, then --settings, then --set and --rounds.",
+		Example: "  sparsemerge run create --adapter initial-adapter --rounds 100 --set minimum_members=20",
+		Args:    cobra.NoArgs,
+	}
+	directory := command.Flags().String("adapter", "", "`directory` with adapter_config.json and adapter_model.safetensors")
+	name := command.Flags().String("name", "", "name of the run (default: the adapter directory's name)")
+	rounds := command.Flags().Int("rounds", protocol.GetDefaultRunSettings().Rounds, "rounds after which the run finishes")
+	settingsPath := command.Flags().String("settings", "", "TOML `file` with run settings; see \"sparsemerge run defaults\"")
+	assignments := command.Flags().StringArray("set", nil, "one setting as `KEY=VALUE`; may be repeated")
+	requireFlag(command, "adapter")
+	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		if command.Flags().Changed("rounds") {
+			*assignments = append(*assignments, fmt.Sprintf("rounds=%d", *rounds))
+		}
+		settings, err := operator.LoadRunSettings(*settingsPath, *assignments)
+		if err != nil {
+			return err
+		}
+		specification, values, err := adapter.Read(*directory)
+		if err != nil {
+			return err
+		}
+		if *name == "" {
+			path, err := filepath.Abs(*directory)
+			if err != nil {
+				return err
+			}
+			*name = filepath.Base(path)
+		}
+		id, err := cluster.CreateRun(ctx, *name, settings, specification, values)
+		if err != nil {
+			return err
+		}
+		run, err := cluster.FindRun(ctx, id.String())
+		if err != nil {
+			return err
+		}
+		return printMessage(command, run, "Created run %q (%s) with %s parameters; it is %s.", run.Name, run.ID, formatCount(run.ParameterCount), run.State)
+	})
+	return command
+}
+
+func newRunControlCommand(action protocol.RunAction, summary string) *cobra.Command {
+	command := &cobra.Command{Use: string(action), Short: summary, Args: cobra.NoArgs}
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		run, err := cluster.ControlRun(ctx, action)
+		if err != nil {
+			return err
+		}
+		return printMessage(command, run, "Run %q is %s at version %d.", run.Name, run.State, run.Version)
+	})
+	return command
+}
+
+func newRunListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the runs, oldest first", Args: cobra.NoArgs}
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		status, err := cluster.Client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return printResult(command, append([]protocol.RunStatus{}, status.Runs...), func(output io.Writer) {
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tVERSION\tROUNDS\tPARAMETERS")
+			for _, run := range status.Runs {
+				fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d of %d\t%s\n",
+					run.ID, run.Name, run.State, run.Version, run.TrainedRoundCount, run.Settings.Rounds, formatCount(run.ParameterCount))
+			}
+		})
+	})
+	return command
+}
+
+func newRunDefaultsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "defaults", Short: "Print the default run settings, as a file for `run create --settings`", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings := protocol.GetDefaultRunSettings()
+			content, err := toml.Marshal(settings)
+			if err != nil {
+				return err
+			}
+			return printResult(command, settings, func(output io.Writer) { fmt.Fprint(output, string(content)) })
+		},
+	}
+}

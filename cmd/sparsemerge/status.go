@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/health"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/protocol"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the run, the members, the nodes and any warnings",
+		Long: "Show the newest run, the members, the nodes and any warnings, each with its remedy.\n" +
+			"Without a quorum, it shows what each coordinator knows by itself and exits with code 3.",
+		Args: cobra.NoArgs,
+	}
+	strict := command.Flags().Bool("strict", false, "exit with code 5 if there is a warning")
+	setOperatorAction(command, 10*time.Second, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		report, err := cluster.GetReport(ctx)
+		if err == nil && *strict && len(report.Warnings) > 0 {
+			err = withExitCode(exitCheckFailed, fmt.Errorf("the cluster has warnings (%d)", len(report.Warnings)))
+		}
+		return errors.Join(err, printResult(command, report, func(output io.Writer) { printReport(output, report) }))
+	})
+	return command
+}
+
+func printReport(output io.Writer, report health.Report) {
+	if report.HasQuorum {
+		if len(report.Runs) == 0 {
+			fmt.Fprintln(output, "Run\tnone; start one with `sparsemerge run create`")
+		} else {
+			printRun(output, report.Runs[len(report.Runs)-1])
+		}
+		stateCounts := map[protocol.MemberState]uint64{}
+		for _, member := range report.Members {
+			stateCounts[member.State]++
+		}
+		fmt.Fprintf(output, "Members\t%s\n", formatCounts(stateCounts))
+		fmt.Fprintf(output, "Refusals\t%s\nStale updates\t%d\n\n", formatCounts(report.Refusals), report.StaleCount)
+	}
+	fmt.Fprintln(output, "NODE\tADDRESS\tSTATE")
+	for _, replica := range report.Replicas {
+		state := fmt.Sprintf("%s, term %d, applied index %d", replica.Role, replica.Term, replica.AppliedIndex)
+		if replica.Error != "" {
+			state = "unreachable: " + escapeText(replica.Error)
+		} else if replica.Recovering {
+			state = "recovering"
+		}
+		fmt.Fprintf(output, "coordinator %d\t%s\t%s\n", replica.ID, replica.Address, state)
+	}
+	for _, aggregator := range report.Aggregators {
+		state := "healthy"
+		if !aggregator.Healthy {
+			state = escapeText(aggregator.Problem)
+		}
+		fmt.Fprintf(output, "aggregator\t%s\t%s\n", escapeText(aggregator.Address), state)
+	}
+	for _, warning := range report.Warnings {
+		fmt.Fprintf(output, "\n%s: %s\n", warning.Severity, escapeText(warning.Message))
+	}
+}
+
+func printRun(output io.Writer, run protocol.RunStatus) {
+	fmt.Fprintf(output, "Run\t%s (%s), %s\n", run.Name, run.ID, run.State)
+	fmt.Fprintf(output, "Version\t%d; %d of %d rounds trained\n", run.Version, run.TrainedRoundCount, run.Settings.Rounds)
+	if round := run.Round; round != nil {
+		progress := "closed, merging"
+		if round.Open {
+			progress = formatSeconds(max(0, round.Descriptor.DeadlineSeconds-round.ElapsedSeconds)) + " to the deadline"
+		}
+		fmt.Fprintf(output, "Round\t%d: %d saved, quorum %d of %d, %s\n",
+			round.Descriptor.Round, round.SavedCount, round.Descriptor.QuorumCount, round.Descriptor.RosterCount, progress)
+	}
+	if len(run.Losses) > 0 {
+		first, last := run.Losses[0], run.Losses[len(run.Losses)-1]
+		fmt.Fprintf(output, "Held-out loss\t%.4f at version %d, from %.4f at version %d", last.Loss, last.Version, first.Loss, first.Version)
+		if run.BestVersion != nil {
+			fmt.Fprintf(output, "; best version %d", *run.BestVersion)
+		}
+		fmt.Fprintln(output)
+	}
+	if merge := run.LastPublication; merge != nil {
+		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",
+			merge.SavedCount, formatBytes(int64(merge.UploadBytes)), formatBytes(merge.DeltaBytes), merge.Scale, merge.MergeSeconds)
+	}
+}
+
+func formatCounts[Key ~string](counts map[Key]uint64) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %s", formatCount(counts[key]), key))
+	}
+	if len(parts) == 0 {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/evidence"
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/protocol"
+)
+
+func addEvidenceRoundsFlag(command *cobra.Command) *uint32 {
+	return command.Flags().Uint32("rounds", 3, "how many of the newest rounds to cover in full, as far as they are retained")
+}
+
+func newEvidenceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "evidence DIRECTORY",
+		Short: "Export a run's manifests, deltas and signed updates for `sparsemerge verify`",
+		Long: "Export a run's whole manifest chain and the newest rounds' deltas and signed updates, for an auditor.\n\n" +
+			"Updates can reveal contract text, so do not give this export to a member; members use `sparsemerge member evidence`.",
+		Args: cobra.ExactArgs(1),
+	}
+	selector, roundCount := addRunFlag(command), addEvidenceRoundsFlag(command)
+	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+		run, err := cluster.FindRun(ctx, *selector)
+		if err != nil {
+			return err
+		}
+		options := evidence.ExportOptions{Run: run.ID, Version: run.Version, RoundCount: *roundCount, IncludesUpdates: true}
+		return exportEvidence(command, cluster.Client, arguments[0], options)
+	})
+	return command
+}
+
+func newMemberEvidenceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "evidence DIRECTORY",
+		Short: "Export the current run's manifests and deltas, with this member's receipts, for `sparsemerge verify`",
+		Args:  cobra.ExactArgs(1),
+	}
+	directory, roundCount := addMemberDirectoryFlag(command), addEvidenceRoundsFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		cluster, err := member.NewClient(*directory)
+		if err != nil {
+			return err
+		}
+		receipts, err := member.ReadReceipts(*directory)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), requestTimeout)
+		defer cancel()
+		view, err := cluster.GetView(ctx, "")
+		if err != nil {
+			return err
+		}
+		if view.Run.IsZero() {
+			return protocol.Refuse(protocol.CodeNotFound, "the cluster has no run yet")
+		}
+		options := evidence.ExportOptions{Run: view.Run, Version: view.Version, RoundCount: *roundCount, Receipts: receipts}
+		return exportEvidence(command, cluster, arguments[0], options)
+	}
+	return command
+}
+
+func exportEvidence(command *cobra.Command, cluster *client.Client, directory string, options evidence.ExportOptions) error {
+	index, err := evidence.Export(command.Context(), cluster, directory, options)
+	if err != nil {
+		return err
+	}
+	index.Receipts = nil
+	return printMessage(command, index, "Exported the evidence for versions 0 to %d of run %s to %s.", index.Version, index.Run, directory)
+}
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify EVIDENCE (--directory MEMBER_DIRECTORY | --cluster-key FILE)",
+		Short: "Check exported evidence offline",
+		Long: "Check the output of `sparsemerge evidence` or `sparsemerge member evidence` without a network: the signed manifest\n" +
+			"chain, the receipts, the weights of the covered versions and, if the export has updates, each round's exact sum.\n\n" +
+			"The cluster's public key never comes from the evidence. The exit code is 5 if a check fails.",
+		Example: "  sparsemerge verify evidence --directory member\n  sparsemerge verify evidence --cluster-key cluster/monitor/cluster-key.pem",
+		Args:    cobra.ExactArgs(1),
+	}
+	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check all of its receipts")
+	keyPath := command.Flags().String("cluster-key", "", "the cluster's public key `file`, "+identity.ClusterKeyFile)
+	command.MarkFlagsOneRequired("directory", "cluster-key")
+	command.MarkFlagsMutuallyExclusive("directory", "cluster-key")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		index, err := evidence.ReadIndex(arguments[0])
+		if err != nil {
+			return err
+		}
+		key, receipts, err := readTrustedInputs(*directory, *keyPath)
+		if err != nil {
+			return err
+		}
+		index.Receipts = append(index.Receipts, receipts...)
+		summary, err := evidence.Verify(command.Context(), arguments[0], index, key)
+		if err != nil && command.Context().Err() == nil {
+			return withExitCode(exitCheckFailed, fmt.Errorf("verification failed: %w", err))
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, summary, func(output io.Writer) { printVerification(output, summary) })
+	}
+	return command
+}
+
+func readTrustedInputs(memberDirectory, keyPath string) (ed25519.PublicKey, []protocol.Signed[protocol.Receipt], error) {
+	if memberDirectory == "" {
+		key, err := identity.ReadClusterKey(keyPath)
+		return key, nil, err
+	}
+	joined, err := member.LoadConfig(memberDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	receipts, err := member.ReadReceipts(memberDirectory)
+	return joined.ClusterKey[:], receipts, err
+}
+
+func printVerification(output io.Writer, summary evidence.Summary) {
+	fmt.Fprintf(output, "Verified run %s.\n", summary.Run)
+	fmt.Fprintf(output, "Manifests\tversions 0 to %d are signed and chained; the newest is %s\n", summary.Version, summary.Manifest)
+	fmt.Fprintf(output, "Weights\tversions %d to %d match their manifests\n", summary.BaseVersion, summary.Version)
+	if summary.SummedRoundCount == 0 {
+		fmt.Fprintln(output, "Sums\tnot checked: the evidence has no updates")
+	} else {
+		fmt.Fprintf(output, "Sums\trounds %d to %d are the exact sums of %d signed updates\n",
+			summary.Version-summary.SummedRoundCount+1, summary.Version, summary.SummedUpdateCount)
+	}
+	fmt.Fprintf(output, "Receipts\t%d saved and merged once, %d stale and never merged, %d outside these versions\n",
+		summary.SavedReceiptCount, summary.StaleReceiptCount, summary.UncoveredReceiptCount)
+}

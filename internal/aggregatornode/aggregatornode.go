@@ -1,0 +1,61 @@
+// Package aggregatornode runs an aggregator as a process: its heartbeats, authentication, health and metrics.
+package aggregatornode
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/aggregator"
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/httpserver"
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/monitoring"
+	"sparsemerge/internal/protocol"
+)
+
+// Run serves one aggregator until ctx ends.
+func Run(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
+	server := aggregator.NewServer(aggregator.ServerConfig{
+		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
+		Client: client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: node.Proxy}),
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error {
+		return httpserver.Serve(ctx, node.Listen, credentials.GetServerTLS(), newHandler(credentials, server.Handler()), logger)
+	})
+	return group.Wait()
+}
+
+func newHandler(credentials *identity.Credentials, merge http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, handler http.Handler, roles ...identity.Role) {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if role := credentials.IdentifyPeer(request.TLS).Role; !slices.Contains(roles, role) {
+				writer.Header().Set("Connection", "close")
+				http.Error(writer, fmt.Sprintf("role %q may not call this path", role), http.StatusForbidden)
+				return
+			}
+			handler.ServeHTTP(writer, request)
+		})
+	}
+	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Namespace: monitoring.Namespace, Name: "merge_request_duration_seconds", Help: "Duration of the coordinators' merge requests, by HTTP status.",
+	}, []string{"code"})
+	handle("/", promhttp.InstrumentHandlerDuration(durations, merge), identity.RoleCoordinator)
+
+	// An aggregator has no state to catch up on, so it is ready as soon as it serves requests.
+	acknowledge := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") })
+	handle(string(protocol.RouteHealth), acknowledge, identity.RoleOperator, identity.RoleMonitor)
+	handle(string(protocol.RouteReadiness), acknowledge, identity.RoleOperator, identity.RoleMonitor)
+	handle(monitoring.Route, monitoring.NewHandler(credentials, durations), identity.RoleOperator, identity.RoleMonitor)
+	return mux
+}

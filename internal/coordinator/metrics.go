@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sparsemerge/internal/dashboard"
+	"sparsemerge/internal/monitoring"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+// serveHandler adapts a handler that writes its own response.
+func serveHandler(inner http.Handler) handler {
+	return func(exchange *exchange) (any, error) {
+		inner.ServeHTTP(exchange.response, exchange.request)
+		return nil, nil
+	}
+}
+
+// newMetricsHandler serves this replica's view, which needs no quorum.
+func (c *coordinator) newMetricsHandler() handler {
+	return serveHandler(monitoring.NewHandler(c.Credentials, c.requestDurations, monitoring.NewCoordinatorCollector(func() monitoring.CoordinatorSnapshot {
+		snapshot := monitoring.CoordinatorSnapshot{Report: c.getReport(), HasQuorum: c.isConnected.Load()}
+		c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { snapshot.Status = state.GetStatus(elapsed) })
+		_, snapshot.BlobBytes = c.node.Store().GetUsage()
+		return snapshot
+	})))
+}
+
+// newDashboardHandler serves the status page. Without a quorum it shows only the replicas, because the state may be old.
+func (c *coordinator) newDashboardHandler() handler {
+	return serveHandler(dashboard.NewHandler(func(ctx context.Context) (protocol.Status, error) {
+		err := c.waitForBarrier(ctx)
+		status := c.getStatus(ctx)
+		if err != nil {
+			status = protocol.Status{Replicas: status.Replicas}
+		}
+		return status, err
+	}))
+}
+
+func newRequestDurations() *prometheus.HistogramVec {
+	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Namespace: monitoring.Namespace, Name: "request_duration_seconds",
+		Help:    "Duration of API requests, transfer and long polling included, by route and result (ok or a refusal code).",
+		Buckets: []float64{0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 100},
+	}, []string{"route", "result"})
+}
+
+func (c *coordinator) observeRequest(request *http.Request, start time.Time, err error) {
+	result := "ok"
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		result = string(refusal.Code)
+	} else if err != nil {
+		result = string(protocol.CodeUnavailable)
+	}
+	c.requestDurations.WithLabelValues(request.Pattern, result).Observe(time.Since(start).Seconds())
+}

@@ -1,0 +1,88 @@
+// The summary tiles and the progress of the current round.
+
+import {
+  createBadge, createBar, createElement, createHeading, createMeter, createPlaceholder,
+  formatBytes, formatCount, formatPercent, formatSeconds, replaceContent,
+} from "./elements.js";
+import { isSilent } from "./members.js";
+
+const runTones = { running: "good", waiting: "warning", paused: "warning" };
+const maximumCellCount = 2000;
+
+function createTile(label, value, detail) {
+  const createLine = (text) => createElement("div", { class: "muted" }, text);
+  return createElement("div", { class: "tile" }, createLine(label), createElement("strong", {}, value), createLine(detail));
+}
+
+function createLossTile(run) {
+  // The newest version has reports only from the fastest members.
+  const allPoints = run?.losses ?? [];
+  const representative = allPoints.filter((point) => point.representative);
+  const points = representative.length ? representative : allPoints;
+  if (points.length === 0) return createTile("Held-out loss", "–", "no reports yet");
+  const [first, last] = [points[0], points.at(-1)];
+  return createTile("Held-out loss", last.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}`);
+}
+
+export function renderSummary(run, members) {
+  replaceContent("run-name", run?.name ?? "No run");
+  replaceContent("run-state", run ? createBadge(runTones[run.state] ?? "neutral", run.state) : "");
+  const activeCount = members.filter((member) => member.state === "active").length;
+  const silentCount = members.filter(isSilent).length;
+  const merge = run?.last_publication?.saved_count ? run.last_publication : undefined;
+  const missing = ["–", "no merged round yet"];
+  replaceContent(
+    "summary",
+    createTile("Version", ...(run ? [run.version, `${run.trained_round_count} of ${run.settings.rounds} rounds trained`] : ["–", "no run yet"])),
+    createLossTile(run),
+    createTile("Active members", formatCount(activeCount), silentCount ? `${silentCount} out of contact` : `of ${formatCount(members.length)} invited`),
+    createTile("Largest upload", ...(merge
+      ? [formatBytes(merge.upload_bytes_max), `${formatCount(Math.floor((4 * run.parameter_count) / merge.upload_bytes_max))}× smaller than float32`] : missing)),
+    createTile("Version download", ...(merge
+      ? [formatBytes(merge.delta_bytes), `${((8 * merge.delta_bytes) / run.parameter_count).toFixed(1)} bits per parameter`] : missing)),
+    createTile("Last merge", ...(merge
+      ? [`${merge.merge_seconds.toFixed(2)} s`, `${formatCount(merge.saved_count)} updates, scale ${merge.scale.toFixed(2)}`] : missing)),
+  );
+}
+
+function classifyMember(member, roundNumber) {
+  if (member.last_saved_round === roundNumber) return "saved";
+  if (member.state !== "active") return member.state;
+  return isSilent(member) ? "out of contact" : "pending";
+}
+
+// createMemberCells draws one cell per member, in the order of their ids, and a legend.
+function createMemberCells(members, roundNumber) {
+  const tones = { saved: "accent", pending: "idle", "out of contact": "warning", suspended: "critical" };
+  const entries = members.map((member) => ({ member, kind: classifyMember(member, roundNumber) })).filter(({ kind }) => kind in tones);
+  const createCell = (kind, title = "") => createElement("span", { class: `cell ${tones[kind]}`, title });
+  const cells = entries.length > maximumCellCount ? [] : entries.map(({ member, kind }) => createCell(kind, `${member.name}: ${kind}`));
+  const grid = createElement("div", { class: "cells" }, cells);
+  grid.style.setProperty("--cell-size", `${Math.max(4, Math.min(26, Math.floor(220 / Math.sqrt(entries.length))))}px`);
+  const legend = Object.keys(tones).flatMap((kind) => {
+    const count = entries.filter((entry) => entry.kind === kind).length;
+    return count ? [createElement("span", {}, createCell(kind), `${formatCount(count)} ${kind}`)] : [];
+  });
+  return [grid, createElement("div", { class: "legend" }, legend)];
+}
+
+export function renderRound(run, members) {
+  if (!run?.round) {
+    const text = run ? `No round is open; the run is ${run.state}.` : "Start a run with: sparsemerge run create --adapter DIRECTORY";
+    replaceContent("round", createHeading("Round"), createPlaceholder(text));
+    return;
+  }
+  const { descriptor, open: isOpen, saved_count: savedCount, elapsed_seconds: elapsedSeconds } = run.round;
+  const elapsedFraction = isOpen ? elapsedSeconds / descriptor.deadline_seconds : 1;
+  const quorumShare = formatPercent(descriptor.quorum_count / descriptor.roster_count);
+  replaceContent(
+    "round",
+    createHeading(`Round ${descriptor.round}`, `closes at ${quorumShare} of ${formatCount(descriptor.roster_count)} members, or at the deadline`),
+    createMeter("Quorum", `${formatCount(savedCount)} of ${formatCount(descriptor.quorum_count)} saved`, createBar("accent", savedCount / descriptor.quorum_count)),
+    createMeter(
+      "Deadline", isOpen ? `${formatSeconds(descriptor.deadline_seconds - elapsedSeconds)} left` : "closed, merging",
+      createBar(isOpen && elapsedFraction > 0.8 ? "warning" : "neutral", elapsedFraction),
+    ),
+    createMemberCells(members, descriptor.round),
+  );
+}

@@ -1,0 +1,69 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/provision"
+)
+
+// RestartNodes calls restart for each node, the leader last, and only while all nodes are healthy.
+// It returns the nodes in that order.
+func (o *Operator) RestartNodes(ctx context.Context, restart func(provision.Node) error) ([]provision.Node, error) {
+	if err := o.WaitUntilHealthy(ctx); err != nil {
+		return nil, fmt.Errorf("no node was restarted, because the cluster is not healthy: %w", err)
+	}
+	leader, err := o.FindLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := o.ListNodes()
+	if index := slices.IndexFunc(nodes, func(node provision.Node) bool {
+		return node.Role == identity.RoleCoordinator && node.Server.ID == leader
+	}); index >= 0 {
+		nodes = slices.Concat(nodes[:index], nodes[index+1:], nodes[index:index+1])
+	}
+	for _, node := range nodes {
+		slog.Info("restarting", "node", node.Name, "address", node.Address)
+		if err := restart(node); err != nil {
+			return nil, fmt.Errorf("restart %s: %w", node.Name, err)
+		}
+		if err := o.WaitUntilHealthy(ctx); err != nil {
+			return nil, fmt.Errorf("the cluster is not healthy after the restart of %s: %w", node.Name, err)
+		}
+	}
+	return nodes, nil
+}
+
+// ExpandCommand replaces {role}, {id} and {host} in each argument with the values of node.
+func ExpandCommand(arguments []string, node provision.Node) []string {
+	replacer := strings.NewReplacer("{role}", string(node.Role), "{id}", strconv.FormatUint(node.Server.ID, 10), "{host}", node.Server.ListHosts()[0])
+	expanded := make([]string, len(arguments))
+	for index, argument := range arguments {
+		expanded[index] = replacer.Replace(argument)
+	}
+	return expanded
+}
+
+// ReplaceCoordinator replaces voter oldID with server, in the cluster and in the cluster directory.
+func (o *Operator) ReplaceCoordinator(ctx context.Context, oldID uint64, server config.Server) (provision.Node, error) {
+	return provision.ReplaceCoordinator(o.Directory, oldID, server, func(newID uint64) error {
+		return o.Client.ReplaceReplica(ctx, protocol.ReplicaReplacement{OldID: oldID, NewID: newID, Address: server.Address})
+	})
+}
+
+// OverrideRecovery makes coordinator id stop waiting for unreachable peers.
+func (o *Operator) OverrideRecovery(ctx context.Context, id uint64) error {
+	server, err := provision.FindCoordinator(o.Cluster, id)
+	if err != nil {
+		return err
+	}
+	return o.Client.OverrideRecovery(ctx, server.Address)
+}
