@@ -5,10 +5,10 @@ import subprocess
 from pathlib import Path
 from typing import IO, Any
 
-import httpx
+import httpx2
 
 from sparsemerge.binary import find_binary
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import RevokedError, SparsemergeError
 
 # Exceeds the agent's 20 s long poll, and its time to commit a large delta to a slow disk.
 REQUEST_TIMEOUT_SECONDS = 300
@@ -32,13 +32,13 @@ class Task:
     version: int
     specification_path: str
     version_path: str
-    round: int = 0
-    sequence: int = 0
-    start_path: str = ""
-    result_path: str = ""
-    training_seconds: float = 0
-    local_steps: int = 0
-    learning_rate: float = 0
+    round: int
+    sequence: int
+    start_path: str
+    result_path: str
+    training_seconds: float
+    local_steps: int
+    learning_rate: float
 
 
 def start_agent(member_directory: Path, log_file: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
@@ -56,10 +56,10 @@ class AgentClient:
     def get_task(self, previous: Task | None) -> Task | None:
         """Returns a task other than `previous`, or None if there is none within the long poll."""
         response = self._send_request("GET", "/v1/task", params={"after": previous.id if previous else ""})
-        if response.status_code == httpx.codes.NO_CONTENT:
+        if response.status_code == httpx2.codes.NO_CONTENT:
             return None
         content = response.json()
-        return Task(**{field.name: content[field.name] for field in dataclasses.fields(Task) if field.name in content})
+        return Task(**{field.name: content[field.name] for field in dataclasses.fields(Task)})
 
     def get_status(self) -> dict[str, Any]:
         """Returns the agent's view of the round, and its counters."""
@@ -75,20 +75,22 @@ class AgentClient:
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
         self._send_request("POST", "/v1/evaluation", json=body)
 
-    def _send_request(self, method: str, path: str, **options: Any) -> httpx.Response:
+    def _send_request(self, method: str, path: str, **options: Any) -> httpx2.Response:
         try:
             # A restarted agent can listen at another path. The socket carries plain HTTP, so no CA bundle is loaded.
             socket_path = (self.member_directory / "agent.address").read_text().strip()
-            transport = httpx.HTTPTransport(uds=socket_path, verify=False)
-            with httpx.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client:
+            transport = httpx2.HTTPTransport(uds=socket_path, verify=False)
+            with httpx2.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client:
                 response = client.request(method, f"http://agent{path}", **options)
-        except (FileNotFoundError, httpx.TransportError) as error:
+        except (FileNotFoundError, httpx2.TransportError) as error:
             raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
         if response.is_success:
             return response
         message = f"the agent of {self.member_directory} refused {path}: {response.json()['message']}"
         if response.is_server_error:
             raise AgentUnavailableError(message)
-        if response.status_code == httpx.codes.CONFLICT:
+        if response.status_code == httpx2.codes.CONFLICT:
             raise ObsoleteTaskError(message)
+        if response.status_code == httpx2.codes.FORBIDDEN:
+            raise RevokedError(message)
         raise SparsemergeError(message)

@@ -11,6 +11,8 @@ from typing import Any
 from sparsemerge.errors import SparsemergeError
 
 STOP_TIMEOUT_SECONDS = 30
+# A command that exits with this code has printed its findings.
+EXIT_CHECK_FAILED = 5
 
 
 def find_binary() -> str:
@@ -27,7 +29,7 @@ def find_binary() -> str:
 def run_command(*arguments: str | Path) -> Any:
     """Runs `sparsemerge ARGUMENTS --json` and returns the decoded output."""
     result = subprocess.run([find_binary(), *arguments, "--json"], capture_output=True, text=True)
-    if result.returncode != 0:
+    if result.returncode not in (0, EXIT_CHECK_FAILED):
         raise SparsemergeError(f"`sparsemerge {arguments[0]}` exited with {result.returncode}: {result.stderr.strip()}")
     return json.loads(result.stdout)
 
@@ -40,3 +42,5 @@ def stop_process(process: subprocess.Popen[bytes]) -> None:
     except subprocess.TimeoutExpired:
         process.kill()
         process.wait()
+    if process.stdin:
+        process.stdin.close()

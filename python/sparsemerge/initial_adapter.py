@@ -55,6 +55,11 @@ def save_initial_adapter(
         sequence_length: Tokens per sequence in `sparsemerge-train`.
         batch_size: Sequences per step in `sparsemerge-train`.
     """
+    position_count = getattr(model.config, "max_position_embeddings", sequence_length)
+    if sequence_length > position_count:
+        raise SparsemergeError(
+            f"sequence_length is {sequence_length}, but the base model reads at most {position_count}"
+        )
     output_directory = Path(output_directory)
     if output_directory.exists() and any(output_directory.iterdir()):
         raise SparsemergeError(f"output_directory {output_directory} is not empty; choose a new directory")

@@ -53,8 +53,8 @@ class LocalTrainer:
 
     def run_step(
         self, adapters: torch.Tensor, states: list[OptimizerState], batch: Batch, learning_rate: float
-    ) -> torch.Tensor:
-        """Applies one AdamW step in place to each row of `adapters`, and returns the mean loss.
+    ) -> None:
+        """Applies one AdamW step in place to each row of `adapters`.
 
         More than one row requires a model whose trainable layers accept a leading member dimension.
         """
@@ -64,8 +64,7 @@ class LocalTrainer:
             # The gradient of the cross-entropy is softmax - one_hot. Forming it directly avoids four passes over the
             # logits, which are the largest tensor of a step.
             gradient = logits.softmax(-1)
-            target_probabilities = gradient.gather(-1, targets)
-            gradient.scatter_(-1, targets, target_probabilities - 1)
+            gradient.scatter_(-1, targets, gradient.gather(-1, targets) - 1)
         logits.backward(gradient)
         assert leaf.grad is not None
         adamw(
@@ -84,7 +83,6 @@ class LocalTrainer:
             eps=ADAM_EPSILON,
             maximize=False,
         )
-        return -target_probabilities.float().log().mean()
 
     @torch.no_grad()
     def evaluate_batch(self, adapter: torch.Tensor, batch: Batch) -> torch.Tensor:

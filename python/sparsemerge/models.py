@@ -1,29 +1,14 @@
-"""Loads base models, and chooses the device and the dtype."""
+"""Loads base models and tokenizers."""
 
 import warnings
 from typing import Any
 
-import torch
 import transformers
 from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model
 
 from sparsemerge.errors import SparsemergeError
 
 MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
-
-
-def choose_device() -> torch.device:
-    """Returns the first visible GPU, or the CPU."""
-    return torch.device("cuda" if torch.cuda.is_available() else "cpu")
-
-
-def choose_dtype(device: torch.device) -> torch.dtype:
-    """Returns bfloat16 if the device multiplies it in hardware, and float32 otherwise."""
-    if device.type == "cuda":
-        is_native = torch.cuda.is_bf16_supported(including_emulation=False)
-    else:
-        is_native = torch.cpu._is_avx512_bf16_supported()
-    return torch.bfloat16 if is_native else torch.float32
 
 
 def create_lora_config(rank: int, task_type: str) -> LoraConfig:

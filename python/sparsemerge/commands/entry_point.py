@@ -1,5 +1,6 @@
 """Logging, signals and exit codes of every console script."""
 
+import argparse
 import logging
 import signal
 import sys
@@ -9,7 +10,7 @@ import transformers
 
 from sparsemerge.errors import SparsemergeError
 
-EXIT_FAILURE, EXIT_INTERRUPTED = 1, 130
+EXIT_INTERRUPTED = 130
 
 
 def run_entry_point(function: Callable[[], None]) -> None:
@@ -23,6 +24,13 @@ def run_entry_point(function: Callable[[], None]) -> None:
         function()
     except (SparsemergeError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
-        sys.exit(EXIT_FAILURE)
+        sys.exit(getattr(error, "exit_code", SparsemergeError.exit_code))
     except KeyboardInterrupt:
         sys.exit(EXIT_INTERRUPTED)
+
+
+def parse_positive_integer(text: str) -> int:
+    """An argparse type."""
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
+    return int(text)

@@ -5,6 +5,7 @@ import torch
 # Large enough that an update reaches both bounds, and that its signed statistics are far from the honest ones.
 AMPLIFICATION = 100.0
 SPIKE_COUNT = 8
+WIDE_SPIKE_FRACTION = 0.002
 
 
 def apply_attack(attack: str, delta: torch.Tensor, run_seed: int, member_seed: int) -> None:
@@ -15,10 +16,13 @@ def apply_attack(attack: str, delta: torch.Tensor, run_seed: int, member_seed: i
         case "noise":
             deviation = AMPLIFICATION * delta.square().mean().sqrt().item()
             delta.normal_(0, deviation, generator=torch.Generator().manual_seed(member_seed))
-        case "spike":
+        case "spike" | "wide-spike":
+            count = SPIKE_COUNT if attack == "spike" else max(SPIKE_COUNT, int(WIDE_SPIKE_FRACTION * len(delta)))
+            generator = torch.Generator().manual_seed(run_seed)
             height = AMPLIFICATION * delta.norm().item()
-            indices = torch.randint(len(delta), (SPIKE_COUNT,), generator=torch.Generator().manual_seed(run_seed))
-            delta.zero_()[indices] = height
+            indices = torch.randint(len(delta), (count,), generator=generator)
+            signs = 2 * torch.randint(2, (count,), generator=generator) - 1
+            delta.zero_()[indices] = height * signs
         case "empty":
             delta.zero_()
         case "inflate":

@@ -13,17 +13,18 @@ from sparsemerge.tensor_files import read_tensor, write_tensor
 
 @dataclasses.dataclass(frozen=True)
 class BaselineSettings:
-    """The server applies `server_step` times the Nesterov step, annealed over the last `anneal_fraction` of rounds."""
+    """The server applies `server_step` times the Nesterov step, with linear warm-up and annealing."""
 
     learning_rate: float
     server_step: float
     momentum: float
     anneal_fraction: float
+    warmup_rounds: int
 
 
 DEFAULT_SETTINGS = {
-    "dense": BaselineSettings(learning_rate=1e-3, server_step=4.0, momentum=0.0, anneal_fraction=0.4),
-    "diloco": BaselineSettings(learning_rate=1e-3, server_step=1.0, momentum=0.8, anneal_fraction=0.4),
+    "dense": BaselineSettings(learning_rate=1e-3, server_step=4.0, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4),
+    "diloco": BaselineSettings(learning_rate=1e-3, server_step=1.0, momentum=0.8, anneal_fraction=0.4, warmup_rounds=4),
 }
 
 
@@ -60,8 +61,9 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
 
         remaining_fraction = 1 - (round_number - 1) / round_count
         anneal = min(1.0, remaining_fraction / settings.anneal_fraction) if settings.anneal_fraction else 1.0
+        warmup = min(1.0, round_number / (settings.warmup_rounds + 1))
         velocity.mul_(settings.momentum).add_(average)
-        version.add_(average.add_(velocity, alpha=settings.momentum), alpha=settings.server_step * anneal)
+        version.add_(average.add_(velocity, alpha=settings.momentum), alpha=settings.server_step * warmup * anneal)
         write_tensor(version_path, version)
         curve.record_round(round_number, version_path)
 

@@ -1,20 +1,14 @@
 """The settings of a simulation."""
 
 import dataclasses
-import os
 from pathlib import Path
 from typing import Any
 
 from sparsemerge.errors import SparsemergeError
 
-ATTACK_NAMES = ("flip", "noise", "spike", "empty", "inflate", "deflate")
+ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate")
 BASELINE_NAMES = ("dense", "diloco")
 TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
-
-
-def count_cores() -> int:
-    """Returns the number of cores on which this process may run."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def define_option(default: Any, description: str, minimum: float | None = None, **parser_options: Any) -> Any:
@@ -59,6 +53,7 @@ class SimulationOptions:
     baseline_anneal_fraction: float | None = define_option(
         None, "overrides its annealed share of rounds", 0, type=float
     )
+    baseline_warmup_rounds: int | None = define_option(None, "overrides its warm-up", 0, type=int)
     baseline_report: Path | None = define_option(None, "take the baselines from this earlier report", type=Path)
 
     workers: int | None = define_option(None, "training processes (default: one per core, or 4 per GPU)", 1, type=int)

@@ -50,7 +50,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
             parent_directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory("", "sparsemerge-", options.work_directory)))
-        save_initial_adapter(model, tokenizer, directory / "adapter")
+        save_initial_adapter(model, tokenizer, directory / "adapter", sequence_length=options.sequence_length)
         workers = stack.enter_context(contextlib.closing(WorkerPool(options, dataset, model, local_members)))
         machines = stack.enter_context(contextlib.closing(MachineGroup(options)))
         experiment = Experiment(options, dataset, members, local_members, initial_values, directory, workers, machines)

@@ -16,12 +16,12 @@ import numpy as np
 import torch
 from peft import PeftModel
 
+from sparsemerge.hardware import choose_device, choose_dtype, count_cores
 from sparsemerge.layout import AdapterLayout
 from sparsemerge.local_training import Batch, LocalTrainer, OptimizerState
-from sparsemerge.models import choose_device, choose_dtype
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Dataset, Examples
-from sparsemerge.simulation.options import SimulationOptions, count_cores
+from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.shared_model import prepare_shared_model
 from sparsemerge.tensor_files import read_tensor, write_tensor

@@ -1,0 +1,43 @@
+"""`sparsemerge-create-adapter`: writes the adapter directory from which an operator starts a run."""
+
+import argparse
+from pathlib import Path
+
+from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
+from sparsemerge.initial_adapter import TrainerSettings, save_initial_adapter
+from sparsemerge.layout import AdapterLayout
+from sparsemerge.models import create_lora_config, load_model, load_tokenizer
+
+
+def create_parser() -> argparse.ArgumentParser:
+    """Returns the command's parser."""
+    parser = argparse.ArgumentParser(
+        prog="sparsemerge-create-adapter",
+        description="Create a LoRA adapter on all linear layers of a causal language model, for `run create`.",
+    )
+    parser.add_argument("--base-model", required=True, help="Hugging Face model name or directory")
+    parser.add_argument("--output", type=Path, required=True, help="new directory")
+    for flag, default, description in (
+        ("--rank", 32, "LoRA rank"),
+        ("--sequence-length", TrainerSettings.sequence_length, "tokens per sequence at the members"),
+        ("--batch-size", TrainerSettings.batch_size, "sequences per step at the members"),
+    ):
+        parser.add_argument(flag, type=parse_positive_integer, default=default, help=f"{description} ({default})")
+    return parser
+
+
+def create_adapter() -> None:
+    """Creates the adapter that the command line describes."""
+    arguments = create_parser().parse_args()
+    tokenizer = load_tokenizer(arguments.base_model)
+    model = load_model(arguments.base_model, create_lora_config(arguments.rank, "CAUSAL_LM"), dtype="auto")
+    save_initial_adapter(
+        model, tokenizer, arguments.output, sequence_length=arguments.sequence_length, batch_size=arguments.batch_size
+    )
+    print(f"Wrote an adapter of {AdapterLayout(model).parameter_count} parameters to {arguments.output}.")
+    print(f"Next: sparsemerge run create --adapter {arguments.output}")
+
+
+def main() -> None:
+    """The console script."""
+    run_entry_point(create_adapter)
