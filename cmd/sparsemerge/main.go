@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(), newCoordinatorCommand(), newAggregatorCommand(),
 		newRunCommand(), newMemberCommand(),
 		newStatusCommand(), newDashboardCommand(), newAuditCommand(), newExportCommand(), newEvidenceCommand(), newVerifyCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

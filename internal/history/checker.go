@@ -49,6 +49,8 @@ type Config struct {
 	Run           protocol.RunID
 	Partitioning  *codec.Partitioning
 	QuorumPercent int
+	// StartTime is a time before the run was created.
+	StartTime time.Time
 	// MaximumOverrun, if positive, is how long a round may stay open after its deadline. Leave it 0 if the cluster can
 	// lose its quorum, because a round cannot close without one.
 	MaximumOverrun time.Duration
@@ -77,6 +79,8 @@ type Checker struct {
 	manifests      map[uint32]digest.Digest
 	newestVersion  uint32
 	checkedVersion uint32
+	// stoppedRound is the first round that the operator may have closed early, or 0.
+	stoppedRound   uint32
 	violations     []Violation
 	violationCount int
 
@@ -91,7 +95,7 @@ type memberRecord struct {
 	refusalCounts  map[protocol.Code]uint64
 }
 
-// NewChecker returns a Checker with an empty history. Create it before the run.
+// NewChecker returns a Checker with an empty history.
 func NewChecker(config Config) *Checker {
 	return newCheckerWithClock(config, time.Now)
 }
@@ -100,7 +104,7 @@ func newCheckerWithClock(config Config, now func() time.Time) *Checker {
 	return &Checker{
 		config: config, now: now,
 		members:   map[uint32]*memberRecord{},
-		rounds:    map[uint32]*roundRecord{0: {openAfter: now()}},
+		rounds:    map[uint32]*roundRecord{0: {openAfter: config.StartTime}},
 		manifests: map[uint32]digest.Digest{},
 	}
 }
@@ -110,6 +114,13 @@ func (c *Checker) RegisterMember(member Member) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.members[member.ID] = &memberRecord{Member: member, refusalCounts: map[protocol.Code]uint64{}}
+}
+
+// ExpectStop must be called before the operator stops the run, which closes the open round early.
+func (c *Checker) ExpectStop() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stoppedRound = c.newestVersion + 1
 }
 
 // ReportViolation records a violation that the caller detected.

@@ -48,7 +48,7 @@ func newTestHistory(t *testing.T) *testHistory {
 	partitioning, err := codec.NewPartitioning(testParameterCount)
 	require.NoError(t, err)
 	h := &testHistory{t: t, time: time.Unix(1, 0), keys: map[uint32]ed25519.PrivateKey{}, savedRounds: map[uint32]uint32{}}
-	config := Config{Run: protocol.RunID{1}, Partitioning: partitioning, QuorumPercent: 60, MaximumOverrun: time.Second}
+	config := Config{Run: protocol.RunID{1}, Partitioning: partitioning, QuorumPercent: 60, StartTime: h.time, MaximumOverrun: time.Second}
 	h.Checker = newCheckerWithClock(config, func() time.Time { return h.time })
 	for member := uint32(1); member <= testMemberCount; member++ {
 		publicKey, key, err := ed25519.GenerateKey(nil)
@@ -307,21 +307,21 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 func TestLedgerDetectsLostAndDuplicatedMass(t *testing.T) {
 	// With Gain*Anneal = 1, Decay = 0.9 and one saved level of 0.05: 0.9*([1 -2] - [0.05 0]) + [0.5 0.5].
 	for name, test := range map[string]struct {
-		residual    []float64
+		residual    []float32
 		isConserved bool
 	}{
-		"conserved":               {[]float64{1.355, -1.3}, true},
-		"residual lost":           {[]float64{0.5, 0.5}, false},
-		"delta accepted twice":    {[]float64{1.7195, -0.67}, false},
-		"saved update returned":   {[]float64{1.4, -1.3}, false},
-		"update subtracted twice": {[]float64{1.31, -1.3}, false},
+		"conserved":               {[]float32{1.355, -1.3}, true},
+		"residual lost":           {[]float32{0.5, 0.5}, false},
+		"delta accepted twice":    {[]float32{1.7195, -0.67}, false},
+		"saved update returned":   {[]float32{1.4, -1.3}, false},
+		"update subtracted twice": {[]float32{1.31, -1.3}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledger := NewLedger(2)
 			ledger.AddDelta(testPlan, []float32{1, -2})
 			ledger.SubtractUpdate(testPlan, 10, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
 			ledger.AddDelta(testPlan, []float32{0.5, 0.5})
-			require.Equal(t, test.isConserved, ledger.CompareResidual(test.residual, 0) == nil)
+			require.Equal(t, test.isConserved, ledger.CompareResidual(test.residual) == nil)
 		})
 	}
 }

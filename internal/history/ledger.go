@@ -29,8 +29,7 @@ func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
 	for index, value := range delta {
 		kept, added := plan.Decay*l.residual[index], plan.Gain*plan.Anneal*float64(value)
 		l.residual[index] = kept + added
-		// Four epsilons also cover an update that leaves the residual and returns because it was not saved.
-		l.tolerances[index] = plan.Decay*l.tolerances[index] + 4*float32Epsilon*(math.Abs(kept)+math.Abs(added))
+		l.tolerances[index] = plan.Decay*l.tolerances[index] + 2*float32Epsilon*(math.Abs(kept)+math.Abs(added))
 	}
 }
 
@@ -39,19 +38,19 @@ func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.E
 	for position, index := range entries.Indices {
 		value := float64(entries.Levels[position]) * plan.Step / float64(weight)
 		l.residual[index] -= value
-		l.tolerances[index] += 4 * float32Epsilon * math.Abs(value)
+		l.tolerances[index] += 2 * float32Epsilon * math.Abs(value)
 	}
 }
 
-// CompareResidual reports the first coordinate at which residual differs from the ledger by more than the rounding error
-// plus precision, the error with which the caller observed it. It then adopts residual, so that errors do not accumulate.
-func (l *Ledger) CompareResidual(residual []float64, precision float64) (err error) {
-	for index, actual := range residual {
-		tolerance := l.tolerances[index] + precision
+// CompareResidual reports the first coordinate at which residual differs from the ledger by more than the rounding error.
+// It then adopts residual, so that rounding errors do not accumulate.
+func (l *Ledger) CompareResidual(residual []float32) (err error) {
+	for index, value := range residual {
+		actual, tolerance := float64(value), l.tolerances[index]+math.SmallestNonzeroFloat32
 		if difference := math.Abs(actual - l.residual[index]); err == nil && (difference > tolerance || math.IsNaN(difference)) {
 			err = fmt.Errorf("residual is %g at index %d, expected %g within %g", actual, index, l.residual[index], tolerance)
 		}
-		l.residual[index], l.tolerances[index] = actual, precision
+		l.residual[index], l.tolerances[index] = actual, 0
 	}
 	return err
 }

@@ -137,7 +137,8 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	}
 	// The period runs from the close of the previous round to the close of this one.
 	deadline := time.Duration(descriptor.DeadlineSeconds * float64(time.Second))
-	if longest := record.closedBefore.Sub(previous.openAfter); savedCount < descriptor.QuorumCount && longest < deadline-clockTolerance {
+	isCutShort := savedCount < descriptor.QuorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
+	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
 		c.addViolation(RoundClose, "round %d closed with %d of %d updates after at most %s, before its deadline of %s",
 			round, savedCount, descriptor.QuorumCount, longest, deadline)
 	}

@@ -23,6 +23,8 @@ type Version struct {
 	Values         []float32
 	// ReadUpdate returns the bytes of a saved update of an opaque member.
 	ReadUpdate func(digest.Digest) ([]byte, error)
+	// OnUpdate, if set, receives the entries of each saved update. Calls are concurrent.
+	OnUpdate func(protocol.SavedUpdate, codec.Entries)
 }
 
 // savedUpdate is an entry of a manifest with the bytes that it names.
@@ -54,7 +56,7 @@ func (c *Checker) CheckVersion(version Version) error {
 	}
 	clear(c.sums)
 	for batch := range slices.Chunk(updates, runtime.GOMAXPROCS(0)) {
-		c.accumulateBatch(manifest, batch)
+		c.accumulateBatch(version, batch)
 	}
 	c.compareValues(manifest, version.Values)
 	copy(c.previousValues, version.Values)
@@ -108,11 +110,15 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 }
 
 // accumulateBatch adds weight * update of each element of batch to c.sums.
-func (c *Checker) accumulateBatch(manifest protocol.Manifest, batch []savedUpdate) {
-	decoded := make([]codec.Entries, len(batch))
+func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) {
+	manifest, decoded := version.Manifest, make([]codec.Entries, len(batch))
 	var group sync.WaitGroup
 	for position, update := range batch {
-		group.Go(func() { decoded[position] = c.decodeUpdate(manifest, update) })
+		group.Go(func() {
+			if decoded[position] = c.decodeUpdate(manifest, update); version.OnUpdate != nil {
+				version.OnUpdate(update.SavedUpdate, decoded[position])
+			}
+		})
 	}
 	group.Wait()
 	runOnRanges(len(c.sums), func(start, end int) {

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/bench"
+	"sparsemerge/internal/protocol"
+)
+
+// faultAgentCount is the default of --agents with --faults, for a roster of at least faultAgentRosterCount.
+const faultAgentCount, faultAgentRosterCount = 2, 5
+
+func newBenchCommand() *cobra.Command {
+	var options bench.Options
+	var extent bench.Extent
+	var keepFiles bool
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster with simulated members, and check the recorded history against the guarantees",
+		Long: `Measure a cluster with simulated members that use the real protocol, and check the recorded history against the
+guarantees. The command starts its own local cluster unless --cluster names one. It exits with code 5 after a violation.
+
+By default rounds run in lockstep: all members upload at once, and updates are generated and versions checked outside the
+timed phase. With --training-seconds each member runs on its own and follows the coordinator's advisory hold.
+
+Power loss and full disks in --faults need root on Linux; without it the report names them as unavailable.`,
+		Example: `  sparsemerge bench --members 400 --parameters 40000000 --rounds 3 --links 5-50 --json
+  sparsemerge bench --members 100 --parameters 200000 --training-seconds 0.05 --deadline-seconds 5 --faults --fault-count 60`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.MemberCount, "members", 400, "size of the roster, including agents and hostile members")
+	flags.IntVar(&options.ParameterCount, "parameters", 40_000_000, "parameters of the adapter")
+	flags.IntVar(&extent.RoundCount, "rounds", 3, "rounds to publish")
+	flags.Var(&options.Links, "links", "range of the members' link speeds in Mbit/s, such as 5-50 (default unshaped)")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and of the fault schedule")
+	flags.Float64Var(&options.Compression, "compression", 300, "how many times smaller than float32 an update is")
+	flags.Float64Var(&options.TrainingSeconds, "training-seconds", 0, "training time of the slowest member; the fastest takes a quarter (default lockstep)")
+	flags.Float64Var(&options.DeadlineSeconds, "deadline-seconds", protocol.GetDefaultRunSettings().DeadlineSeconds, "deadline of a round")
+	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
+	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
+	flags.BoolVar(&options.UseTestbed, "faults", false, "inject faults into the local cluster and the agents, one at a time")
+	flags.IntVar(&extent.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
+	flags.DurationVar(&extent.Duration, "duration", 0, "continue beyond --rounds for at least this long")
+	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
+	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of the local cluster")
+	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster")
+	flags.StringVar(&options.Directory, "work-directory", os.TempDir(), "`directory` in which a temporary one holds the local cluster; its disk affects the results")
+	flags.BoolVar(&keepFiles, "keep", false, "keep the temporary directory, as after a violation")
+	for _, name := range []string{"faults", "coordinators", "aggregators"} {
+		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
+	}
+
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		extent.HasFaults = options.UseTestbed
+		if extent.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
+			options.AgentCount = faultAgentCount
+		}
+		if err := errors.Join(options.Validate(), extent.Validate()); err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		if options.Directory, err = os.MkdirTemp(options.Directory, "sparsemerge-bench-"); err != nil {
+			return fmt.Errorf("create a directory in --work-directory: %w", err)
+		}
+		if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+			return err
+		}
+		if err = runBench(command, options, extent); keepFiles || getExitCode(err) == exitCheckFailed {
+			slog.Info("logs and data are kept", "directory", options.Directory)
+			return err
+		}
+		return errors.Join(err, os.RemoveAll(options.Directory))
+	}
+	return command
+}
+
+func runBench(command *cobra.Command, options bench.Options, extent bench.Extent) (err error) {
+	ctx := command.Context()
+	session, err := bench.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, session.Close()) }()
+	session.Run(ctx, extent)
+	if ctx.Err() != nil {
+		return errors.New("the benchmark was interrupted")
+	}
+	report := session.Finish(ctx)
+	if err := printResult(command, report, func(output io.Writer) { printBenchReport(output, report) }); err != nil {
+		return err
+	}
+	if report.ViolationCount > 0 {
+		return withExitCode(exitCheckFailed, fmt.Errorf("the history has %d violations; the first: %s", report.ViolationCount, report.Violations[0].Detail))
+	}
+	return nil
+}
+
+func printBenchReport(output io.Writer, report bench.Report) {
+	fmt.Fprintf(output, "Violations\t%d\nRounds published\t%d\n", report.ViolationCount, report.RoundsPublished)
+	fmt.Fprintf(output, "Largest upload\t%d bytes\nMedian download\t%d bytes\n", report.UploadBytesMax, report.DownloadBytesMedian)
+	fmt.Fprintf(output, "Server CPU per update\t%.4f s\nLargest server\t%d MiB\n", report.CPUSecondsPerUpdate, report.PeakResidentBytes>>20)
+	fmt.Fprintf(output, "Shard imbalance\t%.3f\nLongest pause\t%.2f s\n", report.ShardImbalance, report.PauseMaxSeconds)
+	fmt.Fprintf(output, "Lowest inclusion\t%.0f%%\nLongest missed streak\t%d rounds\n", 100*report.InclusionRateMin, report.LongestMissedStreak)
+	if report.FailoverMaxSeconds != nil {
+		fmt.Fprintf(output, "Faults\t%d\nLongest failover\t%.2f s\n", report.FaultCount, *report.FailoverMaxSeconds)
+	}
+	fmt.Fprint(output, "\nSTAGE\tCOUNT\tMEDIAN (s)\tP99 (s)\tMAX (s)\n")
+	for _, name := range slices.Sorted(maps.Keys(report.Stages)) {
+		stage := report.Stages[name]
+		fmt.Fprintf(output, "%s\t%d\t%.3f\t%.3f\t%.3f\n", name, stage.Count, stage.Median, stage.P99, stage.Max)
+	}
+}

@@ -1,0 +1,196 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+
+	"sparsemerge/internal/wallclock"
+)
+
+// Role selects the target of a fault at the moment of injection.
+type Role string
+
+// Roles. With RoleCluster the fault chooses its own targets.
+const (
+	RoleLeader     Role = "leader"
+	RoleFollower   Role = "follower"
+	RoleAggregator Role = "aggregator"
+	RoleAgent      Role = "agent"
+	RoleTrainer    Role = "trainer"
+	RoleCluster    Role = "cluster"
+)
+
+// injection is the input of one fault.
+type injection struct {
+	*Testbed
+	load           Load
+	random         *rand.Rand
+	target, leader *Target
+}
+
+// kind is one kind of fault.
+type kind struct {
+	name  string
+	roles []Role
+	// isNodeLoss marks the loss of one node. If that is a server, the pause counts towards the failover time.
+	isNodeLoss bool
+	// mayBlockRounds marks a fault that takes a majority or all members away, so that rounds resume only when it is healed.
+	mayBlockRounds bool
+	needsLoopDisk  bool
+	inject         func(ctx context.Context, i injection) (heal func() error, err error)
+}
+
+var (
+	replicaRoles = []Role{RoleLeader, RoleFollower}
+	diskRoles    = []Role{RoleLeader, RoleFollower, RoleAgent}
+	serverRoles  = []Role{RoleLeader, RoleFollower, RoleAggregator}
+	processRoles = []Role{RoleLeader, RoleFollower, RoleAggregator, RoleAgent}
+	clusterRoles = []Role{RoleCluster}
+)
+
+// catalog lists every kind of fault. A schedule starts with its first kind and that kind's first role.
+var catalog = []kind{
+	{name: "kill", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return Kill(i.target), nil
+	}},
+	{name: "stop", roles: replicaRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return i.target.Start, i.target.Stop()
+	}},
+	{name: "pause", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return Pause(i.target)
+	}},
+	{name: "crash", roles: []Role{RoleTrainer}, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.target.Trainer.Crash())
+	}},
+	{name: "pause", roles: []Role{RoleTrainer}, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.target.Trainer.Pause())
+	}},
+	{name: "partition", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.Isolate(i.target.Name))
+	}},
+	// Members still reach the replica, so it can be asked for stale reads and for acknowledgements that it must not give.
+	{name: "partition_from_peers", roles: replicaRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.AddRules(slices.Concat(i.listPeerRules(true), i.listPeerRules(false))...))
+	}},
+	{name: "one_way_partition_outbound", roles: serverRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.AddRules(i.listPeerRules(true)...))
+	}},
+	{name: "one_way_partition_inbound", roles: serverRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.AddRules(i.listPeerRules(false)...))
+	}},
+	{name: "drop_replies", roles: processRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		if i.target.Node == nil {
+			return convertHeal(i.Network.AddRules(Rule{Source: i.target.Name, Effect: DropReplies}))
+		}
+		return convertHeal(i.Network.AddRules(Rule{Destination: i.target.Name, Effect: DropReplies}))
+	}},
+	{name: "power_loss", roles: diskRoles, isNodeLoss: true, needsLoopDisk: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return i.CutPower(i.target)
+	}},
+	{name: "full_disk", roles: diskRoles, needsLoopDisk: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return i.FillDisk(i.target)
+	}},
+	{name: "corrupt_blobs", roles: replicaRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return func() error { return nil }, i.CorruptBlobs(i.target, i.random)
+	}},
+	{name: "empty_disk", roles: diskRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return EraseDisk(i.target)
+	}},
+	{name: "old_disk", roles: diskRoles, inject: injectOldDisk},
+	{name: "wrong_clock", roles: processRoles, inject: injectWrongClock},
+	{name: "wrong_sums", roles: []Role{RoleAggregator}, inject: func(ctx context.Context, i injection) (func() error, error) {
+		answered, heal, err := i.ServeWrongSums(i.target)
+		if err == nil {
+			select {
+			case <-answered:
+			case <-ctx.Done():
+			}
+		}
+		return heal, err
+	}},
+
+	{name: "kill_leader_and_aggregator", roles: clusterRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return Kill(append([]*Target{i.leader}, i.Aggregators[:min(1, len(i.Aggregators))]...)...), nil
+	}},
+	{name: "kill_all_aggregators", roles: clusterRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return Kill(i.Aggregators...), nil
+	}},
+	{name: "kill_minority", roles: clusterRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+		return Kill(i.shuffleCoordinators()[:len(i.Coordinators)/2]...), nil
+	}},
+	{name: "kill_majority", roles: clusterRoles, mayBlockRounds: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return Kill(i.shuffleCoordinators()[:len(i.Coordinators)/2+1]...), nil
+	}},
+	{name: "power_loss", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return i.CutPower(i.ListTargets()...)
+	}},
+	{name: "drop_all_replies_to_members", roles: clusterRoles, mayBlockRounds: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.AddRules(Rule{Source: SimulatedMembers, Effect: DropReplies}))
+	}},
+	{name: "empty_disk_with_lagging_peers", roles: clusterRoles, mayBlockRounds: true, inject: injectAmnesia},
+}
+
+func convertHeal(heal func()) (func() error, error) {
+	return func() error { heal(); return nil }, nil
+}
+
+// listPeerRules returns the rules that hold the connections from, or else to, the target and every other server.
+func (i injection) listPeerRules(isOutbound bool) (rules []Rule) {
+	for _, peer := range slices.Concat(i.Coordinators, i.Aggregators) {
+		rule := Rule{Source: peer.Name, Destination: i.target.Name, Effect: HoldTraffic}
+		if isOutbound {
+			rule.Source, rule.Destination = rule.Destination, rule.Source
+		}
+		rules = append(rules, rule)
+	}
+	return rules
+}
+
+// shuffleCoordinators returns the leader and then the followers in random order.
+func (i injection) shuffleCoordinators() []*Target {
+	followers := slices.DeleteFunc(slices.Clone(i.Coordinators), func(target *Target) bool { return target == i.leader })
+	i.random.Shuffle(len(followers), func(a, b int) { followers[a], followers[b] = followers[b], followers[a] })
+	return append([]*Target{i.leader}, followers...)
+}
+
+// injectOldDisk rolls the target back by at least two rounds. In half of the cases its machine also reboots.
+func injectOldDisk(ctx context.Context, i injection) (func() error, error) {
+	rollBack, err := i.CopyDisk(i.target)
+	if err == nil {
+		err = i.WaitForRecovery(context.WithoutCancel(ctx))
+	}
+	if err != nil {
+		return nil, err
+	}
+	i.load.WaitForRound(ctx)
+	i.load.WaitForRound(ctx)
+	restart, err := rollBack()
+	if i.random.IntN(2) == 0 {
+		err = errors.Join(err, os.RemoveAll(i.target.RuntimeDirectory))
+	}
+	return restart, err
+}
+
+// injectWrongClock restarts the target with its wall clock an hour off. The clock stays wrong.
+func injectWrongClock(_ context.Context, i injection) (func() error, error) {
+	prefix := wallclock.OffsetVariable + "="
+	i.target.Environment = slices.DeleteFunc(i.target.Environment, func(variable string) bool { return strings.HasPrefix(variable, prefix) })
+	i.target.Environment = append(i.target.Environment, prefix+[]string{"-1h", "1h"}[i.random.IntN(2)])
+	return func() error { return nil }, Kill(i.target)()
+}
+
+// injectAmnesia is the schedule in which plain Raft loses acknowledged entries. A minority misses a round. Then the rest
+// is killed, and one of those comes back with an empty disk, which gives the lagging minority a majority of votes.
+func injectAmnesia(ctx context.Context, i injection) (func() error, error) {
+	coordinators := i.shuffleCoordinators()
+	current, lagging := coordinators[:len(coordinators)/2+1], coordinators[len(coordinators)/2+1:]
+	restartLagging := Kill(lagging...)
+	i.load.WaitForRound(ctx)
+	restartCurrent := Kill(current[:len(current)-1]...)
+	restartErased, err := EraseDisk(current[len(current)-1])
+	return restartCurrent, errors.Join(err, restartErased(), restartLagging())
+}

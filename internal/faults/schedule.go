@@ -1,0 +1,169 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// A fault lasts for a random time in this range, and then until a round has been published in spite of it.
+	minimumFaultDuration = 100 * time.Millisecond
+	maximumFaultDuration = 1500 * time.Millisecond
+	// A fault that blocks rounds lasts long enough for elections and client timeouts.
+	blockingFaultDuration = 3 * time.Second
+)
+
+// Load is the workload under which faults are injected. The waits return early when ctx ends.
+type Load interface {
+	// WaitForPeak waits until many uploads are in flight.
+	WaitForPeak(ctx context.Context)
+	// WaitForRound waits until a round that is still open has been published.
+	WaitForRound(ctx context.Context)
+	// TakeLongestPause returns the longest pause in acknowledgements and publication since the last call.
+	TakeLongestPause() time.Duration
+}
+
+// Outcome summarizes the injections of one kind of fault into one role.
+type Outcome struct {
+	Count int `json:"count"`
+	// PauseMaxSeconds is the longest pause in acknowledgements and publication from injection to recovery.
+	PauseMaxSeconds float64 `json:"pause_max_seconds"`
+}
+
+// Report summarizes a schedule.
+type Report struct {
+	FaultCount int `json:"fault_count"`
+	// FailoverMaxSeconds is the longest pause after the loss of one server. It is nil if no server was lost.
+	FailoverMaxSeconds *float64           `json:"failover_max_seconds"`
+	Faults             map[string]Outcome `json:"faults,omitempty"`
+	// FaultsUnavailable names the faults that need root on Linux, and why this user cannot inject them.
+	FaultsUnavailable string `json:"faults_unavailable,omitempty"`
+}
+
+type fault struct {
+	*kind
+	role Role
+}
+
+func (f fault) String() string { return f.name + "/" + string(f.role) }
+
+// Schedule injects every available fault in turn, in a seeded order, one at a time, and starts over.
+type Schedule struct {
+	testbed *Testbed
+	load    Load
+	random  *rand.Rand
+	faults  []fault
+
+	mutex  sync.Mutex
+	report Report
+}
+
+// NewSchedule returns the schedule of seed. The seed fixes the faults and their order; the timing varies between runs.
+func NewSchedule(testbed *Testbed, load Load, seed uint64) *Schedule {
+	s := &Schedule{testbed: testbed, load: load, random: rand.New(rand.NewPCG(seed, 0)), report: Report{Faults: map[string]Outcome{}}}
+	if testbed.DiskError != nil {
+		s.report.FaultsUnavailable = fmt.Sprintf("power_loss and full_disk need root on Linux, mkfs.ext4 and a loop device: %v", testbed.DiskError)
+		slog.Warn(s.report.FaultsUnavailable)
+	}
+	hasTargets := map[Role]bool{
+		RoleLeader: true, RoleFollower: true, RoleCluster: true,
+		RoleAggregator: len(testbed.Aggregators) > 0, RoleAgent: len(testbed.Agents) > 0, RoleTrainer: len(testbed.Agents) > 0,
+	}
+	for index := range catalog {
+		for _, role := range catalog[index].roles {
+			if hasTargets[role] && (testbed.DiskError == nil || !catalog[index].needsLoopDisk) {
+				s.faults = append(s.faults, fault{&catalog[index], role})
+			}
+		}
+	}
+	return s
+}
+
+// CountFaults returns the number of faults after which each has been injected once.
+func (s *Schedule) CountFaults() int { return len(s.faults) }
+
+// Run injects faults until ctx ends, and returns with the last one healed. An error means that a process exited by
+// itself, that the cluster did not recover, or that a fault could not be injected.
+func (s *Schedule) Run(ctx context.Context) error {
+	for {
+		// The first fault stays first, so that even the shortest run loses its leader.
+		others := s.faults[1:]
+		s.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+		for _, next := range s.faults {
+			if err := s.runFault(ctx, next); err != nil {
+				return fmt.Errorf("fault %s: %w", next, err)
+			} else if ctx.Err() != nil {
+				return nil
+			}
+		}
+	}
+}
+
+func (s *Schedule) runFault(ctx context.Context, next fault) (err error) {
+	// Each fault has its own generator, so that what one draws does not change the later ones.
+	input := injection{Testbed: s.testbed, load: s.load, random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
+	duration := minimumFaultDuration + time.Duration(input.random.Int64N(int64(maximumFaultDuration-minimumFaultDuration)))
+	if input.leader, err = s.testbed.FindLeader(ctx); err == nil {
+		s.load.WaitForPeak(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	candidates := map[Role][]*Target{
+		RoleLeader: {input.leader}, RoleCluster: {input.leader}, RoleFollower: input.shuffleCoordinators()[1:],
+		RoleAggregator: s.testbed.Aggregators, RoleAgent: s.testbed.Agents, RoleTrainer: s.testbed.Agents,
+	}[next.role]
+	input.target = candidates[input.random.IntN(len(candidates))]
+
+	slog.Info("injecting fault", "fault", next, "target", input.target.Name)
+	s.load.TakeLongestPause()
+	heal, err := next.inject(ctx, input)
+	if err != nil {
+		return err
+	}
+	if next.mayBlockRounds {
+		duration = blockingFaultDuration
+	}
+	timer := time.After(duration)
+	if !next.mayBlockRounds {
+		s.load.WaitForRound(ctx)
+	}
+	select {
+	case <-timer:
+	case <-ctx.Done():
+	}
+	if err := heal(); err != nil {
+		return fmt.Errorf("heal: %w", err)
+	}
+	err = s.testbed.WaitForRecovery(context.WithoutCancel(ctx))
+	s.recordOutcome(next, input.target, s.load.TakeLongestPause().Seconds())
+	return err
+}
+
+func (s *Schedule) recordOutcome(finished fault, target *Target, pauseSeconds float64) {
+	slog.Info("fault healed", "fault", finished, "pause_seconds", pauseSeconds)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.report.Faults[finished.String()]
+	s.report.Faults[finished.String()] = Outcome{previous.Count + 1, max(previous.PauseMaxSeconds, pauseSeconds)}
+	s.report.FaultCount++
+	if longest := s.report.FailoverMaxSeconds; finished.isNodeLoss && target.Node != nil && (longest == nil || pauseSeconds > *longest) {
+		s.report.FailoverMaxSeconds = &pauseSeconds
+	}
+}
+
+// GetReport returns the results of the faults that have been healed so far.
+func (s *Schedule) GetReport() Report {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report := s.report
+	report.Faults = maps.Clone(report.Faults)
+	return report
+}
