@@ -108,7 +108,7 @@ func (a *agent) open() (err error) {
 	if err := errors.Join(durable.RemoveTemporaries(a.directory), durable.MakeDirectory(a.tensorDirectory)); err != nil {
 		return err
 	}
-	if _, err := createDatabase(a.directory, state{IsRecreated: true}); err != nil {
+	if err := createDatabase(a.directory, state{IsRecreated: true}); err != nil {
 		return err
 	}
 	// A restored copy may have wider permissions.

@@ -56,7 +56,9 @@ func Check(ctx context.Context, directory string) []Finding {
 	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
 	var group sync.WaitGroup
 	for index, address := range loaded.Coordinators {
-		group.Go(func() { views[index], failures[index] = cluster.SelectReplica(address, checkAttemptLimit).GetView(ctx, "") })
+		group.Go(func() {
+			views[index], failures[index] = cluster.SelectReplica(address, checkAttemptLimit).GetView(ctx, "")
+		})
 	}
 	group.Wait()
 	answerIndex := slices.IndexFunc(failures, isAnswer)

@@ -29,14 +29,14 @@ var (
 const databaseLockTimeout = 30 * time.Second
 
 // createDatabase atomically creates the database with an initial state, unless it exists.
-func createDatabase(directory string, initial state) (isCreated bool, err error) {
+func createDatabase(directory string, initial state) error {
 	path := filepath.Join(directory, databaseFileName)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+		return err
 	}
 	file, err := durable.CreateTemporary(directory)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer file.Discard()
 	err = runTransaction(file.Name(), true, func(transaction *bbolt.Tx) error {
@@ -52,9 +52,9 @@ func createDatabase(directory string, initial state) (isCreated bool, err error)
 		err = file.Rename(path)
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, durable.SyncDirectory(directory)
+	return durable.SyncDirectory(directory)
 }
 
 func runTransaction(path string, isWritable bool, run func(*bbolt.Tx) error) error {

@@ -115,6 +115,9 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	}
 	// A refused upload does not stop the later steps: the round's manifest resolves the outbox.
 	uploadError := a.uploadOutbox(ctx, view)
+	if latest := a.view.Load(); latest.Run == view.Run && latest.Version > view.Version { // The upload outlasted its round.
+		view = latest
+	}
 	source := &manifestCache{Client: a.cluster}
 	if err := a.resolveOutbox(ctx, source, view); err != nil {
 		return err

@@ -69,7 +69,7 @@ func Join(ctx context.Context, directory string, invitation protocol.Invitation,
 	}
 	joined.Member, joined.Name = enrolment.Member, enrolment.Name
 	if isNew {
-		if _, err := createDatabase(directory, state{}); err != nil {
+		if err := createDatabase(directory, state{}); err != nil {
 			return Identity{}, err
 		}
 	}

@@ -1,0 +1,75 @@
+package member_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/protocol"
+)
+
+// readMemoryMegabytes returns a field of the agent's /proc status.
+func (m *testMember) readMemoryMegabytes(field string) float64 {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.agent.GetPID()))
+	require.NoError(m.t, err)
+	kibibytes, err := strconv.ParseFloat(string(regexp.MustCompile(field + `:\s*(\d+)`).FindSubmatch(content)[1]), 64)
+	require.NoError(m.t, err)
+	return kibibytes * 1024 / 1e6
+}
+
+// BenchmarkAgentProcess times a real agent from the trainer's side. One iteration is one round.
+func BenchmarkAgentProcess(b *testing.B) {
+	for _, parameterCount := range []int{2_360_000, 40_000_000, 400_000_000} {
+		b.Run(fmt.Sprintf("parameters=%d", parameterCount), func(b *testing.B) {
+			cluster := startCluster(b)
+			cluster.parameterCount = parameterCount
+			m := cluster.joinMember("firm", "")
+			cluster.createRun(func(settings *protocol.RunSettings) {
+				settings.Learning.Compression, settings.CheckpointInterval = 300, 1000
+			})
+			m.startAgent()
+			samples := map[string][]float64{}
+			measure := func(name string, action func()) {
+				startTime := time.Now()
+				action()
+				samples[name] = append(samples[name], time.Since(startTime).Seconds())
+			}
+			var task *member.Task
+			getTask := func() {
+				var err error
+				task, err = m.trainer.GetTask(b.Context(), "")
+				require.NoError(b, err)
+			}
+			task = m.waitForTask()
+			for b.Loop() {
+				m.writeDelta(task, 0)
+				measure("accept", func() { require.NoError(b, m.trainer.SubmitDelta(b.Context(), task, 1)) })
+				m.waitForStatus("the next version is held", func(status member.Status) bool { return status.Version == task.Round })
+				measure("task", getTask)
+			}
+			b.ReportMetric(m.readMemoryMegabytes("VmHWM"), "peak-MB")
+			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")
+			for range 3 {
+				require.NoError(b, m.agent.Stop())
+				measure("listen", func() {
+					m.startAgent()
+					m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+				})
+				measure("first-task", getTask)
+			}
+			for name, seconds := range samples {
+				slices.Sort(seconds)
+				b.ReportMetric(seconds[len(seconds)/2], name+"-median-s")
+				b.ReportMetric(seconds[len(seconds)-1], name+"-max-s")
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}

@@ -1,0 +1,172 @@
+package member_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/protocol"
+)
+
+func (m *testMember) findFile(pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(m.directory, "tensors", pattern))
+	require.NoError(m.t, err)
+	require.Len(m.t, paths, 1)
+	return paths[0]
+}
+
+func corruptFile(t testing.TB, path string) {
+	values := readVector(t, path)
+	values[len(values)-1]++
+	writeVector(t, path, values)
+}
+
+// Invariant: a lost, rolled-back or corrupt disk is reported, and mass that was merged is not sent again.
+func TestStateLossIsReportedAndResendsNothing(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(2)
+	for index, scenario := range []struct {
+		name, expectedReason string
+		damage               func()
+	}{
+		{"old disk", "an old copy", func() {
+			oldCopy := m.copyState()
+			m.startAgent()
+			m.trainRounds(2)
+			m.restoreState(oldCopy)
+			require.Contains(t, findFinding(t, m.directory, "state").Detail, "an old copy")
+		}},
+		{"old disk with a delta that was merged since", "an old copy", func() {
+			task := m.waitForTask()
+			m.writeDelta(task, 0)
+			oldCopy := m.copyState()
+			m.startAgent()
+			m.trainRounds(1)
+			m.restoreState(oldCopy)
+			m.startAgent()
+			m.waitForStatus("the loss is declared", func(status member.Status) bool { return status.LastSavedRound == task.Round })
+			require.Equal(t, protocol.CodeConflict, protocol.GetCode(m.trainer.SubmitDelta(t.Context(), task, 1)))
+		}},
+		{"old disk that builds another update for a saved round", "but the outbox holds", func() {
+			task := m.waitForTask()
+			m.writeDelta(task, 1)
+			oldCopy := m.copyState()
+			m.startAgent()
+			m.trainRounds(1)
+			m.restoreState(oldCopy)
+			proxy.cut()
+			m.startAgent()
+			m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+			require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 1))
+			proxy.isCut.Store(false)
+		}},
+		{"empty disk", "state.db was missing", func() {
+			m.agent.Kill()
+			require.NoError(t, os.Remove(filepath.Join(m.directory, "state.db")))
+			require.NoError(t, os.RemoveAll(filepath.Join(m.directory, "tensors")))
+		}},
+		{"corrupt residual", "truncated or altered", func() { corruptFile(t, m.findFile("*-residual-*")) }},
+		{"residual deleted during training", "no such file", func() {
+			m.waitForTask()
+			require.NoError(t, os.Remove(m.findFile("*-residual-*")))
+		}},
+	} {
+		t.Log(scenario.name)
+		scenario.damage()
+		if !m.agent.IsRunning() {
+			m.startAgent()
+		}
+		clear(m.deltaSeeds)
+		m.trainRounds(2)
+		m.checkConservation()
+		require.Equal(t, index+1, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
+		var reason string
+		for _, record := range m.readLedger().Records {
+			if record.Event == member.EventLost {
+				reason = record.Reason
+			}
+		}
+		require.Contains(t, reason, scenario.expectedReason)
+	}
+}
+
+// A power loss can damage every file that is not fsynced. None of them holds anything irreplaceable.
+func TestRecomputableFilesAreRebuiltWithoutLoss(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(2)
+	for _, damage := range []func(path string){
+		func(path string) { corruptFile(t, path) },
+		func(path string) { require.NoError(t, os.Truncate(path, 0)) },
+		func(path string) { require.NoError(t, os.Remove(path)) },
+	} {
+		task := m.waitForTask()
+		start := readVector(t, task.StartPath)
+		m.agent.Kill()
+		damage(task.VersionPath)
+		damage(task.StartPath)
+		m.startAgent()
+		require.Equal(t, start, readVector(t, m.waitForTask().StartPath))
+		m.trainRounds(1)
+	}
+	m.checkConservation()
+	require.Zero(t, m.countEvents(member.EventLost))
+}
+
+// restoreNodes replaces the data of every coordinator, as only an operator's mistake can.
+func (c *testCluster) restoreNodes(copies []string) {
+	require.NoError(c.t, c.Stop())
+	for index, node := range c.Coordinators {
+		require.NoError(c.t, os.RemoveAll(node.DataDirectory))
+		require.NoError(c.t, os.CopyFS(node.DataDirectory, os.DirFS(copies[index])))
+	}
+	require.NoError(c.t, c.Start(c.t.Context()))
+}
+
+func (c *testCluster) copyNodes() (copies []string) {
+	require.NoError(c.t, c.Stop())
+	for _, node := range c.Coordinators {
+		copies = append(copies, filepath.Join(c.t.TempDir(), "copy"))
+		require.NoError(c.t, os.CopyFS(copies[len(copies)-1], os.DirFS(node.DataDirectory)))
+	}
+	require.NoError(c.t, c.Start(c.t.Context()))
+	return copies
+}
+
+// Promise: no member sees an older version after a newer one, even if the whole cluster is rolled back.
+func TestAgentRefusesAnOlderVersionAndAnEarlierRun(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	atVersionZero := cluster.copyNodes()
+	m.startAgent()
+	m.trainRounds(2)
+	m.waitForTask()
+	checkRefusal := func(expectedError string) {
+		m.agent.Kill()
+		cluster.restoreNodes(atVersionZero)
+		m.startAgent()
+		status := m.waitForStatus("the agent has a view and an error", func(status member.Status) bool { return status.RunState != "" && status.LastError != "" })
+		require.Contains(t, status.LastError, expectedError)
+		require.Nil(t, m.pollTask(30*pollInterval))
+	}
+	checkRefusal("offers version 0")
+
+	cluster.controlRun(protocol.ActionStop)
+	cluster.createRun(nil)
+	clear(m.deltaSeeds)
+	m.trainRounds(1)
+	m.checkConservation()
+	checkRefusal("has already left")
+}

@@ -1,0 +1,75 @@
+package member_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// uploadThreshold is more bytes than a handshake and a small request, and fewer than an update.
+const uploadThreshold = 4000
+
+// testProxy is an HTTP CONNECT proxy to the test's own cluster that can fail in three ways.
+type testProxy struct {
+	*httptest.Server
+	// isCut refuses new connections; cut also closes the open ones.
+	isCut atomic.Bool
+	// dropsUploads closes a connection that carries an update, and dropsReceipts lets the update pass but not its response.
+	dropsUploads, dropsReceipts atomic.Bool
+	connections                 sync.Map
+}
+
+// startProxy returns a proxy that connects to the loopback port of each requested address, whatever its host.
+func startProxy(t testing.TB) *testProxy {
+	proxy := new(testProxy)
+	proxy.Server = httptest.NewServer(proxy)
+	t.Cleanup(func() {
+		proxy.cut()
+		proxy.Close()
+	})
+	return proxy
+}
+
+func (p *testProxy) cut() {
+	p.isCut.Store(true)
+	for connection := range p.connections.Range {
+		_ = connection.(net.Conn).Close()
+	}
+}
+
+func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	server, err := new(net.Dialer).DialContext(request.Context(), "tcp", net.JoinHostPort("127.0.0.1", request.URL.Port()))
+	if err != nil {
+		writer.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	defer func() { _ = server.Close() }()
+	client, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	defer func() { _ = client.Close() }()
+	p.connections.Store(client, nil)
+	defer p.connections.Delete(client)
+	if p.isCut.Load() {
+		return
+	}
+	_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+	var sentBytes atomic.Int64
+	forward := func(destination, source net.Conn, isDropped func(count int) bool) {
+		defer func() { _ = destination.Close() }()
+		for buffer := make([]byte, 32<<10); ; {
+			count, err := source.Read(buffer)
+			if err != nil || isDropped(count) {
+				return
+			}
+			_, _ = destination.Write(buffer[:count])
+		}
+	}
+	go forward(server, client, func(count int) bool { return sentBytes.Add(int64(count)) > uploadThreshold && p.dropsUploads.Load() })
+	forward(client, server, func(int) bool { return sentBytes.Load() > uploadThreshold && p.dropsReceipts.Load() })
+}
