@@ -54,6 +54,7 @@ type coordinator struct {
 	uploads      *uploadSlots
 	counts       refusalCounts
 	weights      weightsCache
+	deltas       deltaCache
 	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
 	partitioning atomic.Pointer[codec.Partitioning]
 }

@@ -139,6 +139,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		manifest.Scale, prepared.command.Recipe = recipe.ComputeScale(current.settings, current.recipe, current.outcome)
 		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
 		prepared.blobs = append(prepared.blobs, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
+		p.deltas.newest.Store(&cachedDelta{name: manifest.Delta.Digest, content: merged.Delta})
 	}
 	prepared.command.Delta = manifest.Delta
 	prepared.command.Publication = protocol.Publication{

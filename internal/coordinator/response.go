@@ -1,12 +1,10 @@
 package coordinator
 
 import (
-	"io"
 	"net/http"
 	"sync"
 	"time"
 
-	"sparsemerge/internal/httpserver"
 	"sparsemerge/internal/protocol"
 )
 
@@ -22,7 +20,6 @@ const (
 // starts to answer.
 type response struct {
 	writer     http.ResponseWriter
-	request    *http.Request
 	controller *http.ResponseController
 
 	mutex     sync.Mutex
@@ -30,7 +27,7 @@ type response struct {
 }
 
 func newResponse(writer http.ResponseWriter, request *http.Request) *response {
-	r := &response{writer: writer, request: request, controller: http.NewResponseController(writer)}
+	r := &response{writer: writer, controller: http.NewResponseController(writer)}
 	// net/http clears the read deadline at the end of the body. Without a body, it would cancel the request.
 	if request.ContentLength != 0 {
 		transferSeconds := min(max(request.ContentLength, 0), maximumBlobSize) / minimumBytesPerSecond
@@ -88,9 +85,4 @@ func (r *response) Write(content []byte) (int, error) {
 	r.stopHeartbeat()
 	r.extendWriteDeadline()
 	return r.writer.Write(content)
-}
-
-// ReadFrom is how http.ServeContent sends a download.
-func (r *response) ReadFrom(source io.Reader) (int64, error) {
-	return httpserver.CopyBody(r, r.request, source)
 }

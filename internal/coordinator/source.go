@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"io"
 
@@ -43,8 +44,14 @@ func (c *coordinator) GetPlan(_ context.Context, id protocol.RunID, version uint
 	return plan, err
 }
 
+// OpenDelta also caches the delta: a follower applies a version just when the members start to download it.
 func (c *coordinator) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	return c.node.OpenBlob(ctx, manifest.Delta.Digest)
+	content, err := c.node.ReadBlob(ctx, manifest.Delta.Digest)
+	if err != nil {
+		return nil, err
+	}
+	c.deltas.newest.Store(&cachedDelta{name: manifest.Delta.Digest, content: content})
+	return io.NopCloser(bytes.NewReader(content)), nil
 }
 
 func (c *coordinator) OpenCheckpoint(ctx context.Context, _ protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {

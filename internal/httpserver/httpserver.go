@@ -34,11 +34,10 @@ func Serve(ctx context.Context, address string, tlsConfig *tls.Config, handler h
 		// Anybody can cause a handshake error, so these messages must not fill the log by default.
 		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: attachConnection,
 	}
 	server.Protocols.SetHTTP1(true)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(batchingListener{listener}, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve on %s: %w", address, err)
 	}
 	return nil
