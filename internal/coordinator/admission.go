@@ -157,6 +157,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		return "", err
 	}
 	save.Update.Checksum = summary.Checksum
+	defer a.enterGate(ctx, save)()
 	result, err := a.execute(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
 	if err != nil || result.Outcome != "" {
 		return result.Outcome, err

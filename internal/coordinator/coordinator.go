@@ -52,6 +52,7 @@ type coordinator struct {
 	isConnected  atomic.Bool
 	members      memberTracker
 	uploads      *uploadSlots
+	gate         quorumGate
 	counts       refusalCounts
 	weights      weightsCache
 	deltas       deltaCache

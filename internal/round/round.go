@@ -130,3 +130,12 @@ func (c *Tick) decide(s *State, _ *Command) (decision, error) {
 	}
 	return decide(func(auditor) { round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= run.getDeadline() }), nil
 }
+
+// CountNeededUpdates returns how many more updates close the round, or 0 if it is not open.
+func (s *State) CountNeededUpdates(id protocol.RunID, number uint32) int {
+	_, round := s.findRound(id, number)
+	if round == nil || round.Closed {
+		return 0
+	}
+	return round.Descriptor.QuorumCount - len(round.Saved)
+}

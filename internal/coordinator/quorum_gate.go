@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/round"
+)
+
+const (
+	// gateSlack keeps the pipeline full as the round nears its quorum.
+	gateSlack = 4
+	// gateTimeout keeps uploads from queueing behind ones that are stuck.
+	gateTimeout = time.Second
+)
+
+// quorumGate lets a replica replicate at one time only its share of the updates that the round still needs. In a burst,
+// the others would cost three fsyncs each and then be stale. It affects only timing: the state machine still decides.
+type quorumGate struct {
+	mutex         sync.Mutex
+	inFlightCount int
+	// released is closed and replaced when an update leaves the gate.
+	released chan struct{}
+}
+
+// tryEnter takes a position if fewer than limit are taken, and otherwise returns a channel to wait on.
+func (g *quorumGate) tryEnter(limit int) <-chan struct{} {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.inFlightCount < limit {
+		g.inFlightCount++
+		return nil
+	}
+	if g.released == nil {
+		g.released = make(chan struct{})
+	}
+	return g.released
+}
+
+func (g *quorumGate) leave() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.inFlightCount--
+	if g.released != nil {
+		close(g.released)
+		g.released = nil
+	}
+}
+
+// enterGate returns once the update may be replicated or its round has closed.
+func (c *coordinator) enterGate(ctx context.Context, save *round.Save) (leave func()) {
+	replicaCount := max(1, len(c.node.GetStatus().Voters))
+	timeout := time.After(gateTimeout)
+	for {
+		progress := c.machine.watchProgress()
+		var neededCount int
+		c.machine.read(func(state *round.State) { neededCount = state.CountNeededUpdates(save.Run, save.Round) })
+		if neededCount == 0 {
+			return func() {}
+		}
+		released := c.gate.tryEnter(neededCount/replicaCount + gateSlack)
+		if released == nil {
+			return c.gate.leave
+		}
+		select {
+		case <-released:
+		case <-progress:
+		case <-timeout:
+			return func() {}
+		case <-ctx.Done():
+			return func() {}
+		}
+	}
+}
