@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +28,9 @@ import (
 )
 
 const (
-	manifestCacheSize = 8
+	// garbageCollectionPercent is low because the heap is mostly weights and payloads, which cost nothing to scan.
+	garbageCollectionPercent = 40
+	manifestCacheSize        = 8
 	// pollInterval bounds how long a background task takes to notice a change of leader or the passing of time.
 	pollInterval    = 50 * time.Millisecond
 	handoverTimeout = 2 * time.Second
@@ -62,6 +66,9 @@ type coordinator struct {
 
 // Run serves one replica until ctx ends or the replica fails.
 func Run(ctx context.Context, settings Config) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
 	c, err := open(settings)
 	if err != nil {
 		return err
