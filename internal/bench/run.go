@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +16,7 @@ import (
 const (
 	// finalCheckTimeout bounds the last checks, and the wait for the agents after the last fault.
 	finalCheckTimeout = 2 * time.Minute
-	pollPeriod        = 10 * time.Millisecond
+	pollPeriod        = 50 * time.Millisecond
 )
 
 // Report is the result of a benchmark. docs/load-generator.md defines each key.
@@ -91,18 +90,6 @@ func (s *Session) runWithFaults(ctx context.Context, schedule *faults.Schedule, 
 	return group.Wait()
 }
 
-// RunDuring runs rounds for as long as action takes.
-func (s *Session) RunDuring(ctx context.Context, action func(ctx context.Context) error) error {
-	var isDone atomic.Bool
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.Workload.RunRounds(ctx, isDone.Load) })
-	group.Go(func() error {
-		defer isDone.Store(true)
-		return action(ctx)
-	})
-	return group.Wait()
-}
-
 // Finish runs the last checks and returns the report. The session's run is then over.
 func (s *Session) Finish(ctx context.Context) Report {
 	ctx, cancel := context.WithTimeout(ctx, finalCheckTimeout)
@@ -130,7 +117,7 @@ func (s *Session) Finish(ctx context.Context) Report {
 func (s *Session) waitForAgents(ctx context.Context) error {
 	version := s.Workload.GetProgress().Version
 	for {
-		index := slices.IndexFunc(s.trainers, func(trainer *loadgen.Trainer) bool { return trainer.GetCheckedRound() <= version })
+		index := slices.IndexFunc(s.Trainers, func(trainer *loadgen.Trainer) bool { return trainer.GetCheckedRound() <= version })
 		if index < 0 {
 			return nil
 		}

@@ -47,10 +47,11 @@ type Session struct {
 	// Cluster is nil if the cluster was given, and Testbed is nil without Options.UseTestbed.
 	Cluster *localcluster.Cluster
 	Testbed *faults.Testbed
+	// Trainers drive the agent processes.
+	Trainers []*loadgen.Trainer
 
 	options  Options
 	agents   []*localcluster.Process
-	trainers []*loadgen.Trainer
 	sampler  *sampler
 	schedule *faults.Schedule
 }
@@ -122,7 +123,8 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	target, proxy := &faults.Target{DataDirectory: filepath.Join(s.options.Directory, name)}, ""
 	if s.Testbed != nil {
 		target = s.Testbed.AddAgent(process)
-		if proxy, err = s.Testbed.Network.StartProxy(name); err != nil {
+		// An agent behind a proxy gets the slowest link.
+		if proxy, err = s.Testbed.Network.StartProxy(s.Workload.ShapeLink(s.Testbed.Network.GetDialer(name), 0)); err != nil {
 			return nil, err
 		}
 	}
@@ -134,7 +136,7 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	s.agents = append(s.agents, process)
 	return func() {
 		trainer := s.Workload.StartTrainer(target.DataDirectory, identity.Member)
-		s.trainers, target.Trainer = append(s.trainers, trainer), trainer
+		s.Trainers, target.Trainer = append(s.Trainers, trainer), trainer
 	}, process.Start()
 }
 
@@ -143,7 +145,7 @@ func (s *Session) Close() (err error) {
 	if s.sampler != nil {
 		s.sampler.stop()
 	}
-	for _, trainer := range s.trainers {
+	for _, trainer := range s.Trainers {
 		trainer.Stop()
 	}
 	for _, agent := range s.agents {

@@ -157,13 +157,12 @@ func (c *ruledConnection) Close() error {
 	return nil
 }
 
-// StartProxy returns the URL of a new HTTP CONNECT proxy on loopback whose connections have the named source.
-func (n *Network) StartProxy(source string) (string, error) {
+// StartProxy returns the URL of a new HTTP CONNECT proxy on loopback that connects with dial, such as a GetDialer result.
+func (n *Network) StartProxy(dial func(ctx context.Context, network, address string) (net.Conn, error)) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}
-	dial := n.GetDialer(source)
 	server := &http.Server{ReadHeaderTimeout: proxyHeaderTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		upstream, err := dial(request.Context(), "tcp", request.Host)
 		if err != nil {

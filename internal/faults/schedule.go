@@ -22,7 +22,7 @@ const (
 type Load interface {
 	// WaitForPeak waits until many uploads are in flight.
 	WaitForPeak(ctx context.Context)
-	// WaitForRound waits until a round that is still open has been published.
+	// WaitForRound waits until a round that is still open has been published, and its uploads have their replies.
 	WaitForRound(ctx context.Context)
 	// TakeLongestPause returns the longest pause in acknowledgements and publication since the last call.
 	TakeLongestPause() time.Duration

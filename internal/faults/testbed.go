@@ -83,7 +83,7 @@ func NewTestbed(cluster *localcluster.Cluster, directory string, diskSize int64)
 		} else {
 			b.Aggregators = append(b.Aggregators, target)
 		}
-		if settings.Proxy, err = b.Network.StartProxy(node.Name); err != nil {
+		if settings.Proxy, err = b.Network.StartProxy(b.Network.GetDialer(node.Name)); err != nil {
 			return nil, err
 		}
 		if err := config.WriteNode(node.Directory, settings); err != nil {
@@ -117,6 +117,16 @@ func (b *Testbed) attachDisk(target *Target) {
 // ListTargets returns the coordinators, the aggregators and the agents.
 func (b *Testbed) ListTargets() []*Target {
 	return slices.Concat(b.Coordinators, b.Aggregators, b.Agents)
+}
+
+// ListReplicationRules returns the rules that hold all traffic between coordinators.
+func (b *Testbed) ListReplicationRules() (rules []Rule) {
+	for _, source := range b.Coordinators {
+		for _, destination := range b.Coordinators {
+			rules = append(rules, Rule{Source: source.Name, Destination: destination.Name, Effect: HoldTraffic})
+		}
+	}
+	return rules
 }
 
 // Close kills every process, and releases the disks and the proxies.

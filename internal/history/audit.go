@@ -12,14 +12,14 @@ type AuditSummary struct {
 	firstGap          uint64
 	publicationCounts map[uint32]int
 	refusalCounts     map[uint32]map[protocol.Code]uint64
-	unlistedCounts    map[uint32]uint64
+	unlistedCounts    map[protocol.Code]uint64
 }
 
 // NewAuditSummary returns an empty summary that ignores the events of other runs.
 func NewAuditSummary(run protocol.RunID) *AuditSummary {
 	return &AuditSummary{
 		run: run, StateLossCounts: map[uint32]int{}, publicationCounts: map[uint32]int{},
-		refusalCounts: map[uint32]map[protocol.Code]uint64{}, unlistedCounts: map[uint32]uint64{},
+		refusalCounts: map[uint32]map[protocol.Code]uint64{}, unlistedCounts: map[protocol.Code]uint64{},
 	}
 }
 
@@ -42,14 +42,14 @@ func (s *AuditSummary) AddRecord(record protocol.AuditRecord) {
 		}
 		s.refusalCounts[record.Member][record.Code]++
 	case protocol.EventRefusalsCounted:
-		s.unlistedCounts[record.Member] += record.Count
+		s.unlistedCounts[record.Code] += record.Count
 	}
 }
 
 // CheckAudit compares the whole audit log with what clients observed. Call it after the last version is checked.
 //
-// A member's refusals beyond the per-round limit are only counted, so each kind of refusal that a member received must
-// have a record of its own or be covered by a count.
+// A member's refusals beyond a per-round limit are only counted by code. So a refused member must have a record, and each
+// code that it received must have a record of that member or a count.
 func (c *Checker) CheckAudit(summary *AuditSummary) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,7 +63,7 @@ func (c *Checker) CheckAudit(summary *AuditSummary) {
 	}
 	for id, member := range c.members {
 		for code, count := range member.refusalCounts {
-			if summary.refusalCounts[id][code] == 0 && summary.unlistedCounts[id] == 0 {
+			if logged := summary.refusalCounts[id]; logged[code] == 0 && (logged == nil || summary.unlistedCounts[code] == 0) {
 				c.addViolation(AuditLog, "member %d was refused %d times with %s, but the audit log has no record of it", id, count, code)
 			}
 		}

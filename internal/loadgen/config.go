@@ -3,9 +3,7 @@
 package loadgen
 
 import (
-	"context"
 	"fmt"
-	"net"
 
 	"sparsemerge/internal/codec"
 	"sparsemerge/internal/protocol"
@@ -34,7 +32,7 @@ type Config struct {
 	MaximumOverrunSeconds float64
 
 	// DialContext, if set, opens the members' connections.
-	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	DialContext DialFunc
 }
 
 // Validate names the first setting that is out of range.

@@ -14,6 +14,16 @@ const (
 	checkPollPeriod = 5 * time.Millisecond
 )
 
+// timedView is a view and the time of its arrival, from which its hold counts.
+type timedView struct {
+	client.View
+	arrival time.Time
+}
+
+func (v timedView) startHoldTimer() <-chan time.Time {
+	return time.After(time.Until(v.arrival.Add(convertSeconds(v.Member.HoldSeconds))))
+}
+
 // runFreely runs every member on its own and checks the versions concurrently.
 func (w *Workload) runFreely(ctx context.Context, isDone func() bool) error {
 	publications := make(chan struct{}, 1)
@@ -21,14 +31,14 @@ func (w *Workload) runFreely(ctx context.Context, isDone func() bool) error {
 		for {
 			select {
 			case <-publications:
-				w.recordPublication(ctx)
+				w.reviewStatus(ctx)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
 	}}
 	for _, m := range w.members {
-		views := make(chan client.View, 1)
+		views := make(chan timedView, 1)
 		background = append(background,
 			func(ctx context.Context) error { return m.watchViews(ctx, views) },
 			func(ctx context.Context) error { return m.runRounds(ctx, views) })
@@ -52,21 +62,21 @@ func (w *Workload) runFreely(ctx context.Context, isDone func() bool) error {
 }
 
 // watchViews keeps the newest view in views, which has a capacity of 1.
-func (m *member) watchViews(ctx context.Context, views chan client.View) error {
+func (m *member) watchViews(ctx context.Context, views chan timedView) error {
 	_, err := m.workload.waitForView(ctx, m.client, func(view client.View) bool {
 		select {
 		case <-views:
 		default:
 		}
-		views <- view
+		views <- timedView{view, time.Now()}
 		return false
 	})
 	return err
 }
 
 // runRounds is the cycle of an agent: download the newest version, train, wait for the hold, upload.
-func (m *member) runRounds(ctx context.Context, views <-chan client.View) (err error) {
-	var view client.View
+func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err error) {
+	var view timedView
 	for attemptedRound := uint32(0); err == nil; {
 		select {
 		case view = <-views:
@@ -74,11 +84,11 @@ func (m *member) runRounds(ctx context.Context, views <-chan client.View) (err e
 		}
 		switch {
 		case view.Version > m.version:
-			err = m.downloadVersion(ctx, view)
+			err = m.downloadVersion(ctx, view.Version)
 		case view.Version > m.workload.checkedVersion.Load()+maximumCheckLag:
 			sleep(ctx, checkPollPeriod)
 			err = ctx.Err()
-		case canContribute(view) && view.Round.Round > attemptedRound:
+		case canContribute(view.View) && view.Round.Round > attemptedRound:
 			attemptedRound = view.Round.Round
 			view, err = m.contributeUpdate(ctx, view, views)
 		default:
@@ -93,17 +103,13 @@ func (m *member) runRounds(ctx context.Context, views <-chan client.View) (err e
 }
 
 // contributeUpdate trains and uploads, unless the round of view closes first. It returns the newest view.
-func (m *member) contributeUpdate(ctx context.Context, view client.View, views <-chan client.View) (client.View, error) {
+func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-chan timedView) (timedView, error) {
 	descriptor, trained := view.Round, time.After(m.trainingTime)
-	update, err := m.prepareUpload(view)
+	update, err := m.prepareUpload(view.View)
 	if err != nil {
 		return view, err
 	}
-	// The hold of a view counts from its arrival, so ask again: this one may be as old as the download.
-	if view, err = m.workload.readView(ctx, m.client, ""); err != nil {
-		return view, err
-	}
-	released := time.After(convertSeconds(view.Member.HoldSeconds))
+	released := view.startHoldTimer()
 	for trained != nil || released != nil {
 		if !view.RoundOpen || view.Round.Round != descriptor.Round {
 			return view, nil
@@ -114,10 +120,8 @@ func (m *member) contributeUpdate(ctx context.Context, view client.View, views <
 			m.workload.recorder.recordTrained(descriptor)
 		case <-released:
 			released = nil
-		case next := <-views:
-			if next.Version >= view.Version {
-				view, released = next, time.After(convertSeconds(next.Member.HoldSeconds))
-			}
+		case view = <-views:
+			released = view.startHoldTimer()
 		case <-ctx.Done():
 			return view, ctx.Err()
 		}

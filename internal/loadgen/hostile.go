@@ -20,7 +20,9 @@ import (
 const (
 	invalidInputInterval = 20 * time.Millisecond
 	slowDripInterval     = 100 * time.Millisecond
-	slowDripDuration     = 3 * time.Second
+	// One cycle through the defects in twoUpdatePeriod ends with two updates for one round, and the others with a slow drip.
+	twoUpdatePeriod  = 10
+	slowDripDuration = 3 * time.Second
 )
 
 // draft is a valid update before a defect is put into it.
@@ -100,9 +102,9 @@ func (d draft) signLevels(level int32, count int) (content []byte, err error) {
 	return d.sign()
 }
 
-// sendInvalidInput sends every defect, two different updates for one round, and a slow-drip upload, in turn.
+// sendInvalidInput sends every defect in turn, slow-drip uploads, and two different updates for one round.
 func (m *member) sendInvalidInput(ctx context.Context) error {
-	for turn := m.index; sleep(ctx, invalidInputInterval); turn++ {
+	for turn := 0; sleep(ctx, invalidInputInterval); turn++ {
 		view, err := m.workload.waitForView(ctx, m.client, canContribute)
 		if err != nil {
 			return err
@@ -113,13 +115,13 @@ func (m *member) sendInvalidInput(ctx context.Context) error {
 		if d.update, d.header, err = m.generateUpdate(view); err != nil {
 			return err
 		}
-		switch kind := turn % (len(defects) + 2); kind {
-		case len(defects):
-			err = m.sendTwoUpdates(ctx, d)
-		case len(defects) + 1:
-			err = m.sendSlowly(ctx, d)
-		default:
+		switch cycle, kind := turn/(len(defects)+1), turn%(len(defects)+1); {
+		case kind < len(defects):
 			err = m.sendDefect(ctx, d, defects[kind])
+		case (cycle+m.index)%twoUpdatePeriod == 0:
+			err = m.sendTwoUpdates(ctx, d)
+		default:
+			err = m.sendSlowly(ctx, d)
 		}
 		if err != nil {
 			return err

@@ -57,10 +57,30 @@ type link struct {
 	isShaped *atomic.Bool
 }
 
-func newLink(megabitsPerSecond float64, isShaped *atomic.Bool) *link {
-	limit := megabitsPerSecond * bytesPerMegabit
+// DialFunc opens a connection, as net.Dialer.DialContext does.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// ShapeLink returns dial, or the default dialer if it is nil, behind a new link with the speed of the member with the given
+// index. Speeds rise linearly with the index.
+func (w *Workload) ShapeLink(dial DialFunc, index int) DialFunc {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	speeds := w.config.Links
+	if speeds.Minimum == 0 {
+		return dial
+	}
+	quantile := min(1, float64(index)/float64(max(1, w.config.getHonestCount()-1)))
+	limit := (speeds.Minimum + quantile*(speeds.Maximum-speeds.Minimum)) * bytesPerMegabit
 	burst := int(limit * linkBurst.Seconds())
-	return &link{rate.NewLimiter(rate.Limit(limit), burst), rate.NewLimiter(rate.Limit(limit), burst), isShaped}
+	shared := &link{rate.NewLimiter(rate.Limit(limit), burst), rate.NewLimiter(rate.Limit(limit), burst), &w.isShaped}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &shapedConnection{connection, shared}, nil
+	}
 }
 
 type shapedConnection struct {

@@ -43,13 +43,13 @@ func (w *Workload) runLockstepRound(ctx context.Context, mayUpload func(ctx cont
 		if err != nil {
 			return err
 		}
-		return m.downloadVersion(ctx, view)
+		return m.downloadVersion(ctx, view.Version)
 	})
 	if err != nil {
 		return err
 	}
 
-	w.recordPublication(ctx)
+	w.reviewStatus(ctx)
 	var newestVersion uint32
 	for _, m := range w.members {
 		newestVersion = max(newestVersion, m.version)

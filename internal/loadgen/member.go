@@ -135,13 +135,14 @@ func (m *member) sendTimedUpload(ctx context.Context, update *upload) error {
 			sentTime.CompareAndSwap(nil, new(time.Now()))
 		}
 	}})
-	recorder.beginUpload()
+	recorder.beginUpload(update)
 	outcome, err := m.sendUpload(ctx, update)
 	if err != nil {
+		recorder.abandonUpload(update)
 		return err
 	}
 	m.uploadTime = time.Since(startTime)
-	recorder.endUpload(update, outcome, startTime, sentTime.Load())
+	recorder.endUpload(update, outcome, sentTime.Load())
 	if m.firstUpload == nil && m.index < resenderCount {
 		m.firstUpload = update
 	}
@@ -158,20 +159,20 @@ func (m *member) resendFirstUpload(ctx context.Context) error {
 	return err
 }
 
-// downloadVersion brings the member to the version of view.
-func (m *member) downloadVersion(ctx context.Context, view client.View) error {
+// downloadVersion brings the member to version.
+func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 	startTime := time.Now()
-	err := m.workload.retryDownload(ctx, view.Version, func() error {
+	err := m.workload.retryDownload(ctx, version, func() error {
 		if m.model != nil {
-			return m.model.Synchronize(ctx, recordingSource{m.client, m.workload.Checker}, view.Version)
+			return m.model.Synchronize(ctx, recordingSource{m.client, m.workload.Checker}, version)
 		}
-		return m.discardVersions(ctx, view.Version)
+		return m.discardVersions(ctx, version)
 	})
 	if err != nil {
 		return err
 	}
-	m.version, m.downloadTime = view.Version, time.Since(startTime)
-	m.workload.recorder.recordDownload(view.Version, m.downloadTime, m.model != nil)
+	m.version, m.downloadTime = version, time.Since(startTime)
+	m.workload.recorder.recordDownload(version, m.downloadTime, m.model != nil)
 	return nil
 }
 

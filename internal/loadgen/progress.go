@@ -27,7 +27,7 @@ func (w *Workload) GetProgress() Progress {
 	r := w.recorder
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return Progress{r.version, r.closedRound > r.version, r.pendingCount, r.counts[countSaved] + r.counts[countStale]}
+	return Progress{r.version, r.closedRound > r.version, len(r.pendingUploads), r.counts[countSaved] + r.counts[countStale]}
 }
 
 // GetRoundCount returns the number of checked versions with at least one saved update.
@@ -56,7 +56,8 @@ func (w *Workload) WaitForPeak(ctx context.Context) {
 	})
 }
 
-// WaitForRound waits until a round that is not closed yet has been published.
+// WaitForRound waits until a round that is not closed yet has been published, and every upload that started
+// before that has its reply.
 func (w *Workload) WaitForRound(ctx context.Context) {
 	start := w.GetProgress()
 	version := start.Version + 1
@@ -64,6 +65,8 @@ func (w *Workload) WaitForRound(ctx context.Context) {
 		version++
 	}
 	w.WaitForProgress(ctx, func(progress Progress) bool { return progress.Version >= version })
+	cutoff := time.Now()
+	w.WaitForProgress(ctx, func(Progress) bool { return !w.recorder.hasUploadBefore(cutoff) })
 }
 
 // TakeLongestPause returns the longest time without a reply or a publication, while work was pending, since the last call.

@@ -21,6 +21,7 @@ const (
 	countResidualChecks        = "residual_checks"
 	countDeclaredLosses        = "declared_residual_losses"
 	countUndetectableRollbacks = "rollbacks_without_a_saved_update"
+	countSuspensions           = "suspended_honest_members"
 	countMergedUpdates         = "merged_updates"
 )
 
@@ -58,7 +59,8 @@ type recorder struct {
 
 	version, closedRound uint32
 	publicationTime      time.Time
-	pendingCount         int
+	// pendingUploads holds the start time of each upload without a reply.
+	pendingUploads map[*upload]time.Time
 	// progressTime is the last reply or publication, or the start of pending work if that is later.
 	progressTime time.Time
 	// TakeLongestPause resets longestPause, but not overallLongestPause.
@@ -70,13 +72,12 @@ type recorder struct {
 	longestMissedStreak           int
 	statusVersion                 uint32
 	imbalance                     float64
-	suspendedCount                int
 }
 
 func newRecorder() *recorder {
 	return &recorder{
 		counts: map[string]int{}, samples: map[string][]float32{}, timelines: map[uint32]*timeline{},
-		savedCounts: map[uint32]int{}, missedStreaks: map[uint32]int{}, publicationTime: time.Now(),
+		savedCounts: map[uint32]int{}, missedStreaks: map[uint32]int{}, pendingUploads: map[*upload]time.Time{}, publicationTime: time.Now(),
 	}
 }
 
@@ -101,7 +102,7 @@ func (r *recorder) getTimeline(round uint32) *timeline {
 
 // getPause returns how long the cluster has had an unanswered upload or an unpublished closed round without progress.
 func (r *recorder) getPause() time.Duration {
-	if r.pendingCount == 0 && r.closedRound <= r.version {
+	if len(r.pendingUploads) == 0 && r.closedRound <= r.version {
 		return 0
 	}
 	return time.Since(r.progressTime)
@@ -162,21 +163,40 @@ func (r *recorder) recordTrained(descriptor *protocol.Descriptor) {
 	}
 }
 
-func (r *recorder) beginUpload() {
+func (r *recorder) beginUpload(update *upload) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.getPause() == 0 {
 		r.restartPause()
 	}
-	r.pendingCount++
+	r.pendingUploads[update] = time.Now()
 }
 
-// endUpload records a reply. sentTime is nil if the reply came before the last byte was sent.
-func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, startTime time.Time, sentTime *time.Time) {
+func (r *recorder) abandonUpload(update *upload) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.restartPause()
-	r.pendingCount--
+	delete(r.pendingUploads, update)
+}
+
+func (r *recorder) hasUploadBefore(cutoff time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, startTime := range r.pendingUploads {
+		if startTime.Before(cutoff) {
+			return true
+		}
+	}
+	return false
+}
+
+// endUpload records a reply. sentTime is nil if the reply came before the last byte was sent.
+func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime *time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.restartPause()
+	startTime := r.pendingUploads[update]
+	delete(r.pendingUploads, update)
 	r.maximumUploadSize = max(r.maximumUploadSize, len(update.content))
 	if sentTime != nil {
 		r.addSample(stageSend, sentTime.Sub(startTime))
@@ -239,12 +259,6 @@ func (r *recorder) recordManifest(manifest protocol.Manifest, members []*member)
 func (r *recorder) recordStatus(status protocol.Status) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.suspendedCount = 0
-	for _, entry := range status.Members {
-		if entry.State == protocol.MemberSuspended {
-			r.suspendedCount++
-		}
-	}
 	run := status.Runs[len(status.Runs)-1]
 	if run.LastPublication == nil || run.Version == r.statusVersion {
 		return

@@ -22,7 +22,6 @@ type Report struct {
 	ShardImbalance         float64 `json:"shard_imbalance"`
 	InclusionRateMin       float64 `json:"inclusion_rate_min"`
 	LongestMissedStreak    int     `json:"longest_missed_streak"`
-	SuspendedCount         int     `json:"suspended_count"`
 
 	Counts     map[string]int          `json:"counts"`
 	Stages     map[string]Distribution `json:"stages"`
@@ -62,7 +61,7 @@ func (w *Workload) BuildReport() Report {
 	deltaSizes := summarizeSamples(r.deltaSizes)
 	report := Report{
 		RoundsPublished: r.roundCount, UploadBytesMax: r.maximumUploadSize, DownloadBytesMedian: int64(deltaSizes.Median),
-		PauseMaxSeconds: r.overallLongestPause.Seconds(), ShardImbalance: r.imbalance, InclusionRateMin: 1, LongestMissedStreak: r.longestMissedStreak, SuspendedCount: r.suspendedCount,
+		PauseMaxSeconds: r.overallLongestPause.Seconds(), ShardImbalance: r.imbalance, InclusionRateMin: 1, LongestMissedStreak: r.longestMissedStreak,
 		Counts: maps.Clone(r.counts), Stages: map[string]Distribution{},
 	}
 	report.Violations, report.ViolationCount = w.Checker.GetViolations()

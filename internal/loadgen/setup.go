@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net"
 	"runtime"
 	"slices"
 	"strings"
@@ -121,7 +120,7 @@ func (w *Workload) inviteMembers(ctx context.Context) (invitations []protocol.In
 	return invitations, err
 }
 
-// enrolMember creates a member. Link speeds rise linearly with index.
+// enrolMember creates a member.
 func (w *Workload) enrolMember(ctx context.Context, index int, invitation protocol.Invitation) (*member, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -139,22 +138,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if index > 0 { // Member 0 has both the slowest link and the longest training time.
 		m.trainingTime = convertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
 	}
-	dial := w.config.DialContext
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	options := client.TransportOptions{DialContext: dial}
-	if links := w.config.Links; links.Minimum > 0 {
-		quantile := min(1, float64(index)/float64(max(1, w.config.getHonestCount()-1)))
-		memberLink := newLink(links.Minimum+quantile*(links.Maximum-links.Minimum), &w.isShaped)
-		options.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := dial(ctx, network, address)
-			if err != nil {
-				return nil, err
-			}
-			return &shapedConnection{connection, memberLink}, nil
-		}
-	}
+	options := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
 	m.http = client.NewHTTPClient(tlsConfig, options)
 	m.client = client.New(client.Config{
 		HTTP: m.http, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,

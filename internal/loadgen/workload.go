@@ -127,12 +127,19 @@ func (w *Workload) detectStall(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// ReadView adds one view of the run to the history.
+func (w *Workload) ReadView(ctx context.Context) error {
+	_, err := w.readView(ctx, w.operator.Client, "")
+	return err
+}
+
 // CheckNewVersions checks the versions that were published after the last round, without measuring them.
 func (w *Workload) CheckNewVersions(ctx context.Context) error {
 	view, err := w.readView(ctx, w.operator.Client, "")
 	if err != nil {
 		return err
 	}
+	w.reviewStatus(ctx)
 	return w.checkVersionsThrough(ctx, view.Version, false)
 }
 

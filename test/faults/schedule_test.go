@@ -1,0 +1,27 @@
+package faults_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/bench"
+)
+
+// runSchedule injects the share of the fault catalog that the seed puts first.
+func runSchedule(t *testing.T, replicaCount int, seed uint64, share float64) {
+	t.Helper()
+	options := getFreeOptions(20)
+	options.CoordinatorCount, options.Seed, options.HostileCount = replicaCount, seed, 1
+	f := startFixture(t, options)
+	faultCount := int(share * float64(f.GetSchedule().CountFaults()))
+	f.Run(t.Context(), bench.Extent{RoundCount: 1, HasFaults: true, FaultCount: faultCount})
+	report := f.Finish(t.Context())
+	require.Empty(t, report.Violations)
+	require.GreaterOrEqual(t, len(report.Faults), faultCount)
+	t.Logf("%d rounds, %d faults, counts %v. %s", report.RoundsPublished, report.FaultCount, report.Counts, report.FaultsUnavailable)
+}
+
+func TestEveryFaultWithThreeReplicas(t *testing.T) { runSchedule(t, 3, 1, 1) }
+
+func TestSeededFaultsWithFiveReplicas(t *testing.T) { runSchedule(t, 5, 2, 0.5) }

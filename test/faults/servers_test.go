@@ -1,0 +1,132 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/faults"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wallclock"
+)
+
+// An acknowledged update is durable on a majority, so it survives a power loss of all servers that also destroys the
+// disks of a minority, the leader's among them.
+func TestAllServersLosePower(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprintf("%d replicas", replicaCount), func(t *testing.T) {
+			options := getOptions(100)
+			options.CoordinatorCount = replicaCount
+			f := startFixture(t, options)
+			f.skipWithoutLoopDisks()
+			for _, erasedCount := range []int{0, 1, replicaCount / 2} {
+				first := slices.Index(f.Testbed.Coordinators, f.findLeader())
+				round := f.startGatedRound()
+				round.saveUpdates(40)
+				round.releaseAll()
+				restore, err := f.Testbed.CutPower(f.Testbed.ListTargets()...)
+				require.NoError(t, err)
+				for offset := range erasedCount {
+					_, err := faults.EraseDisk(f.Testbed.Coordinators[(first+offset)%replicaCount])
+					require.NoError(t, err)
+				}
+				require.NoError(t, restore())
+				require.Len(t, round.finish().Updates, 60)
+			}
+			f.requireNoViolation()
+		})
+	}
+}
+
+func TestAllAggregatorsDie(t *testing.T) {
+	f := startFixture(t, getOptions(20))
+	round := f.startGatedRound()
+	round.saveUpdates(6)
+	restart := faults.Kill(f.Testbed.Aggregators...)
+	round.releaseAll()
+	require.Len(t, round.finish().Updates, 12)
+	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetRoundCount() == 3 }))
+	require.NoError(t, restart())
+	f.requireNoViolation()
+}
+
+func TestAggregatorWithWrongSumsIsExcluded(t *testing.T) {
+	f := startFixture(t, getOptions(20))
+	wrong := f.Testbed.Aggregators[0]
+	answered, heal, err := f.Testbed.ServeWrongSums(wrong)
+	require.NoError(t, err)
+	stop := f.startRounds()
+	<-answered
+	f.waitUntil("the aggregator is excluded", func() bool {
+		return slices.ContainsFunc(f.getStatus().Aggregators, func(status protocol.AggregatorStatus) bool {
+			return status.Address == wrong.Node.Address && !status.Healthy
+		})
+	})
+	f.Workload.WaitForRound(t.Context())
+	stop()
+	require.NoError(t, heal())
+	f.requireNoViolation()
+}
+
+// The history checks that both rounds last until their deadline and that every weight equals its finite expected value.
+func TestDeadlineClosesRoundWithOneUpdateOrNone(t *testing.T) {
+	options := getOptions(20)
+	options.DeadlineSeconds, options.MaximumOverrunSeconds = 5, 5
+	f := startFixture(t, options)
+	require.NoError(t, f.Workload.RunRound(t.Context(), func(_ context.Context, index int) bool { return index == 0 }))
+	require.NoError(t, f.Workload.RunRound(t.Context(), func(context.Context, int) bool { return false }))
+	single, empty := f.getManifest(1), f.getManifest(2)
+	require.Len(t, single.Updates, 1)
+	require.Less(t, single.Scale, 1.0, "one update must not get the weight of a full round")
+	require.Empty(t, empty.Updates)
+	require.Equal(t, single.Weights, empty.Weights)
+	f.requireNoViolation()
+}
+
+// The history checks that the round is not shortened, and that its remaining time does not rise.
+func TestDeadlineSurvivesRestartsWithWrongClocks(t *testing.T) {
+	options := getOptions(5)
+	options.DeadlineSeconds = 15
+	f := startFixture(t, options)
+	wait := f.runInBackground(func() error {
+		return f.Workload.RunRound(t.Context(), func(context.Context, int) bool { return false })
+	})
+	for _, offset := range []string{"1h", "-1h"} {
+		time.Sleep(4 * time.Second)
+		require.NoError(t, f.Workload.ReadView(t.Context()))
+		for _, coordinator := range f.Testbed.Coordinators {
+			coordinator.Environment = append(coordinator.Environment, wallclock.OffsetVariable+"="+offset)
+		}
+		require.NoError(t, faults.Kill(f.Testbed.Coordinators...)())
+		require.NoError(t, f.Workload.ReadView(t.Context()))
+	}
+	wait()
+	require.Empty(t, f.getManifest(1).Updates)
+	f.requireNoViolation()
+}
+
+func TestEveryRoleRestartsFiftyTimes(t *testing.T) {
+	const restartCount = 50
+	f := startFixture(t, getFreeOptions(20))
+	stop := f.startRounds()
+	for index := range restartCount {
+		leader, agent, trainer := f.findLeader(), f.Testbed.Agents[index%2], f.Trainers[1-index%2]
+		f.Workload.WaitForPeak(t.Context())
+		require.NoError(t, faults.Kill(leader, f.Testbed.Aggregators[index%2], agent)())
+		trainer.Crash()()
+		version := f.Workload.GetProgress().Version
+		f.waitUntil("both agents' residuals are checked again", func() bool {
+			return min(f.Trainers[0].GetCheckedRound(), f.Trainers[1].GetCheckedRound()) > version+1
+		})
+		next := (slices.Index(f.Testbed.Coordinators, f.findLeader()) + 1 + index%2) % len(f.Testbed.Coordinators)
+		require.NoError(t, faults.Kill(f.Testbed.Coordinators[next])())
+	}
+	stop()
+	report := f.requireNoViolation()
+	require.GreaterOrEqual(t, report.Counts["residual_checks"], 2*restartCount)
+	require.Zero(t, report.Counts["declared_residual_losses"])
+}
