@@ -1,9 +1,11 @@
 package evidence
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -85,6 +87,8 @@ func (v *verifier) appendManifest(version uint32) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w; the file was changed, or the cluster key is another cluster's", err)
+	case !isCanonical(content):
+		return errors.New("the file is not in the form that coordinators publish, so its digest would differ")
 	case manifest.Run != v.Run || manifest.Version != version:
 		return fmt.Errorf("it is for run %s version %d, expected run %s", manifest.Run, manifest.Version, v.Run)
 	case version > 0 && manifest.Previous != v.digests[version-1]:
@@ -107,6 +111,16 @@ func (v *verifier) appendManifest(version uint32) error {
 	}
 	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, digest.Compute(content))
 	return nil
+}
+
+// isCanonical reports whether content is exactly the encoding of a signed manifest. Signatures ignore white space.
+func isCanonical(content []byte) bool {
+	var signed protocol.Signed[protocol.Manifest]
+	if json.Unmarshal(content, &signed) != nil {
+		return false
+	}
+	encoded, _, err := signed.Encode()
+	return err == nil && bytes.Equal(encoded, content)
 }
 
 func (v *verifier) readSpecification() error {

@@ -47,8 +47,10 @@ type Cluster struct {
 	// Operator holds the operator's credentials and client.
 	Operator *operator.Operator
 
-	binary       string
+	binary string
+	// reservations hold the ports and, once isLocked, the lock of Directory.
 	reservations []io.Closer
+	isLocked     bool
 }
 
 // Node is one supervised coordinator or aggregator.
@@ -178,6 +180,17 @@ func (c *Cluster) ListNodes() []*Node {
 
 // Start starts every node that is not running, and waits until all nodes are healthy. It fails if one exits meanwhile.
 func (c *Cluster) Start(ctx context.Context) error {
+	// Without the lock, the nodes of another supervisor would pass the health check.
+	if !c.isLocked {
+		lock, err := durable.LockDirectory(c.Directory)
+		if errors.Is(err, durable.ErrLocked) {
+			return fmt.Errorf("the cluster in %q is already running; stop it first: %w", c.Directory, err)
+		}
+		if err != nil {
+			return err
+		}
+		c.reservations, c.isLocked = append(c.reservations, lock), true
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	for _, node := range c.ListNodes() {
@@ -228,7 +241,7 @@ func (c *Cluster) Close() error {
 	for _, reservation := range c.reservations {
 		err = errors.Join(err, reservation.Close())
 	}
-	c.reservations = nil
+	c.reservations, c.isLocked = nil, false
 	return err
 }
 

@@ -102,7 +102,10 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 			return fmt.Errorf("no heartbeat from aggregator %d at %s", server.ID, server.Address)
 		}
 	}
-	_, err := o.Client.SelectReplica(report.Replica.Address, 1).GetView(ctx, "")
+	view, err := o.Client.SelectReplica(report.Replica.Address, 1).GetView(ctx, "")
+	if expected := o.Cluster.ListCoordinators(); err == nil && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(expected))) {
+		return fmt.Errorf("its peers are %v, but the cluster file lists %v; a replacement is in progress, or the file is outdated", view.Coordinators, expected)
+	}
 	return err
 }
 

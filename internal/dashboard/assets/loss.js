@@ -27,7 +27,7 @@ export function renderLoss(run) {
   }
   const { width, height } = document.getElementById("loss").getBoundingClientRect();
   const losses = points.map((point) => point.loss);
-  const versionTicks = listTicks(0, Math.max(run.version, 4), width / 90, 1);
+  const versionTicks = listTicks(0, Math.max(run.version, 4), Math.max(2, width / 90), 1);
   const lossTicks = listTicks(Math.min(...losses), Math.max(...losses), 6, 0.001);
   const bottom = height - margin.bottom;
   const getX = createScale(versionTicks, margin.left, width - margin.right);

@@ -1,0 +1,41 @@
+package localcluster
+
+import (
+	"net"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReservedPortIsFreeForTCPButNotReservedTwice(t *testing.T) {
+	address, reservation, err := ReserveAddress(LoopbackHost)
+	require.NoError(t, err)
+	defer reservation.Close()
+	_, err = reservePort(address)
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+}
+
+func TestStopEndsAPausedProcess(t *testing.T) {
+	process := &Process{Name: "child", Binary: "cat", LogPath: filepath.Join(t.TempDir(), "log")}
+	require.NoError(t, process.Stop(), "a process that never started is stopped")
+	for range 2 {
+		require.NoError(t, process.Start())
+		require.ErrorContains(t, process.Start(), "already running")
+		require.NoError(t, process.Signal(syscall.SIGSTOP))
+		require.NoError(t, process.Stop())
+		require.Zero(t, process.GetPID())
+		require.Equal(t, "signal: terminated", process.GetExitState().String())
+	}
+}
+
+func TestStartReportsANodeThatExits(t *testing.T) {
+	cluster, err := Create(t.TempDir(), Options{CoordinatorCount: 1, Binary: "false"})
+	require.NoError(t, err)
+	defer cluster.Close()
+	require.ErrorContains(t, cluster.Start(t.Context()), "coordinator-1 exited during start-up (exit status 1)")
+}

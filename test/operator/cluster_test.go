@@ -1,0 +1,123 @@
+package operator_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/localcluster"
+	"sparsemerge/internal/provision"
+	"sparsemerge/internal/wallclock"
+)
+
+// startCommand starts a long-running command and decodes its first JSON result.
+func startCommand[T any](s shell, arguments ...string) (command *exec.Cmd, result T) {
+	s.t.Helper()
+	command = s.newCommand(append(arguments, "--json")...)
+	command.Stderr = s.t.Output()
+	stdout, err := command.StdoutPipe()
+	require.NoError(s.t, err)
+	require.NoError(s.t, command.Start())
+	s.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
+	require.NoError(s.t, json.NewDecoder(bufio.NewReader(stdout)).Decode(&result))
+	return command, result
+}
+
+func TestClusterUpLeavesNoProcessBehind(t *testing.T) {
+	t.Parallel()
+	s := shell{t: t, directory: t.TempDir()}
+	type startedCluster struct{ Nodes []struct{ Address string } }
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		command, started := startCommand[startedCluster](s, "cluster", "up", "--aggregators", "1")
+		require.Len(t, started.Nodes, 4)
+		if signal == syscall.SIGINT {
+			s.runCommand("member", "invite", "Kept", "--contracts", "1")
+			s.expectError(1, "already running", "cluster", "up")
+		}
+		require.Contains(t, s.runCommand("member", "list"), "Kept")
+
+		require.NoError(t, command.Process.Signal(signal))
+		require.Equal(t, signal == syscall.SIGINT, command.Wait() == nil)
+		for _, node := range started.Nodes {
+			s.waitUntil(func(t *assert.CollectT) {
+				listener, err := net.Listen("tcp", node.Address)
+				require.NoError(t, err)
+				require.NoError(t, listener.Close())
+			})
+		}
+	}
+	s.expectError(3, "sparsemerge status", "member", "list", "--timeout", "200ms")
+}
+
+// Each node runs from its own copy of its directory, as on a separate machine, and the clocks differ by hours.
+func TestClusterFromOneFile(t *testing.T) {
+	s := shell{t: t, directory: t.TempDir()}
+	var definition strings.Builder
+	for index, node := range []struct{ role, host string }{
+		{"coordinator", "localhost"}, {"coordinator", "127.0.0.1"}, {"coordinator", "127.0.0.1"}, {"aggregator", "localhost"},
+	} {
+		address, reservation, err := localcluster.ReserveAddress(node.host)
+		require.NoError(t, err)
+		defer reservation.Close()
+		fmt.Fprintf(&definition, "[[%s]]\r\nid = %d\r\naddress = %q\r\n", node.role, index+1, address)
+	}
+	s.writeFile("typo.toml", definition.String()+"lisen = \":1\"\n")
+	s.expectError(1, `typo.toml:13: unknown key "aggregator.lisen"`, "cluster", "init", "--config", "typo.toml")
+	require.NoDirExists(t, s.getPath("cluster"))
+	s.writeFile("cluster.toml", "\ufeff"+definition.String())
+	nodes := runJSON[[]provision.Node](s, "cluster", "init", "--config", "cluster.toml")
+	s.expectError(1, "already holds a cluster", "cluster", "init", "--config", "cluster.toml")
+	require.NoError(t, filepath.Walk(s.getPath("cluster"), func(path string, info fs.FileInfo, err error) error {
+		require.NoError(t, err)
+		require.Zero(t, info.Mode().Perm()&0o077, "%s is accessible to others", path)
+		return nil
+	}))
+	s.expectError(1, `has role "aggregator"`, "coordinator", "--directory", nodes[3].Directory)
+
+	for index, node := range nodes {
+		copied := s.getPath("machine-" + node.Name)
+		require.NoError(t, os.CopyFS(copied, os.DirFS(s.getPath(node.Directory))))
+		require.NoError(t, os.RemoveAll(s.getPath(node.Directory)))
+		t.Setenv(wallclock.OffsetVariable, []string{"-1h", "1h"}[index%2])
+		s.startProcess(node.Name, string(node.Role), "--directory", copied)
+	}
+	t.Setenv(wallclock.OffsetVariable, "")
+	require.NoError(t, os.Rename(s.getPath("cluster", "authority"), s.getPath("offline")))
+	s.runCommand("cluster", "wait")
+	firm := s.inviteFirm("first")
+	s.writeAdapter("initial")
+	s.createRun("initial")
+	s.trainRound(firm)
+	s.expectError(1, "copy it back", "cluster", "renew")
+}
+
+func TestInvalidCommandLinesExitWithCode2(t *testing.T) {
+	t.Parallel()
+	s := shell{t: t, directory: t.TempDir()}
+	for arguments, expected := range map[string]string{
+		"stats":                                 `unknown command "stats"`,
+		"run restart":                           `unknown command "restart"`,
+		"status --verbose":                      "unknown flag",
+		"status --log-format xml":               "expected text or json",
+		"run create":                            `"adapter" not set`,
+		"export out --best --version 1":         "none of the others",
+		"member invite Firm":                    "--contracts is required",
+		"member invite Two Words --contracts 1": "one NAME",
+		"member invite Firm --contracts many":   "not a whole number",
+		"verify evidence":                       "at least one of the flags",
+	} {
+		s.expectError(2, expected, strings.Fields(arguments)...)
+	}
+	s.expectError(1, "sparsemerge cluster init", "status")
+}

@@ -1,0 +1,256 @@
+// Package operator_test follows the procedures of docs/operator-guide.md with the real binary, real node processes and
+// real agents, from a working directory outside the repository.
+package operator_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/adapter"
+	"sparsemerge/internal/health"
+	"sparsemerge/internal/localcluster"
+	"sparsemerge/internal/localcluster/clustertest"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/protocol"
+)
+
+const (
+	parameterCount = 64 * 1024
+	waitTimeout    = time.Minute
+	pollInterval   = 20 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
+
+// shell runs sparsemerge commands in one working directory.
+type shell struct {
+	t         *testing.T
+	directory string
+}
+
+func (s shell) getPath(elements ...string) string {
+	return filepath.Join(s.directory, filepath.Join(elements...))
+}
+
+func (s shell) writeFile(name, content string) {
+	require.NoError(s.t, os.WriteFile(s.getPath(name), []byte(content), 0o600))
+}
+
+func (s shell) newCommand(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(s.t.Context(), clustertest.GetBinary(s.t), arguments...)
+	command.Dir, command.Env = s.directory, append(os.Environ(), "SPARSEMERGE_CLUSTER=")
+	return command
+}
+
+// expectExit runs a command, requires its exit code, and returns its standard output and standard error.
+func (s shell) expectExit(expectedCode int, arguments ...string) (stdout, stderr string) {
+	s.t.Helper()
+	var output, diagnostics bytes.Buffer
+	command := s.newCommand(arguments...)
+	command.Stdout, command.Stderr = &output, &diagnostics
+	err := command.Run()
+	require.Equal(s.t, expectedCode, command.ProcessState.ExitCode(), "sparsemerge %q: %v\n%s%s", arguments, err, &output, &diagnostics)
+	return output.String(), diagnostics.String()
+}
+
+func (s shell) runCommand(arguments ...string) string {
+	s.t.Helper()
+	stdout, _ := s.expectExit(0, arguments...)
+	return stdout
+}
+
+func (s shell) expectError(expectedCode int, expectedMessage string, arguments ...string) {
+	s.t.Helper()
+	_, stderr := s.expectExit(expectedCode, arguments...)
+	require.Contains(s.t, stderr, expectedMessage)
+}
+
+func runJSON[T any](s shell, arguments ...string) (result T) {
+	s.t.Helper()
+	require.NoError(s.t, json.Unmarshal([]byte(s.runCommand(append(arguments, "--json")...)), &result))
+	return result
+}
+
+func (s shell) startProcess(name string, arguments ...string) *localcluster.Process {
+	process := &localcluster.Process{
+		Name: name, Binary: clustertest.GetBinary(s.t), Arguments: append(arguments, "--exit-with-stdin"), LogPath: s.getPath(name + ".log"),
+		Environment: []string{"RUNTIME_DIRECTORY=" + s.getPath("runtime-"+name)},
+	}
+	require.NoError(s.t, process.Start())
+	s.t.Cleanup(func() {
+		process.Kill()
+		if s.t.Failed() {
+			s.t.Logf("log of %s:\n%s", name, process.ReadLogTail())
+		}
+	})
+	return process
+}
+
+func (s shell) waitUntil(check func(t *assert.CollectT)) {
+	s.t.Helper()
+	require.EventuallyWithT(s.t, check, waitTimeout, pollInterval)
+}
+
+// consortium is a running cluster in ./cluster, with its members.
+type consortium struct {
+	shell
+	cluster *localcluster.Cluster
+}
+
+// firm is a member whose trainer is the test.
+type firm struct {
+	directory string
+	agent     *localcluster.Process
+	trainer   *member.TrainerClient
+}
+
+func startConsortium(t *testing.T, aggregatorCount int) *consortium {
+	t.Helper()
+	cluster := clustertest.StartCluster(t, 3, aggregatorCount)
+	return &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+}
+
+// startTraining returns a consortium whose run has published version 1 from two members.
+func startTraining(t *testing.T, aggregatorCount int) (*consortium, []*firm) {
+	t.Helper()
+	c := startConsortium(t, aggregatorCount)
+	firms := []*firm{c.inviteFirm("first"), c.inviteFirm("second")}
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.trainRound(firms...)
+	return c, firms
+}
+
+func (s shell) inviteFirm(name string) *firm {
+	return s.joinFirm(name, strings.TrimSpace(s.runCommand("member", "invite", name, "--contracts", "100000")))
+}
+
+func (s shell) joinFirm(directory, invitation string) *firm {
+	s.runCommand("member", "join", invitation, "--directory", directory)
+	path := s.getPath(directory)
+	return &firm{directory: path, agent: s.startProcess(directory, "member", "agent", "--directory", path), trainer: member.NewTrainerClient(path)}
+}
+
+func (s shell) writeAdapter(name string) {
+	specification := protocol.Specification{
+		Tensors:       []protocol.Tensor{{Name: "layer.lora_A.weight", Shape: []int{parameterCount}, DType: "F32"}},
+		AdapterConfig: json.RawMessage(`{"peft_type":"LORA"}`),
+	}
+	require.NoError(s.t, adapter.Write(s.getPath(name), specification, generateValues(0)))
+}
+
+func (s shell) readAdapter(name string) []float32 {
+	_, values, err := adapter.Read(s.getPath(name))
+	require.NoError(s.t, err)
+	return values
+}
+
+func (s shell) createRun(adapterName string) protocol.RunStatus {
+	return runJSON[protocol.RunStatus](s, "run", "create", "--adapter", adapterName, "--set", "quorum_percent=100", "--set", "screening=false")
+}
+
+func generateValues(seed uint64) []float32 {
+	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, parameterCount)
+	for index := range values {
+		values[index] = float32(random.NormFloat64() * 1e-3)
+	}
+	return values
+}
+
+func (s shell) getReport() health.Report {
+	return runJSON[health.Report](s, "status")
+}
+
+func (s shell) getRun() protocol.RunStatus {
+	runs := s.getReport().Runs
+	return runs[len(runs)-1]
+}
+
+// waitForTask returns the firm's task for the version after the newest one of run.
+func (s shell) waitForTask(trained *firm, run protocol.RunStatus) (task *member.Task) {
+	s.t.Helper()
+	s.waitUntil(func(t *assert.CollectT) {
+		var err error
+		task, err = trained.trainer.GetTask(s.t.Context(), "")
+		require.NoError(t, err)
+		require.NotNil(t, task)
+		require.Equal(t, run.ID, task.Run)
+		require.Equal(t, run.Version, task.Version)
+	})
+	return task
+}
+
+// getLoss is the loss that every firm reports. It is lowest at version 2.
+func getLoss(version uint32) float64 {
+	return 3 + (float64(version)-2)*(float64(version)-2)/10
+}
+
+// trainRound lets the firms complete the open round, and returns the run once that version is published.
+func (s shell) trainRound(firms ...*firm) protocol.RunStatus {
+	s.t.Helper()
+	run := s.getRun()
+	for index, trained := range firms {
+		task := s.waitForTask(trained, run)
+		evaluation := protocol.Evaluation{Version: task.Version, Loss: getLoss(task.Version), BaseLoss: 4}
+		require.NoError(s.t, trained.trainer.SubmitEvaluation(s.t.Context(), member.EvaluationRequest{Run: run.ID, Evaluation: evaluation}))
+		delta, err := binary.Append(nil, binary.LittleEndian, generateValues(uint64(task.Round)<<8+uint64(index)))
+		require.NoError(s.t, err)
+		require.NoError(s.t, os.WriteFile(task.ResultPath, delta, 0o600))
+		require.NoError(s.t, trained.trainer.SubmitDelta(s.t.Context(), task, 1))
+	}
+	expected := run.Version + 1
+	s.waitUntil(func(t *assert.CollectT) {
+		run = s.getRun()
+		require.Equal(t, expected, run.Version)
+	})
+	require.Equal(s.t, len(firms), run.LastPublication.SavedCount)
+	return run
+}
+
+// readVersion returns the weights that the firm's agent holds for the newest version.
+func (s shell) readVersion(trained *firm) []float32 {
+	content, err := os.ReadFile(s.waitForTask(trained, s.getRun()).VersionPath)
+	require.NoError(s.t, err)
+	values := make([]float32, parameterCount)
+	_, err = binary.Decode(content, binary.LittleEndian, values)
+	require.NoError(s.t, err)
+	return values
+}
+
+func (c *consortium) findLeader() *localcluster.Node {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	leader, err := c.cluster.FindLeader(ctx)
+	require.NoError(c.t, err)
+	return leader
+}
+
+func (c *consortium) reserveAddress() string {
+	address, err := c.cluster.ReserveAddress()
+	require.NoError(c.t, err)
+	return address
+}
+
+// eraseNode kills node and deletes its data and its restart marker.
+func (c *consortium) eraseNode(node *localcluster.Node) {
+	node.Kill()
+	require.NoError(c.t, os.RemoveAll(node.DataDirectory))
+	require.NoError(c.t, os.RemoveAll(node.RuntimeDirectory))
+}
+
+func listWarnings(report health.Report) string {
+	return fmt.Sprint(report.Warnings)
+}

@@ -1,0 +1,179 @@
+package operator_test
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/health"
+	"sparsemerge/internal/localcluster"
+	"sparsemerge/internal/localcluster/clustertest"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/provision"
+)
+
+func TestRenewalReachesRunningNodes(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 1)
+	renewCertificates := func(dayCount int) {
+		definition := c.cluster.Operator.Cluster
+		definition.CertificateDays = dayCount
+		require.NoError(t, config.WriteCluster(c.getPath("cluster", provision.ClusterFile), definition))
+		c.runCommand("cluster", "renew")
+		for _, node := range c.cluster.ListNodes() {
+			c.waitUntil(func(t *assert.CollectT) {
+				connection, err := tls.Dial("tcp", node.Address, c.cluster.Operator.Credentials.GetClientTLS())
+				require.NoError(t, err)
+				defer connection.Close()
+				require.WithinDuration(t, time.Now().Add(time.Duration(dayCount)*24*time.Hour), connection.ConnectionState().PeerCertificates[0].NotAfter, time.Hour)
+			})
+		}
+	}
+	renewCertificates(10)
+	stdout, _ := c.expectExit(5, "status", "--strict")
+	require.Contains(t, stdout, "the certificate of coordinator 2 is valid until")
+	require.Contains(t, stdout, "sparsemerge cluster renew")
+
+	renewCertificates(365)
+	c.runCommand("status", "--strict")
+	c.trainRound(firms...)
+}
+
+func TestRollingRestartKeepsTheRunGoing(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 1)
+	leader := c.findLeader()
+	nodes := map[string]*localcluster.Node{}
+	for _, node := range c.cluster.ListNodes() {
+		nodes[node.Name] = node
+	}
+	order, err := c.cluster.Operator.RestartNodes(t.Context(), func(node provision.Node) error {
+		require.NoError(t, nodes[node.Name].Stop())
+		require.True(t, nodes[node.Name].GetExitState().Success())
+		c.trainRound(firms...)
+		return nodes[node.Name].Start()
+	})
+	require.NoError(t, err)
+	require.Equal(t, leader.Name, order[len(order)-1].Name)
+	require.EqualValues(t, 1+len(nodes), c.getRun().Version)
+
+	c.runCommand("cluster", "restart", "--", "touch", "restarted-{role}-{id}-{host}")
+	require.FileExists(t, c.getPath("restarted-aggregator-1-127.0.0.1"))
+	require.FileExists(t, c.getPath("restarted-coordinator-3-127.0.0.1"))
+
+	leader.Kill()
+	c.expectError(3, "no node was restarted", "cluster", "restart", "--timeout", "1s", "--", "touch", "unsafe")
+	require.NoFileExists(t, c.getPath("unsafe"))
+}
+
+func TestAddAndRemoveAggregator(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 1)
+	added := runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress())
+	require.Contains(t, listWarnings(c.getReport()), "aggregator_missing")
+	process := c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
+	c.runCommand("cluster", "wait")
+	require.Positive(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
+
+	c.runCommand("cluster", "remove-aggregator", "2")
+	require.NoError(t, process.Stop())
+	c.runCommand("cluster", "wait")
+	require.Zero(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
+	require.Empty(t, c.getReport().Warnings)
+}
+
+func TestReplaceCoordinator(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	lost := c.findLeader()
+	c.eraseNode(lost)
+	require.Contains(t, listWarnings(c.getReport()), fmt.Sprintf("sparsemerge cluster replace-coordinator %d", lost.ID))
+	c.expectError(1, "no coordinator with id 9", "cluster", "replace-coordinator", "9", "--address", c.reserveAddress())
+
+	added := runJSON[provision.Node](c.shell, "cluster", "replace-coordinator", fmt.Sprint(lost.ID), "--address", c.reserveAddress())
+	require.Equal(t, "coordinator-4", added.Name)
+	require.NoError(t, c.cluster.Reload())
+	clustertest.StartNodes(t, c.cluster)
+	require.Empty(t, c.getReport().Warnings, "a healthy cluster has completed the replacement")
+	c.trainRound(firms...)
+
+	// The new coordinator is part of the quorum, and the original ones can still rebuild an empty disk.
+	for _, node := range c.cluster.Coordinators {
+		if node.ID != 4 {
+			c.eraseNode(node)
+			c.trainRound(firms...)
+			clustertest.StartNodes(t, c.cluster)
+		}
+	}
+	require.EqualValues(t, 4, c.getRun().Version)
+}
+
+func TestStatusNamesTheRecoveryOverride(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	lost, rebooted := c.cluster.Coordinators[0], c.cluster.Coordinators[1]
+	c.expectExit(4, "cluster", "override-recovery", "2")
+	c.eraseNode(lost)
+	rebooted.Kill()
+	require.NoError(t, os.RemoveAll(rebooted.RuntimeDirectory))
+	require.NoError(t, rebooted.Start())
+
+	c.waitUntil(func(t *assert.CollectT) {
+		stdout, _ := c.expectExit(3, "status", "--timeout", "500ms", "--json")
+		var report health.Report
+		require.NoError(t, json.Unmarshal([]byte(stdout), &report))
+		require.Contains(t, listWarnings(report), "no_quorum")
+		require.Contains(t, listWarnings(report), "until coordinators [1] answer")
+		require.Contains(t, listWarnings(report), "`sparsemerge cluster override-recovery 2`")
+	})
+	c.runCommand("cluster", "override-recovery", "2")
+	require.EqualValues(t, 2, c.trainRound(firms...).Version)
+}
+
+func TestRestoreCannotRollVersionsBack(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 1)
+	original := c.trainRound(firms...)
+	backedUp := c.readVersion(firms[0])
+	c.runCommand("cluster", "backup", "backup")
+	c.trainRound(firms...)
+	c.readVersion(firms[0])
+	c.expectError(1, "already holds a backup", "cluster", "backup", "backup")
+	c.expectError(4, "only into an empty cluster", "cluster", "restore", "backup")
+
+	foreign := startConsortium(t, 0)
+	foreign.expectError(4, "another signing key", "cluster", "restore", c.getPath("backup"))
+	require.NoError(t, foreign.cluster.Stop())
+
+	for _, node := range c.cluster.Coordinators {
+		c.eraseNode(node)
+	}
+	clustertest.StartNodes(t, c.cluster)
+	require.NoError(t, os.CopyFS(c.getPath("damaged"), os.DirFS(c.getPath("backup"))))
+	blobs, err := filepath.Glob(c.getPath("damaged", "blobs", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(blobs[0], []byte("changed"), 0o600))
+	c.expectError(1, "nothing was restored", "cluster", "restore", "damaged")
+
+	c.runCommand("cluster", "restore", "backup")
+	restored := c.getRun()
+	require.Equal(t, protocol.RunRestored, restored.State)
+	require.Equal(t, original.Version, restored.Version)
+	c.expectExit(4, "run", "resume")
+	c.expectError(4, "no run", "member", "evidence", "older", "--directory", "first")
+
+	c.runCommand("export", "restored-adapter")
+	require.Equal(t, backedUp, c.readAdapter("restored-adapter"))
+	require.NotEqual(t, original.ID, c.createRun("restored-adapter").ID)
+	require.Equal(t, backedUp, c.readVersion(firms[0]))
+	c.trainRound(firms...)
+	require.Contains(t, c.runCommand("audit"), protocol.EventRestored)
+}
