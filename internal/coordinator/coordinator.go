@@ -31,9 +31,7 @@ const (
 	// garbageCollectionPercent is low because the heap is mostly weights and payloads, which cost nothing to scan.
 	garbageCollectionPercent = 40
 	manifestCacheSize        = 8
-	// pollInterval bounds how long a background task takes to notice a change of leader or the passing of time.
-	pollInterval    = 50 * time.Millisecond
-	handoverTimeout = 2 * time.Second
+	handoverTimeout          = 2 * time.Second
 )
 
 // Config configures one replica.
@@ -53,7 +51,9 @@ type coordinator struct {
 	requestDurations *prometheus.HistogramVec
 
 	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
-	isConnected  atomic.Bool
+	isConnected atomic.Bool
+	// wasLeader is the role at that time.
+	wasLeader    atomic.Bool
 	members      memberTracker
 	uploads      *uploadSlots
 	gate         quorumGate

@@ -19,10 +19,12 @@ type machine struct {
 	// progress is closed and replaced when any member's view may have changed.
 	progress    chan struct{}
 	progressTag string
+	// admissions signals that an update was saved or a member enrolled.
+	admissions chan struct{}
 }
 
 func newMachine() *machine {
-	return &machine{state: round.NewState(), progress: make(chan struct{})}
+	return &machine{state: round.NewState(), progress: make(chan struct{}), admissions: make(chan struct{}, 1)}
 }
 
 // Apply implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
@@ -36,6 +38,12 @@ func (m *machine) Apply(content []byte) []byte {
 	result := m.state.Apply(&command)
 	m.observeChange(command.ChangeMember != nil || command.Invite != nil || (command.Screen != nil && len(command.Screen.Suspensions) > 0))
 	m.mutex.Unlock()
+	if command.Save != nil || command.Enrol != nil {
+		select {
+		case m.admissions <- struct{}{}:
+		default:
+		}
+	}
 	encoded, err := json.Marshal(result)
 	if err != nil {
 		panic(fmt.Sprintf("encode command result: %v", err))

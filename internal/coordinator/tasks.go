@@ -14,28 +14,33 @@ const (
 	quorumProbeInterval  = 500 * time.Millisecond
 	failureRetryInterval = 100 * time.Millisecond
 	failureLogInterval   = 10 * time.Second
+	// eventDelay lets a task handle a burst of events in one step.
+	eventDelay = 15 * time.Millisecond
 )
 
 // task is background work. Each step derives what is due from the state, so a failed step is simply repeated.
 type task struct {
 	name         string
 	isLeaderOnly bool
-	// interval is the longest time between steps. With followsProgress, a change of round also starts one.
-	interval        time.Duration
+	step         func(context.Context) error
+	// getInterval returns the longest time until the next step; nil means one second.
+	getInterval func() time.Duration
+	// With followsProgress, a change of the round or of the leader starts a step at once.
 	followsProgress bool
-	step            func(context.Context) error
+	// events, if set, starts a step after eventDelay.
+	events <-chan struct{}
 }
 
 func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 	publisher := &publisher{coordinator: c}
 	for _, work := range []task{
-		{name: "probe quorum", interval: quorumProbeInterval, step: c.probeQuorum},
-		{name: "count refusals", interval: time.Second, step: c.flushCounts},
-		{name: "follow versions", interval: pollInterval, followsProgress: true, step: c.followVersions},
-		{name: "commit elapsed time", isLeaderOnly: true, interval: pollInterval, step: c.commitElapsedTime},
-		{name: "advance round", isLeaderOnly: true, interval: pollInterval, followsProgress: true, step: publisher.advanceRound},
-		{name: "screen members", isLeaderOnly: true, interval: time.Second, followsProgress: true, step: c.screenMembers},
-		{name: "archive audit log", isLeaderOnly: true, interval: time.Second, step: c.archiveAudit},
+		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
+		{name: "count refusals", step: c.flushCounts},
+		{name: "follow versions", step: c.followVersions, followsProgress: true},
+		{name: "commit elapsed time", isLeaderOnly: true, step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
+		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
+		{name: "screen members", isLeaderOnly: true, step: c.screenMembers, followsProgress: true},
+		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
 	} {
 		group.Go(func() error {
 			c.runTask(ctx, work)
@@ -47,14 +52,18 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 func (c *coordinator) runTask(ctx context.Context, work task) {
 	var lastLogged time.Time
 	for ctx.Err() == nil {
-		interval := work.interval
-		var progress <-chan struct{}
+		interval := time.Second
+		var progress, events <-chan struct{}
 		if work.followsProgress {
 			progress = c.machine.watchProgress()
 		}
 		if !work.isLeaderOnly || c.node.IsLeader() {
-			if err := work.step(ctx); err != nil && ctx.Err() == nil {
-				interval, progress = failureRetryInterval, nil
+			err := work.step(ctx)
+			if events = work.events; work.getInterval != nil {
+				interval = work.getInterval()
+			}
+			if err != nil && ctx.Err() == nil {
+				interval, progress, events = failureRetryInterval, nil, nil
 				if time.Since(lastLogged) > failureLogInterval {
 					lastLogged = time.Now()
 					c.Logger.Warn("background task failed and will be repeated", "task", work.name, "error", err)
@@ -65,32 +74,47 @@ func (c *coordinator) runTask(ctx context.Context, work task) {
 		case <-ctx.Done():
 		case <-progress:
 		case <-time.After(interval):
+		case <-events:
+			select {
+			case <-progress:
+			case <-time.After(eventDelay):
+			}
 		}
 	}
 }
 
-// probeQuorum maintains isConnected, and releases the waiting members of a replica that has lost its quorum.
+// probeQuorum maintains isConnected. It releases the waiting members of a replica that has lost its quorum, and starts
+// the tasks of a new leader: an election outlasts the probe interval, so a probe is pending when one ends.
 func (c *coordinator) probeQuorum(ctx context.Context) error {
 	err := c.waitForBarrier(ctx)
-	if wasConnected := c.isConnected.Swap(err == nil); wasConnected && err != nil {
+	isConnected, isLeader := err == nil, c.node.IsLeader()
+	wasConnected, wasLeader := c.isConnected.Swap(isConnected), c.wasLeader.Swap(isLeader)
+	if isConnected != wasConnected || isLeader != wasLeader {
 		c.machine.wakeWatchers()
 	}
 	return err
 }
 
-// commitElapsedTime replicates the open round's clock once per tickInterval, and at its deadline.
-func (c *coordinator) commitElapsedTime(ctx context.Context) error {
-	var tick *round.Tick
+// planTick returns the open round's next tick and the time until it is due: once per tickInterval, and at the deadline.
+func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
+	delay = tickInterval
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
-		run := state.GetLastRun()
-		if run == nil || run.Round == nil || run.Round.Closed {
-			return
-		}
-		if elapsed-run.Round.Elapsed >= tickInterval || elapsed.Seconds() >= run.Settings.DeadlineSeconds {
+		if run := state.GetLastRun(); run != nil && run.Round != nil && !run.Round.Closed {
 			tick = &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed}
+			delay = min(run.Round.Elapsed+tickInterval, run.GetDeadline()) - elapsed
 		}
 	})
-	if tick == nil {
+	return tick, delay
+}
+
+func (c *coordinator) getTickDelay() time.Duration {
+	_, delay := c.planTick()
+	return delay
+}
+
+func (c *coordinator) commitElapsedTime(ctx context.Context) error {
+	tick, delay := c.planTick()
+	if delay > 0 {
 		return nil
 	}
 	_, err := c.execute(ctx, &round.Command{Tick: tick})

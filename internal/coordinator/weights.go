@@ -16,6 +16,8 @@ import (
 	"sparsemerge/internal/weights"
 )
 
+const minimumCheckpointDelay = 100 * time.Millisecond
+
 // weightsCache is the replica's one copy of the active run's weights. Every replica keeps it current, to build its own
 // checkpoints and to publish at once if it becomes the leader. On the leader it can be one version ahead of the state.
 type weightsCache struct {
@@ -123,7 +125,7 @@ func (c *coordinator) buildCheckpoint(unlock func()) error {
 	if err != nil {
 		return fmt.Errorf("store checkpoint of version %d: %w", checkpoint.Version, err)
 	}
-	checkpoint.proposeAt = time.Now().Add(3*time.Since(start) + 2*pollInterval)
+	checkpoint.proposeAt = time.Now().Add(3*time.Since(start) + minimumCheckpointDelay)
 	c.weights.checkpoint = checkpoint
 	return nil
 }

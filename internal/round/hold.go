@@ -16,7 +16,7 @@ type Hold struct {
 // planHold awaits the members whose count of consecutively missed rounds is a power of two, so that an offline member
 // delays ever fewer rounds while a returning one is still noticed.
 func (r *Run) planHold(roster map[uint32]uint32, elapsed time.Duration) Hold {
-	limit := r.getDeadline() * 4 / 5 // The held members need the remainder to upload.
+	limit := r.GetDeadline() * 4 / 5 // The held members need the remainder to upload.
 	getCycle := func(participant Participant) time.Duration {
 		return convertSeconds(min(float64(participant.Statistics.CycleSeconds), r.Settings.DeadlineSeconds))
 	}

@@ -46,7 +46,7 @@ func (c *Publish) decide(s *State, _ *Command) (decision, error) {
 		}
 		if roster := s.getNextRoster(run); roster != nil && c.NextPlan != nil {
 			// The period runs from close to close, but an outage before publication must not use up the next round.
-			run.openRound(roster, *c.NextPlan, min(c.SinceClose, run.getDeadline()/10))
+			run.openRound(roster, *c.NextPlan, min(c.SinceClose, run.GetDeadline()/10))
 		}
 	}), nil
 }

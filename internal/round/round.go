@@ -128,7 +128,7 @@ func (c *Tick) decide(s *State, _ *Command) (decision, error) {
 	if round == nil || round.Closed || c.Elapsed <= round.Elapsed {
 		return decision{}, nil
 	}
-	return decide(func(auditor) { round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= run.getDeadline() }), nil
+	return decide(func(auditor) { round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= run.GetDeadline() }), nil
 }
 
 // CountNeededUpdates returns how many more updates close the round, or 0 if it is not open.

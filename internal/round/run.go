@@ -74,7 +74,8 @@ func (r *Run) GetState() protocol.RunState {
 	return protocol.RunRunning
 }
 
-func (r *Run) getDeadline() time.Duration {
+// GetDeadline returns the longest duration of a round.
+func (r *Run) GetDeadline() time.Duration {
 	return convertSeconds(r.Settings.DeadlineSeconds)
 }
 

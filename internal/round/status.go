@@ -42,7 +42,7 @@ func (s *State) GetView(member *Member, elapsed time.Duration) (protocol.View, *
 	}
 	view.Member.Weight = run.Round.Roster[view.Member.ID]
 	if view.RoundOpen = !run.Round.Closed; view.RoundOpen {
-		view.RemainingSeconds = max(0, run.getDeadline()-elapsed).Seconds()
+		view.RemainingSeconds = max(0, run.GetDeadline()-elapsed).Seconds()
 	}
 	if run.IsHeld(view.Member.ID) {
 		view.Member.HoldSeconds = max(0, run.Round.Hold.Until-elapsed).Seconds()
