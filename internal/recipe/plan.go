@@ -37,6 +37,8 @@ type Plan struct {
 	// NormBound and EntryBound limit the unweighted entries before rounding.
 	NormBound  float64 `json:"norm_bound"`
 	EntryBound float64 `json:"entry_bound"`
+	// DeltaBound limits the L2 norm of the published delta through the round's scale. 0 means no limit.
+	DeltaBound float64 `json:"delta_bound"`
 
 	// A member sets residual = Decay*residual + Gain*Anneal*delta.
 	Gain   float64 `json:"gain"`
@@ -53,7 +55,7 @@ type Plan struct {
 
 // PlanRound returns the plan of the next round. settings must be valid. The step and the bounds depend only on the
 // members' latest statistics, which do not depend on the previous step or bounds, so a poor plan lasts one round.
-func PlanRound(settings Settings, _ State, input RoundInput) Plan {
+func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan := Plan{
 		Gain: settings.Gain, Anneal: 1, Decay: settings.Decay, StepAhead: settings.StepAhead, LearningRate: settings.LearningRate,
 	}
@@ -65,6 +67,8 @@ func PlanRound(settings Settings, _ State, input RoundInput) Plan {
 		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
 		plan.Anneal = min(1, remainingFraction/settings.AnnealFraction)
 	}
+
+	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.EntryLimit))
 	magnitude := plan.Gain * plan.LearningRate * initialStepCount

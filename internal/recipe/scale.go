@@ -1,18 +1,21 @@
 package recipe
 
-const (
-	// spikeRatio is the largest merged norm over its moving average.
-	spikeRatio = 2
-	// normSmoothing is the weight of the newest round in State.MergedNorm.
-	normSmoothing = 0.3
-	// spikeWarmupRounds is the number of first rounds, in which the norms still grow, without a spike limit.
-	spikeWarmupRounds = 4
-)
+import "math"
 
-// State is what the recipe remembers between rounds. The zero value starts a run.
+// State is what the recipe knows about a run besides its settings.
 type State struct {
-	// MergedNorm is the moving average of the L2 norm of the published deltas.
-	MergedNorm float64 `json:"merged_norm"`
+	// InitialRMS is the root mean square of version 0. It is the unit of the learning rate and of the delta limit,
+	// which makes both independent of the base model's width. 0 disables the delta limit.
+	InitialRMS float64 `json:"initial_rms"`
+}
+
+// NewState returns the state of a run whose version 0 is initialValues.
+func NewState(initialValues []float32) State {
+	var squaredNorm float64
+	for _, value := range initialValues {
+		squaredNorm += float64(value) * float64(value)
+	}
+	return State{InitialRMS: math.Sqrt(squaredNorm / float64(max(1, len(initialValues))))}
 }
 
 // MergeOutcome describes a closed round after its merge.
@@ -28,7 +31,7 @@ type MergeOutcome struct {
 // ComputeScale returns the round's scale, in (0, 1], and the state for the next round.
 //
 // A round that closed below its quorum is scaled by its share of the quorum's expected weight, so an update never
-// weighs more than in a full round. A merged norm above spikeRatio times its moving average is scaled down to that.
+// weighs more than in a full round. A delta whose L2 norm is still above Plan.DeltaBound is scaled down to that bound.
 func ComputeScale(_ Settings, state State, outcome MergeOutcome) (scale float64, next State) {
 	if outcome.SavedWeight == 0 {
 		return 1, state
@@ -38,16 +41,9 @@ func ComputeScale(_ Settings, state State, outcome MergeOutcome) (scale float64,
 		quorumWeight := float64(outcome.RosterWeight) * float64(outcome.QuorumCount) / float64(outcome.RosterCount)
 		scale = min(1, float64(outcome.SavedWeight)/quorumWeight)
 	}
-	norm := scale * outcome.Plan.Step * outcome.SumNorm / float64(outcome.SavedWeight)
-	if outcome.TrainedRoundCount < spikeWarmupRounds || state.MergedNorm == 0 {
-		state.MergedNorm = norm
-		return scale, state
-	}
-	if limit := spikeRatio * state.MergedNorm; norm > limit {
-		scale, norm = scale*limit/norm, limit
-	}
-	if outcome.SavedCount >= outcome.QuorumCount && norm > 0 {
-		state.MergedNorm += normSmoothing * (norm - state.MergedNorm)
+	norm := outcome.Plan.Step * outcome.SumNorm / float64(outcome.SavedWeight)
+	if outcome.Plan.DeltaBound > 0 && norm > 0 {
+		scale = min(scale, outcome.Plan.DeltaBound/norm)
 	}
 	return scale, state
 }

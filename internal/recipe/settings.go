@@ -30,6 +30,9 @@ type Settings struct {
 	NormBoundRatio float64 `json:"norm_bound_ratio" toml:"norm_bound_ratio"`
 	// EntryBoundRatio is the bound of one entry over the median magnitude.
 	EntryBoundRatio float64 `json:"entry_bound_ratio" toml:"entry_bound_ratio"`
+	// DeltaBoundRatio is the largest norm of a published delta over that of version 0, before annealing.
+	// It prevents divergence when the gain, the learning rate or the local step count is too high. 0 disables it.
+	DeltaBoundRatio float64 `json:"delta_bound_ratio" toml:"delta_bound_ratio"`
 	// MinimumMagnitude and MaximumMagnitude clamp the median magnitude, and with it the step and both bounds.
 	MinimumMagnitude float64 `json:"minimum_magnitude" toml:"minimum_magnitude"`
 	MaximumMagnitude float64 `json:"maximum_magnitude" toml:"maximum_magnitude"`
@@ -39,7 +42,7 @@ type Settings struct {
 func GetDefaultSettings() Settings {
 	return Settings{
 		Decay: 0.9, StepAhead: 0.6, AnnealFraction: 0.4, LearningRate: 1e-3,
-		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
+		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.55, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
 
@@ -48,7 +51,7 @@ func (s Settings) Validate() error {
 	for _, check := range []struct {
 		name                    string
 		value, minimum, maximum float64
-		derivedIfZero           bool
+		allowsZero              bool
 	}{
 		{"compression", s.Compression, 1, 1e5, true},
 		{"density", s.Density, 1e-6, 1, true},
@@ -60,10 +63,11 @@ func (s Settings) Validate() error {
 		{"step_ratio", s.StepRatio, 1e-3, 100, false},
 		{"norm_bound_ratio", s.NormBoundRatio, 0.1, 1e3, false},
 		{"entry_bound_ratio", s.EntryBoundRatio, 0.1, 1e3, false},
+		{"delta_bound_ratio", s.DeltaBoundRatio, 1e-6, 1e3, true},
 		{"minimum_magnitude", s.MinimumMagnitude, 1e-12, 1e6, false},
 		{"maximum_magnitude", s.MaximumMagnitude, s.MinimumMagnitude, 1e6, false},
 	} {
-		if check.derivedIfZero && check.value == 0 {
+		if check.allowsZero && check.value == 0 {
 			continue
 		}
 		if !(check.value >= check.minimum && check.value <= check.maximum) {
