@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/blob"
@@ -18,6 +19,17 @@ type Blob struct {
 	Digest digest.Digest
 	// Content is nil if the blob is in the local store and pinned by the caller.
 	Content []byte
+
+	// isDistributed, set by StartDistribution, spares the first Submit a second push.
+	isDistributed *atomic.Bool
+}
+
+// StartDistribution starts to store and push a blob with content whose command is not known yet.
+// Pass the result to Submit within 10 s, after which the replicas delete the blob.
+func (n *Node) StartDistribution(ctx context.Context, started Blob) (Blob, error) {
+	started.isDistributed = new(atomic.Bool)
+	started.isDistributed.Store(true)
+	return started, n.transport.DistributeBlob(ctx, started.Digest, started.Content)
 }
 
 // Submit replicates command and its blobs from any replica, and returns the state machine's result once the
@@ -39,7 +51,8 @@ func (n *Node) Submit(ctx context.Context, command []byte, blobs ...Blob) (resul
 		return nil, err
 	}
 	for _, candidate := range blobs {
-		if candidate.Content != nil {
+		isDistributed := candidate.isDistributed != nil && candidate.isDistributed.Swap(false)
+		if candidate.Content != nil && !isDistributed {
 			if err := n.transport.DistributeBlob(ctx, candidate.Digest, candidate.Content); err != nil {
 				return nil, err
 			}

@@ -41,27 +41,41 @@ type Report struct {
 // recoveryState exists from a start without a valid runtime marker until the log has caught up. The disk may
 // be old or empty, so the replica may have voted and acknowledged entries that it no longer knows of.
 type recoveryState struct {
-	// The current probe round. roundIndex equals probeRoundCount once probing is complete.
-	roundIndex int
-	nonce      uint64
-	reported   map[uint64]bool
-	// deadlineTick, unless 0, is when the round ends with the reports that it has.
-	deadlineTick int
-
-	// The maxima over all reports.
-	term       uint64
-	floor      Position
-	floorPeer  uint64
+	// survey is the probing in progress, or nil.
+	survey *survey
+	// floor is the result of the last complete survey, or nil before the first.
+	floor *floor
+	// membership is the newest that any replica has reported.
 	membership Membership
 	// lastChangeIndex beyond membership.Index means that the learner may have become a voter.
 	lastChangeIndex uint64
+}
+
+// floor is the highest reported position, which covers every entry that this replica once acknowledged.
+type floor struct {
+	position Position
+	peer     uint64
+}
+
+// survey is probeRoundCount rounds of probes.
+type survey struct {
+	roundIndex int
+	nonce      uint64
+	reported   map[uint64]bool
+	// isOverride makes a round end at deadlineTick with the reports that it has.
+	isOverride   bool
+	deadlineTick int
+
+	// The maxima over all reports.
+	term  uint64
+	floor floor
 }
 
 // forbids reports whether message could elect a leader that lacks an entry which this replica once acknowledged.
 func (r *recoveryState) forbids(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.roundIndex < probeRoundCount || Position{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBehind(r.floor)
+		return Position{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBehind(r.floor.position)
 	default:
 		return message.GetType() == raftpb.MsgTimeoutNow
 	}
@@ -70,17 +84,19 @@ func (r *recoveryState) forbids(message *raftpb.Message) bool {
 func (c *Core) startRecovery() {
 	c.config.Logger.Info("recovering: no runtime marker confirms that the log is current")
 	c.recovery = &recoveryState{membership: c.applied.membership, lastChangeIndex: c.applied.lastChangeIndex}
-	c.startProbeRound()
+	c.startProbeRound(&survey{})
 }
 
-func (c *Core) startProbeRound() {
-	c.recovery.nonce, c.recovery.reported = c.config.Random.Uint64(), make(map[uint64]bool)
+func (c *Core) startProbeRound(current *survey) {
+	current.nonce, current.reported = c.config.Random.Uint64(), make(map[uint64]bool)
+	current.deadlineTick = c.tickCount + overrideTicks
+	c.recovery.survey = current
 	c.sendProbes()
 }
 
 func (c *Core) sendProbes() {
 	for _, id := range c.listPeers() {
-		c.send(id, Message{Probe: &Probe{Nonce: c.recovery.nonce}})
+		c.send(id, Message{Probe: &Probe{Nonce: c.recovery.survey.nonce}})
 	}
 }
 
@@ -105,15 +121,16 @@ func (c *Core) answerProbe(from uint64, probe Probe) {
 
 func (c *Core) receiveReport(from uint64, report *Report) {
 	recovery := c.recovery
-	if recovery == nil || recovery.roundIndex == probeRoundCount || report.Nonce != recovery.nonce {
+	if recovery == nil || recovery.survey == nil || report.Nonce != recovery.survey.nonce {
 		return
 	}
-	recovery.reported[from] = true
-	recovery.term = max(recovery.term, report.Term)
-	recovery.lastChangeIndex = max(recovery.lastChangeIndex, report.LastChangeIndex)
-	if recovery.floor.isBehind(report.Position) {
-		recovery.floor, recovery.floorPeer = report.Position, from
+	current := recovery.survey
+	current.reported[from] = true
+	current.term = max(current.term, report.Term)
+	if current.floor.position.isBehind(report.Position) {
+		current.floor = floor{position: report.Position, peer: from}
 	}
+	recovery.lastChangeIndex = max(recovery.lastChangeIndex, report.LastChangeIndex)
 	if report.Membership.Index > recovery.membership.Index {
 		recovery.membership = report.Membership
 		c.addAddresses(report.Membership.Addresses)
@@ -136,8 +153,8 @@ func (c *Core) isKnownMember() bool {
 // membership that any replica has reported, because the one on an old disk may be obsolete.
 func (c *Core) listAwaitedPeers() []uint64 {
 	recovery, membership := c.recovery, c.recovery.membership
-	if recovery.roundIndex == probeRoundCount {
-		return []uint64{recovery.floorPeer}
+	if recovery.survey == nil {
+		return []uint64{recovery.floor.peer}
 	}
 	required := slices.Concat(membership.Voters, membership.OutgoingVoters)
 	switch {
@@ -151,14 +168,20 @@ func (c *Core) listAwaitedPeers() []uint64 {
 		required = append(required, membership.Replacement.NewID)
 	}
 	slices.Sort(required)
-	return slices.DeleteFunc(slices.Compact(required), func(id uint64) bool { return id == c.config.ID || recovery.reported[id] })
+	return slices.DeleteFunc(slices.Compact(required), func(id uint64) bool { return id == c.config.ID || recovery.survey.reported[id] })
 }
 
 func (c *Core) tickRecovery() {
 	recovery := c.recovery
 	switch {
-	case recovery == nil || recovery.roundIndex == probeRoundCount:
-	case recovery.deadlineTick != 0 && c.tickCount >= recovery.deadlineTick,
+	case recovery == nil:
+	case recovery.survey == nil:
+		// The floor may be an uncommitted entry whose only holder has since lost its disk. If a majority waits
+		// for it, no leader is ever elected. A new survey is as safe as a restart.
+		if c.requests.leaderlessTicks >= leaderWaitTicks && c.tickCount%electionTicks == 0 {
+			c.startProbeRound(&survey{})
+		}
+	case recovery.survey.isOverride && c.tickCount >= recovery.survey.deadlineTick,
 		c.isKnownMember() && len(c.listAwaitedPeers()) == 0:
 		c.finishProbeRound()
 	case c.tickCount%heartbeatTicks == 0:
@@ -167,26 +190,31 @@ func (c *Core) tickRecovery() {
 }
 
 func (c *Core) finishProbeRound() {
-	recovery := c.recovery
-	if recovery.roundIndex++; recovery.roundIndex < probeRoundCount {
-		if recovery.deadlineTick != 0 {
-			recovery.deadlineTick = c.tickCount + overrideTicks
-		}
-		c.startProbeRound()
+	recovery, finished := c.recovery, c.recovery.survey
+	if finished.roundIndex++; finished.roundIndex < probeRoundCount {
+		c.startProbeRound(finished)
 		return
 	}
-	if c.node != nil {
-		c.checkCaughtUp() // an override has lowered the floor
+	previous := recovery.floor
+	recovery.survey, recovery.floor = nil, &finished.floor
+	if previous == nil {
+		c.queueNewTerm(finished.term)
 		return
 	}
-	if c.storage.next.required || c.storage.current != nil {
-		return // an override arrived while the new term was being written
+	if finished.floor.position.isBehind(previous.position) {
+		c.config.Logger.Warn("no replica reports the position that the recovery waited for; lowering it",
+			"previous_index", previous.position.Index, "index", finished.floor.position.Index)
 	}
+	c.checkCaughtUp()
+}
+
+// queueNewTerm starts Raft once a term above reportedTerm is durable.
+func (c *Core) queueNewTerm(reportedTerm uint64) {
 	// A term above every reported one makes the leader step down and forget this replica's match index.
 	// The vote for itself prevents a second vote in a term in which it may have campaigned.
-	term := max(recovery.term, c.storage.hardState.GetTerm(), bootstrapIndex) + 1
+	term := max(reportedTerm, c.storage.hardState.GetTerm(), bootstrapIndex) + 1
 	commitIndex := c.storage.hardState.GetCommit()
-	if c.storage.lastIndex == 0 && recovery.floor.Index <= bootstrapIndex && !c.config.Join {
+	if c.storage.lastIndex == 0 && c.recovery.floor.position.Index <= bootstrapIndex && !c.config.Join {
 		c.queueBootstrap()
 		commitIndex = bootstrapIndex
 	}
@@ -206,7 +234,7 @@ func (c *Core) queueBootstrap() {
 // checkCaughtUp ends the recovery once the durable log has reached the highest reported position.
 func (c *Core) checkCaughtUp() {
 	recovery := c.recovery
-	if recovery == nil || recovery.roundIndex < probeRoundCount || c.node == nil || c.config.Disk.getPosition().isBehind(recovery.floor) {
+	if recovery == nil || c.node == nil || c.config.Disk.getPosition().isBehind(recovery.floor.position) {
 		return
 	}
 	c.config.Logger.Info("recovery complete", "index", c.config.Disk.getPosition().Index)
@@ -219,13 +247,11 @@ func (c *Core) checkCaughtUp() {
 // OverrideRecovery repeats the probes and continues with the replicas that answer. Entries that only the
 // silent replicas hold can be lost.
 func (c *Core) OverrideRecovery() error {
-	recovery := c.recovery
-	if recovery == nil {
+	if c.recovery == nil {
 		return ErrNotRecovering
 	}
 	c.config.Logger.Warn("recovery overridden by the operator", "awaited_peers", c.listAwaitedPeers())
-	recovery.roundIndex, recovery.floor, recovery.deadlineTick = 0, Position{}, c.tickCount+overrideTicks
-	c.startProbeRound()
+	c.startProbeRound(&survey{isOverride: true})
 	return nil
 }
 

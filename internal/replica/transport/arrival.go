@@ -15,9 +15,13 @@ type arrival struct {
 	// writer holds a token while a goroutine writes the blob.
 	writer chan struct{}
 	// done is closed when a write has succeeded.
-	done      chan struct{}
-	markDone  func()
-	userCount int // guarded by Transport.mutex
+	done     chan struct{}
+	markDone func()
+
+	// These are guarded by Transport.mutex.
+	userCount int
+	// content is set on the origin, which serves the blob from memory while its own disk is busy.
+	content []byte
 }
 
 // joinArrival pins the blob and returns its arrival. The caller must call leave.
@@ -41,9 +45,18 @@ func (t *Transport) joinArrival(name digest.Digest) (joined *arrival, leave func
 	}
 }
 
+func (t *Transport) findBufferedContent(name digest.Digest) []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if found := t.arrivals[name]; found != nil {
+		return found.content
+	}
+	return nil
+}
+
 // claimBlob makes the caller the only writer of a blob, who must then call release. It returns nil if the
-// blob is present or has a writer.
-func (t *Transport) claimBlob(name digest.Digest) (release func()) {
+// blob is present or has a writer. content is nil unless the caller has it in memory.
+func (t *Transport) claimBlob(name digest.Digest, content []byte) (release func()) {
 	joined, leave := t.joinArrival(name)
 	select {
 	case joined.writer <- struct{}{}:
@@ -62,6 +75,9 @@ func (t *Transport) claimBlob(name digest.Digest) (release func()) {
 		release()
 		return nil
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	joined.content = content
 	return release
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -108,7 +109,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, name dig
 	if response.StatusCode == http.StatusAccepted {
 		return errInFlight
 	}
-	release := t.claimBlob(name)
+	release := t.claimBlob(name, nil)
 	if release == nil {
 		return errInFlight
 	}
@@ -126,6 +127,10 @@ func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request,
 		writer.WriteHeader(http.StatusAccepted)
 		return nil
 	}
+	if content := t.findBufferedContent(name); content != nil {
+		t.sendContent(writer, bytes.NewReader(content), int64(len(content)))
+		return nil
+	}
 	file, err := t.config.Store.OpenFile(name)
 	if errors.Is(err, blob.ErrCorrupt) {
 		t.workers.Go(func() {
@@ -139,11 +144,15 @@ func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request,
 		return err
 	}
 	defer file.Close()
-	writer.Header().Set("Content-Length", strconv.FormatInt(t.config.Store.GetSize(name), 10))
-	if _, err := io.Copy(responseStream{t.lifetime, writer}, file); err != nil {
-		t.config.Logger.Debug("sending a blob failed", "peer", from, "error", err)
-	}
+	t.sendContent(writer, file, t.config.Store.GetSize(name))
 	return nil
+}
+
+func (t *Transport) sendContent(writer http.ResponseWriter, content io.Reader, size int64) {
+	writer.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	if _, err := io.CopyN(responseStream{t.lifetime, writer}, content, size); err != nil {
+		t.config.Logger.Debug("sending a blob failed", "error", err)
+	}
 }
 
 // OfferBlobs asks the peers to fetch those of the local blobs that they lack, and waits for a majority.

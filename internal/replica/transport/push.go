@@ -111,7 +111,7 @@ func (t *Transport) DistributeBlob(ctx context.Context, name digest.Digest, cont
 	for _, target := range t.listReachablePeers() {
 		target.pushes.addBlob(pushedBlob{name: name, content: content})
 	}
-	release := t.claimBlob(name)
+	release := t.claimBlob(name, content)
 	go func() {
 		defer t.workers.Done()
 		defer t.localWriteBytes.Release(weight)
@@ -186,7 +186,7 @@ func (t *Transport) servePush(writer http.ResponseWriter, request *http.Request,
 }
 
 func (t *Transport) receivePushedBlob(name digest.Digest, content io.Reader, commits *errgroup.Group) error {
-	release := t.claimBlob(name)
+	release := t.claimBlob(name, nil)
 	if release == nil {
 		_, err := io.Copy(io.Discard, content)
 		return err

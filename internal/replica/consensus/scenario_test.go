@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sparsemerge/internal/digest"
+)
+
+const scenarioTimeout = 20 * time.Second
+
+// startCluster returns once every replica has applied a first command.
+func (s *simulator) startCluster(t *testing.T) (leader *simulatedReplica, followers []*simulatedReplica) {
+	s.startAll()
+	s.runFor(5 * time.Second)
+	s.requireCommit(t, s.replicas[0])
+	s.runFor(time.Second)
+	leader = s.findLeader()
+	return leader, slices.DeleteFunc(slices.Clone(s.replicas), func(replica *simulatedReplica) bool { return replica == leader })
+}
+
+func (s *simulator) requireCommit(t *testing.T, origin *simulatedReplica) {
+	t.Helper()
+	require.True(t, s.retryRequest(scenarioTimeout, origin, s.submitCommand), s.describeReplicas())
+}
+
+func isAppend(message Message) bool { return message.Raft.GetType() == raftpb.MsgApp }
+
+// With one probe round, a replica can miss an entry that it acknowledged and that is committed afterwards.
+func TestSecondProbeRoundFindsEntryCommittedDuringFirst(t *testing.T) {
+	for _, weakened := range []weakening{"", withoutSecondRound} {
+		s := newSimulator(1, 3)
+		leader, followers := s.startCluster(t)
+		damaged, origin := followers[0], followers[1]
+		s.weakening = weakened
+		found := catchViolation(func() {
+			// The leader sends an entry that it has not synced. Only one follower receives and acknowledges it.
+			leader.diskLatency, leader.disk.blobs[getCommandBlob(s.lastRequestID+1)] = time.Minute, true
+			s.isDropped = func(message Message) bool { return isAppend(message) && message.To == origin.id }
+			isAcknowledged := false
+			s.submitCommand(origin, func(err error) { isAcknowledged = err == nil })
+			s.runFor(100 * time.Millisecond)
+			// That follower loses its disk. The other one reports its position, then completes the commit.
+			damaged.replaceDisk(newSimulatedDisk())
+			damaged.start()
+			s.runFor(20 * time.Millisecond)
+			s.isDropped = func(message Message) bool { return message.Probe != nil }
+			require.True(t, s.runUntil(time.Second, func() bool { return isAcknowledged }))
+			// The leader restarts without the entry, and reports.
+			leader.crash(false)
+			leader.diskLatency, s.isDropped = time.Millisecond, nil
+			s.setIsolation(origin.id, true)
+			leader.start()
+			s.retryRequest(5*time.Second, leader, s.submitCommand)
+			s.setIsolation(origin.id, false)
+			s.requireCommit(t, damaged)
+		})
+		require.Equal(t, weakened != "", found != nil && found.isDataLoss, "%+v", found)
+		require.Equal(t, weakened != "", found != nil, "%+v", found)
+	}
+}
+
+// A majority that waits for an uncommitted entry must not wait for ever once its only holder has lost it.
+func TestRecoveryDoesNotWaitForLostUncommittedEntry(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	s.isDropped = func(message Message) bool { return message.Raft != nil }
+	s.submitCommand(leader, func(error) {})
+	s.runFor(100 * time.Millisecond)
+	for _, follower := range followers {
+		follower.crash(false)
+		follower.marker = nil
+		follower.start()
+	}
+	s.runFor(time.Second)
+	require.Equal(t, leader.core.config.Disk.getPosition(), followers[0].core.recovery.floor.position)
+	leader.replaceDisk(newSimulatedDisk())
+	leader.start()
+	s.isDropped = nil
+	s.requireCommit(t, leader)
+}
+
+// A process that is killed between an fsync and the marker update restarts without the other voters.
+func TestLogAheadOfMarkerNeedsNoRecovery(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	followers[1].crash(false)
+	s.submitCommand(leader, func(error) {})
+	require.True(t, s.runUntil(time.Second, func() bool { return followers[0].currentWrite != nil }))
+	followers[0].crash(true)
+	require.NotEqual(t, *followers[0].marker, followers[0].disk.replayWrites().Stamp)
+	followers[0].start()
+	s.requireCommit(t, followers[0])
+}
+
+// A copy of the disk from before an earlier recovery is old, whatever its sequence number.
+func TestCopyFromEarlierEpochNeedsRecovery(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	for range 20 {
+		s.requireCommit(t, leader)
+	}
+	damaged := followers[0]
+	oldCopy := damaged.disk.clone()
+	damaged.replaceDisk(newSimulatedDisk())
+	damaged.start()
+	require.True(t, s.retryRequest(scenarioTimeout, damaged, s.submitRead))
+	s.runFor(time.Second)
+	require.Greater(t, oldCopy.replayWrites().Stamp.Sequence, damaged.marker.Sequence)
+	damaged.replaceDisk(oldCopy)
+	damaged.start()
+	require.True(t, damaged.core.GetStatus().Recovering)
+}
+
+// The times are virtual. The limit leaves 1 s of the product's 3 s to the client and the coordinator.
+func TestFailoverTime(t *testing.T) {
+	faults := map[string]func(s *simulator, leader *simulatedReplica){
+		"silent leader": func(_ *simulator, leader *simulatedReplica) { leader.pause(time.Hour) },
+		"killed leader": func(s *simulator, leader *simulatedReplica) {
+			leader.crash(false)
+			s.closeConnections(leader.id)
+		},
+	}
+	for name, injectFault := range faults {
+		for _, latency := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, ", round trip ", 2*latency), func(t *testing.T) {
+				var pauses []time.Duration
+				for seed := range uint64(60) {
+					s := newSimulator(seed, 3+2*int(seed%2))
+					s.latency = latency
+					leader, followers := s.startCluster(t)
+					for _, origin := range s.replicas {
+						s.submitCommand(origin, func(error) {})
+					}
+					s.runFor(s.drawDuration(4*latency + 20*time.Millisecond))
+					injectFault(s, leader)
+					start := s.now
+					s.requireCommit(t, followers[s.random.IntN(len(followers))])
+					pauses = append(pauses, s.now-start)
+				}
+				slices.Sort(pauses)
+				t.Logf("median %v, maximum %v", pauses[len(pauses)/2], slices.Max(pauses))
+				require.Less(t, slices.Max(pauses), 2*time.Second)
+			})
+		}
+	}
+}
+
+func TestStallsAndSlowDisksCauseNoElection(t *testing.T) {
+	s := newSimulator(1, 3)
+	s.latency = 40 * time.Millisecond
+	s.startCluster(t)
+	term := s.getLastTerm()
+	for _, replica := range s.replicas {
+		replica.diskLatency = 2 * time.Second
+	}
+	for range 300 {
+		replica := s.replicas[s.random.IntN(len(s.replicas))]
+		s.submitCommand(replica, func(err error) { require.NoError(t, err) })
+		replica.pause(s.drawDuration(700 * time.Millisecond))
+		s.runFor(time.Second)
+	}
+	require.Equal(t, term, s.getLastTerm())
+}
+
+func TestSlowDiskDoesNotSlowMajority(t *testing.T) {
+	s := newSimulator(1, 3)
+	slow, _ := s.startCluster(t)
+	slow.diskLatency = 500 * time.Millisecond
+	for range 2 * latencySampleCount {
+		s.requireCommit(t, slow)
+	}
+	require.NotEqual(t, slow.id, s.findLeader().id)
+	for _, origin := range s.replicas {
+		start := s.now
+		s.requireCommit(t, origin)
+		require.Less(t, s.now-start, 50*time.Millisecond)
+	}
+}
+
+func TestFullDiskStopsOnlyItsReplica(t *testing.T) {
+	s := newSimulator(1, 3)
+	full, followers := s.startCluster(t)
+	full.isDiskFull, full.disk.blobs[getCommandBlob(s.lastRequestID+1)] = true, true
+	for range 30 {
+		s.requireCommit(t, full)
+	}
+	require.NotEmpty(t, full.core.GetStatus().DiskError)
+
+	followers[0].isDiskFull = true
+	require.False(t, s.retryRequest(5*time.Second, followers[1], s.submitCommand))
+	full.isDiskFull = false
+	s.requireCommit(t, full)
+	require.True(t, s.retryRequest(scenarioTimeout, full, s.submitRead))
+}
+
+// No follower can append an entry whose only blob is corrupt, so its leader must give way.
+func TestLeaderWithLostUncommittedBlobStepsDown(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	s.isDropped = isAppend
+	s.submitCommand(leader, func(err error) { require.Error(t, err) })
+	lostCommand := s.lastRequestID
+	s.runFor(100 * time.Millisecond)
+	s.corruptBlobs = map[digest.Digest]bool{getCommandBlob(lostCommand): true}
+	for _, replica := range s.replicas {
+		delete(replica.disk.blobs, getCommandBlob(lostCommand))
+	}
+	s.isDropped = nil
+	s.requireCommit(t, followers[0])
+	require.NotContains(t, s.history, lostCommand)
+}

@@ -1,0 +1,308 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/digest"
+)
+
+const (
+	retainedBlobCount           = 8
+	simulatedSnapshotEntryCount = 12
+)
+
+func encodeNumber(number uint64) []byte { return binary.LittleEndian.AppendUint64(nil, number) }
+func decodeNumber(data []byte) uint64   { return binary.LittleEndian.Uint64(data) }
+
+func getCommandBlob(command uint64) (name digest.Digest) {
+	copy(name[:], encodeNumber(command))
+	return name
+}
+
+// historyMachine records its commands and retains the blobs of the latest ones.
+type historyMachine struct {
+	replica  *simulatedReplica
+	commands []uint64
+}
+
+func (m *historyMachine) Apply(command []byte) []byte {
+	position := len(m.commands)
+	m.commands = append(m.commands, decodeNumber(command))
+	m.replica.simulator.observeApply(m.replica.id, position, m.commands[position])
+	return encodeNumber(uint64(position))
+}
+
+func (m *historyMachine) Snapshot() (data []byte, blobs []digest.Digest, err error) {
+	for _, command := range m.commands[max(0, len(m.commands)-retainedBlobCount):] {
+		blobs = append(blobs, getCommandBlob(command))
+	}
+	data, err = binary.Append(nil, binary.LittleEndian, m.commands)
+	return data, blobs, err
+}
+
+func (m *historyMachine) Restore(data []byte) error {
+	m.commands = nil
+	for command := range slices.Chunk(data, 8) {
+		m.Apply(command)
+	}
+	return nil
+}
+
+// simulatedDisk holds only what has been synced.
+type simulatedDisk struct {
+	writes []*Write
+	blobs  map[digest.Digest]bool
+}
+
+func newSimulatedDisk() simulatedDisk {
+	return simulatedDisk{blobs: map[digest.Digest]bool{}}
+}
+
+func (d simulatedDisk) clone() simulatedDisk {
+	return simulatedDisk{writes: slices.Clone(d.writes), blobs: maps.Clone(d.blobs)}
+}
+
+func (d *simulatedDisk) appendWrite(write *Write) {
+	if write.Snapshot != nil {
+		d.writes = nil
+	}
+	d.writes = append(d.writes, write)
+}
+
+func (d simulatedDisk) replayWrites() *Disk {
+	disk := NewDisk()
+	for _, write := range d.writes {
+		checkInvariant(disk.Apply(write))
+	}
+	return disk
+}
+
+// simulatedReplica is the driver of one Core.
+type simulatedReplica struct {
+	simulator *simulator
+	id        uint64
+
+	disk         simulatedDisk
+	marker       *Stamp
+	diskLatency  time.Duration
+	isDiskFull   bool
+	damageCount  int
+	isDamaged    bool // from the loss of the disk until the end of the recovery
+	pausedUntil  time.Duration
+	pausedEvents []func()
+
+	// These are lost in a crash. core is nil while the replica is down.
+	core      *Core
+	machine   *historyMachine
+	pinCounts map[digest.Digest]int
+	callbacks map[uint64]func(Result)
+	// bufferedBlobs are submitted here and in memory until their write ends.
+	bufferedBlobs map[digest.Digest]bool
+	currentWrite  *Write
+	taskDeadline  time.Duration
+}
+
+func (s *simulator) addReplica() *simulatedReplica {
+	replica := &simulatedReplica{simulator: s, id: uint64(len(s.replicas) + 1), disk: newSimulatedDisk(), diskLatency: 4 * time.Millisecond}
+	s.replicas = append(s.replicas, replica)
+	return replica
+}
+
+func (r *simulatedReplica) Has(name digest.Digest) bool { return r.disk.blobs[name] }
+func (r *simulatedReplica) GetSize(digest.Digest) int64 { return 1 }
+
+func (r *simulatedReplica) Pin(names ...digest.Digest) func() {
+	for _, name := range names {
+		r.pinCounts[name]++
+	}
+	return func() {
+		for _, name := range names {
+			r.pinCounts[name]--
+		}
+		names = nil
+	}
+}
+
+func (r *simulatedReplica) start() {
+	if r.core != nil {
+		return
+	}
+	s, disk, marker := r.simulator, r.disk.replayWrites(), r.marker
+	if s.weakening == withoutRecovery && r.isDamaged {
+		marker = &disk.Stamp
+	}
+	r.machine, r.pinCounts, r.callbacks = &historyMachine{replica: r}, map[digest.Digest]int{}, map[uint64]func(Result){}
+	r.bufferedBlobs = map[digest.Digest]bool{}
+	core, err := New(Config{
+		ID: r.id, Peers: s.peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
+		SnapshotEntryCount: simulatedSnapshotEntryCount, SnapshotBlobBytes: 1 << 30,
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
+	})
+	checkInvariant(err)
+	if s.weakening == withoutSecondRound && core.recovery != nil {
+		core.recovery.survey.roundIndex = probeRoundCount - 1
+	}
+	r.core = core
+	r.process(func() {})
+	r.scheduleWhileRunning(s.drawDuration(TickInterval), r.tick)
+}
+
+func (r *simulatedReplica) tick() {
+	r.core.Tick()
+	if r.core.tickCount%10 == 0 {
+		r.collectGarbage()
+	}
+	r.scheduleWhileRunning(TickInterval, r.tick)
+}
+
+// crash ends the process. The write in progress reaches the disk if keepsWrite is true; the marker does not.
+func (r *simulatedReplica) crash(keepsWrite bool) {
+	if r.currentWrite != nil && keepsWrite && !r.isDiskFull {
+		r.disk.appendWrite(r.currentWrite)
+	}
+	r.core, r.currentWrite, r.pausedEvents, r.pausedUntil = nil, nil, nil, 0
+}
+
+func (r *simulatedReplica) replaceDisk(disk simulatedDisk) {
+	r.crash(false)
+	r.disk, r.isDamaged = disk, true
+	r.damageCount++
+}
+
+// pause defers every event of the replica, as SIGSTOP does.
+func (r *simulatedReplica) pause(duration time.Duration) {
+	r.pausedUntil = max(r.pausedUntil, r.simulator.now+duration)
+	r.simulator.scheduleEvent(duration, func() { r.process(func() {}) })
+}
+
+// scheduleWhileRunning processes an event later, unless the process has crashed by then.
+func (r *simulatedReplica) scheduleWhileRunning(delay time.Duration, run func()) {
+	core := r.core
+	r.simulator.scheduleEvent(delay, func() {
+		if r.core == core {
+			r.process(run)
+		}
+	})
+}
+
+// process is one iteration of the event loop.
+func (r *simulatedReplica) process(run func()) {
+	s := r.simulator
+	if r.core == nil {
+		return
+	}
+	if r.pausedEvents = append(r.pausedEvents, run); s.now < r.pausedUntil {
+		return
+	}
+	for _, deferred := range r.pausedEvents {
+		deferred()
+	}
+	r.pausedEvents = r.pausedEvents[:0]
+	output := r.core.Flush()
+	if r.core.IsLeader() {
+		s.observeLeader(r.id, r.core.term)
+	}
+	r.isDamaged = r.isDamaged && r.core.recovery != nil
+	for _, message := range output.Messages {
+		s.sendMessage(message)
+	}
+	if output.Write != nil {
+		r.startWrite(output.Write)
+	}
+	for _, task := range output.Tasks {
+		r.taskDeadline = max(r.taskDeadline, s.now) + s.drawDuration(r.diskLatency/2)
+		r.scheduleWhileRunning(r.taskDeadline-s.now, func() {
+			checkInvariant(task.Run(r.machine))
+			r.core.CompleteTask(task)
+		})
+	}
+	for _, fetch := range output.Fetches {
+		r.scheduleWhileRunning(s.latency+r.diskLatency, func() { r.fetchBlob(fetch.Digest) })
+	}
+	for _, result := range output.Results {
+		r.callbacks[result.RequestID](result)
+		delete(r.callbacks, result.RequestID)
+	}
+}
+
+func (r *simulatedReplica) drawDiskLatency() time.Duration {
+	return r.diskLatency/2 + r.simulator.drawDuration(r.diskLatency/2)
+}
+
+func (r *simulatedReplica) startWrite(write *Write) {
+	r.checkBlobs(write, "is writing")
+	if r.currentWrite = write; !write.Recovered {
+		r.marker = nil
+	}
+	latency := r.drawDiskLatency()
+	r.scheduleWhileRunning(latency, func() {
+		if r.currentWrite = nil; r.isDiskFull {
+			r.core.CompleteWrite(latency, ErrDiskFailed)
+			return
+		}
+		if r.disk.appendWrite(write); write.Recovered {
+			r.marker = new(write.Stamp)
+		}
+		r.core.CompleteWrite(latency, nil)
+	})
+}
+
+// checkBlobs checks that a replica stores an entry or a snapshot only together with its blobs.
+func (r *simulatedReplica) checkBlobs(write *Write, action string) {
+	names := listEntryBlobs(write.Entries)
+	if write.Snapshot != nil {
+		content, err := decodeSnapshot(write.Snapshot)
+		checkInvariant(err)
+		names = append(names, content.Blobs...)
+	}
+	for _, name := range names {
+		if !r.Has(name) && !r.simulator.corruptBlobs[name] {
+			r.simulator.reportViolation(false, "replica %d %s a reference to the missing blob %d", r.id, action, decodeNumber(name[:]))
+		}
+	}
+}
+
+// collectGarbage has no grace period, which safety must not depend on.
+func (r *simulatedReplica) collectGarbage() {
+	previousCount := len(r.disk.blobs)
+	maps.DeleteFunc(r.disk.blobs, func(name digest.Digest, _ bool) bool { return r.pinCounts[name] == 0 })
+	if len(r.disk.blobs) < previousCount && len(r.disk.writes) > 0 {
+		r.checkBlobs(&Write{Snapshot: r.disk.writes[0].Snapshot, Entries: r.disk.replayWrites().listEntriesAfter(0)}, "has on its disk")
+	}
+}
+
+func (r *simulatedReplica) storeBlob(name digest.Digest, onResult func(error)) {
+	r.scheduleWhileRunning(r.drawDiskLatency(), func() {
+		if r.isDiskFull {
+			onResult(ErrDiskFailed)
+			return
+		}
+		r.disk.blobs[name] = true
+		onResult(nil)
+	})
+}
+
+func (r *simulatedReplica) fetchBlob(name digest.Digest) {
+	s, core := r.simulator, r.core
+	if r.Has(name) {
+		core.CompleteFetch(name, nil)
+		return
+	}
+	for _, source := range s.replicas {
+		switch {
+		case source.core == nil || s.blockedLinks[link{source.id, r.id}] || s.blockedLinks[link{r.id, source.id}]:
+		case source.Has(name) || source.bufferedBlobs[name]:
+			r.scheduleWhileRunning(2*s.latency, func() { r.storeBlob(name, func(err error) { core.CompleteFetch(name, err) }) })
+			return
+		case source != r:
+			source.scheduleWhileRunning(s.latency, func() { source.core.ReportLostBlob(name, errors.New("blob not found")) })
+		}
+	}
+	r.scheduleWhileRunning(100*time.Millisecond, func() { core.CompleteFetch(name, errors.New("no reachable replica has the blob")) })
+}
