@@ -19,5 +19,10 @@ header. On a first miss it is capped at three times the 80th percentile, which a
 awaited only when its count of consecutive misses is a power of two: an offline member delays 1, 2, 4, 8 … rounds after
 it left, and a slow member that returns is still noticed without a liveness signal in the replicated state.
 
-**What it does not stop.** A member that claims a long cycle and misses twice holds one round in three for up to four
-fifths of the deadline. It cannot be told from a member on a very slow link; the operator can suspend it.
+**A wrong guess.** The first version trusted a member's own cycle time after its second miss, on the grounds that this
+could hold only one round in three. Three members that take turns hold every round for four fifths of the deadline:
+480 s instead of about 90 s. Letting the cap grow with the count of misses only raises the number of members needed.
+The cap is now flat and physical: training is bounded by `training_seconds`, and the transfer by the delta's size over
+`slowest_link_mbit`, so no supported member needs more than their sum. The hold ends at 1.5 times that, plus 2 s.
+
+**What it does not stop.** Members that are slow on purpose can still stretch every round to that cap.

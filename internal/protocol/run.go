@@ -83,6 +83,8 @@ type RunSettings struct {
 	TrainingSeconds float64 `json:"training_seconds" toml:"training_seconds"`
 	// LocalSteps ends local training before TrainingSeconds; 0 means no step limit.
 	LocalSteps int `json:"local_steps" toml:"local_steps"`
+	// SlowestLinkMbit is the slowest link, in Mbit/s, for which a round waits when its member missed the last one.
+	SlowestLinkMbit float64 `json:"slowest_link_mbit" toml:"slowest_link_mbit"`
 	// WeightCap caps the contract count that becomes a member's weight.
 	WeightCap uint32 `json:"weight_cap" toml:"weight_cap"`
 
@@ -98,7 +100,7 @@ type RunSettings struct {
 // GetDefaultRunSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
-		Rounds: 60, QuorumPercent: 60, MinimumMembers: 1, DeadlineSeconds: 600, TrainingSeconds: 60, WeightCap: 2_000_000,
+		Rounds: 60, QuorumPercent: 60, MinimumMembers: 1, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
 		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: recipe.GetDefaultSettings(),
 	}
 }
@@ -117,6 +119,7 @@ func (s RunSettings) Validate() error {
 		{"deadline_seconds", s.DeadlineSeconds, 0.1, maximumDeadlineSeconds},
 		{"training_seconds", s.TrainingSeconds, 0, s.DeadlineSeconds},
 		{"local_steps", float64(s.LocalSteps), 0, 1e9},
+		{"slowest_link_mbit", s.SlowestLinkMbit, 0.01, 1e6},
 		{"weight_cap", float64(s.WeightCap), 1, 1e9},
 		{"checkpoint_interval", float64(s.CheckpointInterval), 1, 1e6},
 		{"version_retention", float64(s.VersionRetention), 2, 1e6},

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"sparsemerge/internal/recipe"
 )
 
 // Hold is the advisory submission order of a round: members who were saved in the previous round wait until the
@@ -15,8 +17,7 @@ type Hold struct {
 
 // planHold awaits the members whose count of consecutively missed rounds is a power of two, so that an offline member
 // delays ever fewer rounds while a returning one is still noticed.
-func (r *Run) planHold(roster map[uint32]uint32, elapsed time.Duration) Hold {
-	limit := r.GetDeadline() * 4 / 5 // The held members need the remainder to upload.
+func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.Duration) Hold {
 	getCycle := func(participant Participant) time.Duration {
 		return convertSeconds(min(float64(participant.Statistics.CycleSeconds), r.Settings.DeadlineSeconds))
 	}
@@ -32,7 +33,10 @@ func (r *Run) planHold(roster map[uint32]uint32, elapsed time.Duration) Hold {
 	}
 	slices.Sort(cycles)
 	// A hostile tenth of the members cannot raise the 80th percentile above an honest member's cycle.
-	typical := 3*cycles[(len(cycles)-1)*4/5] + 2*time.Second
+	percentile := cycles[(len(cycles)-1)*4/5]
+	typical := 3*percentile + 2*time.Second
+	// No claim extends the hold beyond what the slowest supported member needs, and the held members need time to upload.
+	limit := min(elapsed+max(percentile, r.getSlowestCycle(plan))*3/2+2*time.Second, r.GetDeadline()*4/5)
 	for member := range roster {
 		participant := r.Participants[member]
 		if bits.OnesCount(uint(participant.MissedStreak)) != 1 {
@@ -49,6 +53,13 @@ func (r *Run) planHold(roster map[uint32]uint32, elapsed time.Duration) Hold {
 		hold.Until = max(hold.Until, min(elapsed+allowance, limit))
 	}
 	return hold
+}
+
+// getSlowestCycle returns the time to download the newest version, train and upload on the slowest supported link.
+func (r *Run) getSlowestCycle(plan recipe.Plan) time.Duration {
+	const bytesPerMegabit = 125_000
+	transferSeconds := float64(r.Retained.Deltas[r.GetVersion()].Size+int64(plan.ByteLimit)) / bytesPerMegabit / r.Settings.SlowestLinkMbit
+	return convertSeconds(r.Settings.TrainingSeconds) + convertSeconds(transferSeconds)
 }
 
 // IsHeld reports whether member should wait, until Hold.Until at the latest, before it uploads.

@@ -84,7 +84,7 @@ func (r *Run) openRound(roster map[uint32]uint32, plan recipe.Plan, elapsed time
 			RosterCount: len(roster), QuorumCount: (len(roster)*r.Settings.QuorumPercent + 99) / 100, Plan: plan,
 			DeadlineSeconds: r.Settings.DeadlineSeconds, TrainingSeconds: r.Settings.TrainingSeconds, LocalSteps: r.Settings.LocalSteps,
 		},
-		Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed, Hold: r.planHold(roster, elapsed),
+		Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed, Hold: r.planHold(roster, plan, elapsed),
 	}
 }
 
