@@ -68,18 +68,19 @@ func listAuditCells(record operator.AuditRecord) []string {
 func printAuditLine(output io.Writer, record operator.AuditRecord) error {
 	const unnamedColumnCount = 3
 	cells := listAuditCells(record)
-	line := fmt.Sprintf("%6s  %s  %-18s", cells[0], cells[1], cells[2])
+	var line strings.Builder
+	fmt.Fprintf(&line, "%6s  %s  %-18s", cells[0], cells[1], cells[2])
 	for index := unnamedColumnCount; index < len(cells); index++ {
 		switch name, cell := auditColumns[index], cells[index]; {
 		case cell == "":
 		case name == "run":
-			line += fmt.Sprintf(" run=%.8s", cell)
+			fmt.Fprintf(&line, " run=%.8s", cell)
 		case name == "member_name" || name == "detail":
-			line += fmt.Sprintf(" %s=%q", name, cell)
+			fmt.Fprintf(&line, " %s=%q", name, cell)
 		default:
-			line += fmt.Sprintf(" %s=%s", name, cell)
+			fmt.Fprintf(&line, " %s=%s", name, cell)
 		}
 	}
-	_, err := fmt.Fprintln(output, line)
+	_, err := fmt.Fprintln(output, line.String())
 	return err
 }

@@ -25,6 +25,7 @@ func printResult(command *cobra.Command, result any, printText func(output io.Wr
 	if isJSONOutput(command) {
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
 		return encoder.Encode(result)
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)

@@ -100,7 +100,7 @@ func TestPageShowsARunOf400Members(t *testing.T) {
 	const names = "#members td:first-child"
 	require.Len(t, p.listTexts(names), 400)
 	require.Equal(t, []string{"Firm 041", "Firm 214"}, p.listTexts(names)[:2], "the least included members come first")
-	require.Equal(t, []string{"40 min 0 s ago", "40 min 0 s ago"}, p.listTexts("#members .highlight"))
+	require.Equal(t, []string{"40 min ago", "40 min ago"}, p.listTexts("#members .highlight"))
 	nameHeader := chromedp.CSS("#members th:first-child button")
 	require.NoError(t, chromedp.Do(p.ctx, chromedp.Click(nameHeader), chromedp.Click(nameHeader)))
 	require.Equal(t, "Firm 400", p.listTexts(names)[0])

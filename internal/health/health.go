@@ -86,6 +86,8 @@ func (r *Report) CheckAggregatorPresence(address string) {
 
 func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64) {
 	switch {
+	case replica.Error != "" && !r.HasQuorum: // A replacement needs a quorum.
+		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; start it", replica.ID, replica.Address)
 	case replica.Error != "":
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"coordinator %d at %s does not answer; start it or, if it is lost for good, run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`",

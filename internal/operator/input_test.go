@@ -26,6 +26,7 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 		"tabs":                 "\tcontracts\tname\n\t120\u202f000\tMüller, Roth & Co\n\t2 000 000\tIto\n",
 		"title and empty rows": "The \"A\" list, 2027\n\nname,city,contracts\n\n\"Müller, Roth & Co\",Bonn,120000.0\n,,\nIto,,2000000\n",
 		"spaces and NFD":       " NAME , contract_count \n \"Mu\u0308ller,\u00a0Roth\n& Co\", 120000 \nIto ,2'000'000\n",
+		"R and old macOS":      "\"\",\"name\",\"contracts\"\r\"1\",\"Müller, Roth & Co\",1.2e+05\r\"2\",\"Ito\",2e+06\r",
 		"repeated header":      "name,contracts\n\"Müller, Roth & Co\",120000\nname,contracts\nIto,2000000\n",
 	} {
 		actual, err := ReadInvitees(writeTestFile(t, content))
@@ -43,7 +44,7 @@ func TestAmbiguousInviteesAreRefused(t *testing.T) {
 		"name,contracts\nA,120,000":          "line 2 has 3 cells",
 		"name,contracts\nA,120.000":          "thousands or decimals",
 		"name;contracts\nA;120,000":          "thousands or decimals",
-		"name,contracts\nA,1.2E+05":          "not a whole number",
+		"name,contracts\nA,1.25E+01":         "not a whole number",
 		"name,contracts\nA,-5":               "not a whole number",
 		"name,contracts\nA,0":                "expected 1 to",
 		"name,contracts\nA,5000000000":       "expected 1 to",

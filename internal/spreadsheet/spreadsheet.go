@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -35,6 +36,7 @@ func ReadTable(content []byte, columns ...[]string) (Table, error) {
 	if !utf8.Valid(content) {
 		return Table{}, errors.New(`the file is not UTF-8 text; save it as "CSV UTF-8"`)
 	}
+	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	for _, delimiter := range delimiters {
 		reader := csv.NewReader(bytes.NewReader(content))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
@@ -117,12 +119,20 @@ func isBlank(cells []string) bool {
 	return strings.TrimSpace(strings.Join(cells, "")) == ""
 }
 
-// countPattern matches digits, optionally grouped in thousands, with an optional fraction of one or two zeros.
-var countPattern = regexp.MustCompile(`^\+?(\d+|\d{1,3}(?:[,.'’\p{Zs}]\d{3})+)([.,]00?)?$`)
+var (
+	// countPattern matches digits, optionally grouped in thousands, with an optional fraction of one or two zeros.
+	countPattern    = regexp.MustCompile(`^\+?(\d+|\d{1,3}(?:[,.'’\p{Zs}]\d{3})+)([.,]00?)?$`)
+	exponentPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+?\d\d?$`)
+)
 
-// ParseCount parses a positive integer such as 120000, 120,000 or 120 000. A lone separator that is the decimal mark
-// in files with the given delimiter (the comma if it is a semicolon, otherwise the period) is refused as ambiguous.
+// ParseCount parses a positive integer such as 120000, 120,000, 120 000 or 1.2e5. A lone separator that is the decimal
+// mark in files with the given delimiter (the comma if it is a semicolon, otherwise the period) is refused as ambiguous.
 func ParseCount(text string, delimiter rune) (uint32, error) {
+	if exponentPattern.MatchString(text) {
+		if value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil && value == math.Trunc(value) {
+			text = strconv.FormatFloat(value, 'f', 0, 64)
+		}
+	}
 	match := countPattern.FindStringSubmatch(text)
 	if match == nil {
 		return 0, fmt.Errorf("count %q is not a whole number such as 120000", text)
@@ -137,7 +147,7 @@ func ParseCount(text string, delimiter rune) (uint32, error) {
 	digits := strings.Join(strings.FieldsFunc(match[1], func(character rune) bool { return !unicode.IsDigit(character) }), "")
 	count, err := strconv.ParseUint(digits, 10, 32)
 	if err != nil || count == 0 {
-		return 0, fmt.Errorf("count is %q, expected 1 to %d", text, ^uint32(0))
+		return 0, fmt.Errorf("count is %q, expected 1 to %d", text, uint32(math.MaxUint32))
 	}
 	return uint32(count), nil
 }

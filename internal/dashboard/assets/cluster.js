@@ -26,13 +26,13 @@ export function renderReplicas(replicas) {
   const healthyCount = replicas.filter((replica) => !replica.error && !replica.disk_error && !replica.recovering).length;
   const commitIndex = Math.max(0, ...replicas.map((replica) => replica.commit_index));
   const term = Math.max(0, ...replicas.map((replica) => replica.term));
-  const header = createElement("tr", {}, ["Id", "Address", "Role", "Entries behind"].map((title) => createElement("th", { scope: "col" }, title)));
+  const header = createElement("tr", {}, ["Id", "Address", "Role", "Lag"].map((title) => createElement("th", { scope: "col" }, title)));
   const rows = replicas.map((replica) => createElement(
     "tr", {},
     createElement("td", {}, replica.id),
     createElement("td", { class: "text", title: replica.error ?? replica.address }, replica.address),
     createElement("td", {}, createReplicaBadge(replica)),
-    createElement("td", { class: "number" }, replica.error ? "–" : formatCount(commitIndex - replica.applied_index)),
+    createElement("td", { class: "number", title: "Committed log entries not yet applied" }, replica.error ? "–" : formatCount(commitIndex - replica.applied_index)),
   ));
   const heading = createHeading("Coordinators", `${healthyCount} of ${replicas.length} healthy, term ${term}`);
   replaceContent("replicas", heading, createElement("table", {}, header, rows));
@@ -61,6 +61,6 @@ export function renderShards(aggregators, entryCounts) {
 export function renderRefusals(refusals, staleCount) {
   const entries = Object.entries(refusals).sort((left, right) => right[1] - left[1]);
   const meters = entries.map(([code, count]) => createMeter(code.replaceAll("_", " "), formatCount(count), createBar("warning", count / entries[0][1])));
-  const detail = `${formatCount(sumValues(Object.values(refusals)))} in total; ${formatCount(staleCount)} late updates are not counted`;
+  const detail = `${formatCount(sumValues(Object.values(refusals)))} in total, besides ${formatCount(staleCount)} stale updates`;
   replaceContent("refusals", createHeading("Refusals", detail), entries.length ? meters : createPlaceholder("Nothing has been refused."));
 }

@@ -64,7 +64,8 @@ export function formatBytes(byteCount) {
 export function formatSeconds(seconds) {
   const total = Math.max(0, Math.round(seconds));
   if (total < 60) return `${total} s`;
-  if (total < 3600) return `${Math.floor(total / 60)} min ${total % 60} s`;
+  if (total < 600) return `${Math.floor(total / 60)} min ${total % 60} s`;
+  if (total < 3600) return `${Math.floor(total / 60)} min`;
   if (total < 86400) return `${Math.floor(total / 3600)} h ${Math.floor((total % 3600) / 60)} min`;
   return `${Math.floor(total / 86400)} d ${Math.floor((total % 86400) / 3600)} h`;
 }

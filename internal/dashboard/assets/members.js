@@ -5,7 +5,7 @@ import { createBadge, createBar, createElement, formatCount, formatPercent, form
 const maximumRowCount = 1000;
 // Every live member is saved at least every third round, so a lower inclusion needs attention.
 const minimumInclusion = 1 / 3;
-const stateTones = { active: "good", invited: "neutral", suspended: "warning", revoked: "critical" };
+const stateTones = { active: "good", invited: "neutral", suspended: "critical", revoked: "neutral" };
 
 const getInclusion = (member) => (member.eligible_count ? member.saved_count / member.eligible_count : Infinity);
 const getContactSeconds = (member) => member.last_contact_seconds ?? Infinity;
