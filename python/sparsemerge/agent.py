@@ -42,8 +42,10 @@ class Task:
 
 
 def start_agent(member_directory: Path, log_file: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
-    """Starts an agent that exits when this process does."""
+    """Starts an agent that exits when this process does. Without `log_file`, only its warnings go to stderr."""
     command = [find_binary(), "member", "agent", "--directory", str(member_directory), "--exit-with-stdin"]
+    if log_file is None:
+        command.append("--log-level=warn")
     return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file)
 
 

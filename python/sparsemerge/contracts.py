@@ -12,13 +12,16 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO
 
-import pypdfium2
-from docx2python import docx2python
-
 from sparsemerge.errors import SparsemergeError
 
 # Limits one document file or one JSON line, each of which is held in memory.
 MAXIMUM_CONTRACT_BYTES = 256 << 20
+# Paragraphs and runs in document order. Unlike Document.paragraphs, this includes tables, content controls and tracked
+# insertions. It excludes tracked deletions, and the second copy that Word stores of each text box.
+DOCX_TEXT_XPATH = (
+    "descendant::*[self::w:p or self::w:r]"
+    "[not(ancestor::w:del or ancestor::w:moveFrom or ancestor::*[local-name() = 'Fallback'])]"
+)
 JSON_LINES_OPENERS: dict[str, Callable[..., IO[bytes] | io.BufferedIOBase]] = {
     ".jsonl": open,
     ".ndjson": open,
@@ -102,7 +105,8 @@ def read_contracts(root: Path) -> Iterator[Contract | Problem]:
 
 
 def _create_contract(location: str, text: str, **fields: str | None) -> Contract | Problem:
-    text = unicodedata.normalize("NFC", text.replace("\r\n", "\n").replace("\r", "\n")).strip()
+    lines = io.StringIO(text.replace("\N{NO-BREAK SPACE}", " "), newline=None)
+    text = unicodedata.normalize("NFC", "\n".join(line.rstrip() for line in lines)).strip()
     if not text:
         return Problem(location, "empty", "it has no text")
     if "\0" in text:
@@ -116,23 +120,19 @@ def _read_text(path: Path) -> Iterator[Contract | Problem]:
 
 
 def _read_docx(path: Path) -> Iterator[Contract | Problem]:
-    with docx2python(path, duplicate_merged_cells=False) as document:
-        paragraphs = [
-            "".join(run for run in paragraph if not run.startswith("----"))  # "----media/image1.png----" and so on
-            for part in (document.body_runs, document.footnotes_runs, document.endnotes_runs)
-            for table in part
-            for row in table
-            for cell in row
-            for paragraph in cell
-        ]
-        text = "\n".join(paragraphs)
-        if not text.strip() and document.images:
-            yield Problem(str(path), "scanned", "it has images but no text; run OCR on it")
-        else:
-            yield _create_contract(str(path), text, type=path.parent.name)
+    import docx  # The parsers are imported on use, so that other formats do not pay for them.
+
+    body = docx.Document(str(path)).element.body
+    text = "".join("\n" if element.tag.endswith("}p") else element.text for element in body.xpath(DOCX_TEXT_XPATH))
+    if not text.strip() and body.xpath(".//w:drawing | .//w:pict"):
+        yield Problem(str(path), "scanned", "it has images but no text; run OCR on it")
+    else:
+        yield _create_contract(str(path), text, type=path.parent.name)
 
 
 def _read_pdf(path: Path) -> Iterator[Contract | Problem]:
+    import pypdfium2
+
     page_texts, scanned_page_count = [], 0
     with contextlib.closing(pypdfium2.PdfDocument(path)) as document:
         for page in document:

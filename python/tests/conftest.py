@@ -1,12 +1,32 @@
+import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 import torch
+from consortium import REPOSITORY, Consortium
 from tiny_models import save_base_model
 
+from sparsemerge.sample_contracts import write_contracts
+
+os.environ.setdefault("SPARSEMERGE_BINARY", str(REPOSITORY / "bin" / "sparsemerge"))
+os.environ["OMP_NUM_THREADS"] = "1"  # Several trainers run at once.
 torch.set_num_threads(1)
 
 
 @pytest.fixture(scope="session")
 def base_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return save_base_model(tmp_path_factory.mktemp("base"))
+
+
+@pytest.fixture(scope="session")
+def contracts_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("contracts")
+    write_contracts(directory, 120)
+    return directory
+
+
+@pytest.fixture
+def consortium(tmp_path: Path) -> Iterator[Consortium]:
+    with Consortium(tmp_path) as consortium:
+        yield consortium

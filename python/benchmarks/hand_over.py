@@ -1,0 +1,55 @@
+"""Times the trainer's side of a round's hand-over, beside one plain copy of the adapter.
+
+Usage: python python/benchmarks/hand_over.py PARAMETER_COUNT [DIRECTORY]
+"""
+
+import statistics
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import torch
+from peft import LoraConfig, get_peft_model
+
+from sparsemerge.layout import AdapterLayout
+from sparsemerge.tensor_files import read_tensor, write_tensor
+
+WIDTH, RANK, REPETITION_COUNT = 4096, 64, 5
+
+
+def create_layout(parameter_count: int) -> AdapterLayout:
+    """Returns an adapter of about `parameter_count` parameters on a base whose layers share one weight."""
+    layers = [torch.nn.Linear(WIDTH, WIDTH, False, "meta") for _ in range(parameter_count // (2 * WIDTH * RANK))]
+    weight = torch.nn.Parameter(torch.empty(WIDTH, WIDTH))
+    for layer in layers:
+        layer.weight = weight
+    return AdapterLayout(get_peft_model(torch.nn.Sequential(*layers), LoraConfig(r=RANK, target_modules=r"\d+")))
+
+
+def main() -> None:
+    """Prints the median and the range of each stage, in seconds."""
+    layout = create_layout(int(sys.argv[1]))
+    values, copy = torch.rand(layout.parameter_count), torch.zeros(layout.parameter_count)
+    with tempfile.TemporaryDirectory(dir=sys.argv[2] if len(sys.argv) > 2 else None) as directory:
+        start_path, result_path = Path(directory, "start"), Path(directory, "result")
+        write_tensor(start_path, values)
+        stages: dict[str, Callable[[], object]] = {
+            "one copy": lambda: copy.copy_(values),
+            "load the start point": lambda: layout.load_values(read_tensor(start_path, values)),
+            "write the delta": lambda: write_tensor(result_path, layout.convert_to_delta(values)),
+        }
+        print(f"{layout.parameter_count} parameters, {torch.get_num_threads()} threads")
+        for name, run_stage in stages.items():
+            durations = []
+            for _ in range(REPETITION_COUNT):
+                result_path.unlink(missing_ok=True)
+                start_time = time.perf_counter()
+                run_stage()
+                durations.append(time.perf_counter() - start_time)
+            print(f"{name:22} {statistics.median(durations):.3f} ({min(durations):.3f} to {max(durations):.3f})")
+
+
+if __name__ == "__main__":
+    main()

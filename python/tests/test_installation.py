@@ -1,0 +1,103 @@
+"""Installs the package outside the checkout, and runs a consortium with the documented commands."""
+
+import importlib.metadata
+import shutil
+import subprocess
+import sys
+import sysconfig
+import venv
+from pathlib import Path
+
+import pytest
+import torch
+from consortium import REPOSITORY, TIMEOUT_SECONDS, Consortium, wait_until
+from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
+from peft import PeftModel
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from sparsemerge.sample_contracts import generate_contracts
+
+PIP = [sys.executable, "-m", "pip", "--quiet"]
+
+
+@pytest.fixture(scope="module")
+def git_directory(tmp_path_factory):
+    """A repository with the work tree's sources, which need not be committed."""
+    directory = tmp_path_factory.mktemp("repository")
+    for name in ("cmd", "internal", "python"):
+        shutil.copytree(REPOSITORY / name, directory / name)
+    for name in (".gitignore", "LICENSE", "go.mod", "go.sum", "pyproject.toml"):
+        shutil.copy(REPOSITORY / name, directory)
+    git = ["git", "-c", "user.name=test", "-c", "user.email=test@example.invalid", "-c", "commit.gpgsign=false"]
+    for arguments in (["init"], ["add", "."], ["commit", "--message=Snapshot"]):
+        subprocess.run([*git, *arguments], cwd=directory, check=True)
+    return directory
+
+
+def list_dependencies():
+    """Returns the installed distributions that sparsemerge requires, directly or indirectly, without its extras."""
+    visited, pending = set(), [("sparsemerge", "")]
+    while pending:
+        name, extra = pending.pop()
+        if (name, extra) not in visited:
+            visited.add((name, extra))
+            for requirement in map(Requirement, importlib.metadata.requires(name) or []):
+                if not requirement.marker or requirement.marker.evaluate({"extra": extra}):
+                    pending += [(canonicalize_name(requirement.name), item) for item in ("", *requirement.extras)]
+    return [importlib.metadata.distribution(name) for name in {name for name, _ in visited} - {"sparsemerge"}]
+
+
+def create_environment(directory):
+    """Creates a virtual environment with links to the declared dependencies, which saves downloading gigabytes."""
+    venv.create(directory, symlinks=True)
+    site_directory = Path(sysconfig.get_path("purelib", "venv", {"base": str(directory)}))
+    for distribution in list_dependencies():
+        for name in {path.parts[0] for path in distribution.files} - {"..", "__pycache__"}:
+            if not (site_directory / name).exists():
+                (site_directory / name).symlink_to(distribution.locate_file(name))
+    return directory / "bin"
+
+
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_installed_commands_enroll_train_revoke_and_export(
+    source, git_directory, base_directory, contracts_directory, tmp_path
+):
+    requirement = f"git+{git_directory.as_uri()}"
+    if source == "wheel":
+        subprocess.run([*PIP, "wheel", "--no-deps", "--wheel-dir", tmp_path / "dist", git_directory], check=True)
+        (requirement,) = (tmp_path / "dist").glob("sparsemerge-*.whl")
+        assert not requirement.name.endswith("-any.whl")
+    scripts_directory = create_environment(tmp_path / "environment")
+    subprocess.run([*PIP, "--python", scripts_directory / "python", "install", requirement], check=True)
+
+    with Consortium(tmp_path, scripts_directory) as consortium:
+        names = ("alder", "basalt")
+        for name in names:
+            consortium.enroll_member(name)
+        trainers = [consortium.start_trainer(name, contracts_directory) for name in names]
+        flags = ["--base-model", base_directory, "--rank=8", "--sequence-length=64", "--output=initial"]
+        assert consortium.start_process("create", "sparsemerge-create-adapter", *flags).wait(TIMEOUT_SECONDS) == 0
+        consortium.create_run(tmp_path / "initial", rounds=1000)
+
+        def wait_for_version(version):
+            wait_until(lambda: trainers[0].poll() is not None or consortium.get_run()["version"] >= version)
+
+        wait_for_version(3)
+        consortium.run_command("member", "revoke", "basalt")
+        assert trainers[1].wait(TIMEOUT_SECONDS) == 4
+        assert "revoked" in consortium.read_log("basalt")
+        wait_for_version(consortium.get_run()["version"] + 3)
+        consortium.run_command("run", "stop")
+        assert trainers[0].wait(TIMEOUT_SECONDS) == 0
+        kept, revoked = consortium.run_command("member", "list")
+        assert kept["saved_count"] > revoked["saved_count"] >= 3
+        model = PeftModel.from_pretrained(
+            AutoModelForCausalLM.from_pretrained(base_directory), consortium.export_adapter()
+        )
+
+    (contract,) = generate_contracts(1, seed=1)
+    tokens = torch.tensor([AutoTokenizer.from_pretrained(base_directory)(contract.text)["input_ids"][:64]])
+    with model.disable_adapter():
+        base_loss = model(tokens, labels=tokens).loss
+    assert model(tokens, labels=tokens).loss < base_loss

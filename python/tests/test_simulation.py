@@ -1,0 +1,142 @@
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import sysconfig
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from consortium import TIMEOUT_SECONDS
+from transformers import AutoTokenizer
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.sample_contracts import generate_contracts
+from sparsemerge.simulation.attacks import apply_attack
+from sparsemerge.simulation.dataset import Examples, load_dataset
+from sparsemerge.simulation.options import ATTACK_NAMES, SimulationOptions
+from sparsemerge.simulation.population import SimulatedMember, compute_member_losses, create_members
+from sparsemerge.simulation.report import read_baselines
+
+
+def start_simulator(base_directory, data_path, *flags):
+    command = [Path(sysconfig.get_path("scripts"), "sparsemerge-simulate"), "--data", data_path, "--json", *flags]
+    command += ["--base-model", base_directory, "--rank=8", "--precision=float32", "--workers=2"]
+    loopback_name = next(name for _, name in socket.if_nameindex() if name.startswith("lo"))
+    return subprocess.Popen(command, stdout=subprocess.PIPE, env={**os.environ, "GLOO_SOCKET_IFNAME": loopback_name})
+
+
+def read_output(process):
+    try:
+        output, _ = process.communicate(timeout=TIMEOUT_SECONDS)
+    finally:
+        process.terminate()
+    assert process.returncode == 0
+    return output
+
+
+def test_two_machines_train_through_one_cluster(base_directory, contracts_directory, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    flags = ["--members=10", "--rounds=6", "--hostile=0.1", "--attack=empty", "--baseline=dense"]
+    processes = [
+        start_simulator(base_directory, contracts_directory, *flags, *machine_flags)
+        for machine_flags in (
+            ["--machine-count=2", f"--rendezvous=127.0.0.1:{port}"],
+            ["--machine-count=2", f"--rendezvous=127.0.0.1:{port}", "--machine-index=1"],
+            ["--baseline-only", "--output-directory", tmp_path / "baseline"],
+        )
+    ]
+    first_output, second_output, _ = map(read_output, processes)
+    report = json.loads(first_output)
+
+    assert second_output == b""
+    assert report["final_loss"] < report["initial_loss"] - 0.05
+    expected_ratio = (report["initial_loss"] - report["final_loss"]) / (report["initial_loss"] - report["dense_loss"])
+    assert report["gain_ratio"] == pytest.approx(expected_ratio)
+    assert report["upload_bytes_max"] < report["parameter_count"] * 4 / 30
+    assert report["sparse"]["curve"][0]["saved_count"] == 6
+    assert report["inclusion_rate_min"] > 0
+    assert report["refusals"] == {}
+
+    options = {"data": contracts_directory, "rounds": 6, "hostile": 0.1, "rank": 8, "base_model": str(base_directory)}
+    baseline_path = tmp_path / "baseline" / "report.json"
+    one_machine = read_baselines(baseline_path, SimulationOptions(members=10, **options))
+    assert one_machine["dense"]["loss"] == pytest.approx(report["dense_loss"], abs=1e-3)
+    with pytest.raises(SparsemergeError, match="has members 10, but this run has 20"):
+        read_baselines(baseline_path, SimulationOptions(members=20, **options))
+
+
+def test_classification_learns_the_labels(base_directory, tmp_path):
+    with (tmp_path / "clauses.jsonl").open("w") as file:
+        for contract in generate_contracts(100):
+            for index, clause in enumerate(contract.text.split("\n\n")[1:]):
+                _, label, text = clause.split(". ", 2)
+                print(json.dumps({"id": f"{contract.identifier}#{index}", "label": label, "text": text}), file=file)
+    flags = ["--task=classification", "--members=6", "--rounds=6", "--size-spread=2", "--batch-size=4"]
+    report = json.loads(read_output(start_simulator(base_directory, tmp_path, *flags, "--baseline=diloco")))
+    assert max(report["final_loss"], report["diloco_loss"]) < report["initial_loss"] - 0.2
+
+
+def test_demo_exports_an_adapter_that_reproduces_its_loss(base_directory, tmp_path):
+    command = [sys.executable, "-m", "sparsemerge.demo", "--base-model", base_directory, "--rounds=4"]
+    output = read_output(subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE)).decode()
+    before, after, reproduced = map(float, re.findall(r"\d\.\d{3}", output))
+    assert after < before - 0.05
+    assert reproduced == pytest.approx(after, abs=0.01)
+    assert (tmp_path / "demo-output" / "loss.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_splits_are_disjoint_by_contract_and_ignore_duplicates(base_directory, contracts_directory, tmp_path):
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    dataset = load_dataset(contracts_directory, tokenizer, 32, 10**6, has_labels=False)
+    positions = [set(examples.positions) for examples in (dataset.train, dataset.validation, dataset.test)]
+    assert [len(item) for item in positions] == [96, 12, 12]
+    assert len(set.union(*positions)) == 120
+
+    copy = shutil.copytree(contracts_directory, tmp_path / "contracts")
+    (copy / "supply" / "z.txt").write_text((copy / "lease" / "lease-0003.txt").read_text().upper())
+    assert np.array_equal(load_dataset(copy, tokenizer, 32, 10**6, has_labels=False).train.tokens, dataset.train.tokens)
+
+
+def test_members_span_the_requested_sizes_and_speeds():
+    members = create_members(SimulationOptions(data=Path(), members=400, hostile=0.1), 1_000_000)
+    sizes = [len(member.rows) for member in members]
+    assert [row for member in members for row in member.rows] == list(range(1_000_000))
+    assert max(sizes) / min(sizes) == pytest.approx(40, rel=0.01)
+    assert {member.step_count for member in members} == set(range(2, 9))
+    assert sum(member.is_hostile for member in members) == 40
+
+
+def test_member_loss_comes_from_the_closest_held_out_contracts():
+    train = Examples(np.zeros((4, 2)), np.array([0, 1, 8, 100]))
+    held_out = Examples(np.zeros((4, 2)), np.array([2, 2, 9, 101]))
+    members = [SimulatedMember(0, rows, 1, 1.0, 1, False) for rows in (range(2), range(2, 4))]
+    assert list(compute_member_losses(members, train, held_out, np.array([1.0, 3.0, 10.0, 20.0]))) == [2, 15]
+
+
+@pytest.mark.parametrize("attack", ATTACK_NAMES)
+def test_every_attack_changes_the_delta(attack):
+    honest = torch.randn(10_000)
+    delta = honest.clone()
+    apply_attack(attack, delta, run_seed=0, member_seed=1)
+    assert delta.isfinite().all()
+    assert (delta - honest).norm() > 0.9 * honest.norm()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"members": 0}, "--members is 0"),
+        ({"hostile": float("nan")}, "--hostile is nan"),
+        ({"baseline_only": True}, "needs --baseline"),
+        ({"machine_count": 2}, "--rendezvous"),
+    ],
+)
+def test_invalid_option_is_named(options, expected):
+    with pytest.raises(SparsemergeError, match=expected):
+        SimulationOptions(data=Path(), **options)
