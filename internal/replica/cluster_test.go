@@ -277,6 +277,6 @@ func (c observedConnection) Read(buffer []byte) (int, error) {
 
 func (c observedConnection) Write(buffer []byte) (int, error) {
 	c.replica.isolation.RLock()
-	c.replica.isolation.RUnlock() //nolint:staticcheck,gocritic // only waits for the isolation to end
+	c.replica.isolation.RUnlock() //nolint:staticcheck // only waits for the isolation to end
 	return c.Conn.Write(buffer)
 }

@@ -238,8 +238,6 @@ func (c *Core) sendRaft(message *raftpb.Message) {
 		c.startSnapshotTransfer(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
 		c.election.countdown = electionTicks + c.getCampaignStagger()
-	case message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && c.role == raft.StateFollower && c.leader == raft.None:
-		c.election.countdown -= staggerTicks // the candidate is behind, so its turn is over
 	}
 	c.send(message.GetTo(), Message{Raft: message})
 }

@@ -175,7 +175,7 @@ func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error
 		}()
 	}
 	var grace <-chan time.Time
-	for finishedCount := range len(targets) {
+	for finishedCount := range targets {
 		if 2*finishedCount >= len(targets) && grace == nil {
 			grace = time.After(offerGracePeriod)
 		}
