@@ -54,9 +54,10 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of the local cluster")
 	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster")
+	flags.IntVar(&options.ServerCoreCount, "server-cores", 0, "pin each local server to this many cores of its own, on Linux (default unpinned)")
 	flags.StringVar(&options.Directory, "work-directory", os.TempDir(), "`directory` in which a temporary one holds the local cluster; its disk affects the results")
 	flags.BoolVar(&keepFiles, "keep", false, "keep the temporary directory, as after a violation")
-	for _, name := range []string{"faults", "coordinators", "aggregators"} {
+	for _, name := range []string{"faults", "coordinators", "aggregators", "server-cores"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"sparsemerge/internal/faults"
 	"sparsemerge/internal/loadgen"
@@ -34,6 +35,8 @@ type Options struct {
 	// Directory is an existing, empty directory for the local cluster, the agents and their logs.
 	Directory                         string
 	CoordinatorCount, AggregatorCount int
+	// ServerCoreCount, if positive, pins each local server to that many cores of its own, with taskset.
+	ServerCoreCount int
 	// Binary is the sparsemerge executable. The default is the running executable.
 	Binary string
 	// UseTestbed puts the links and disks of the local cluster under the control of the fault injector.
@@ -102,6 +105,14 @@ func (s *Session) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.Operator = s.Cluster.Operator
+	if coreCount, nodes := options.ServerCoreCount, s.Cluster.ListNodes(); coreCount*len(nodes) > runtime.NumCPU() {
+		return fmt.Errorf("%d servers with %d cores each need more than this machine's %d cores", len(nodes), coreCount, runtime.NumCPU())
+	} else if coreCount > 0 {
+		for index, node := range nodes {
+			cores := fmt.Sprintf("%d-%d", index*coreCount, (index+1)*coreCount-1)
+			node.Binary, node.Arguments = "taskset", append([]string{"--cpu-list", cores, node.Binary}, node.Arguments...)
+		}
+	}
 	if options.UseTestbed {
 		updateSize := int64(4 * float64(options.ParameterCount) / options.Compression)
 		diskSize := baseDiskSize + diskSizePerUpdateByte*int64(options.MemberCount)*updateSize + diskSizePerParameter*int64(options.ParameterCount)

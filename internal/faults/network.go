@@ -12,7 +12,10 @@ import (
 	"time"
 )
 
-const proxyHeaderTimeout = 10 * time.Second
+const (
+	proxyHeaderTimeout = 10 * time.Second
+	sendBufferSize     = 1 << 20
+)
 
 // Effect is what a Rule does to the connections that it matches.
 type Effect int
@@ -119,13 +122,52 @@ type ruledConnection struct {
 	hasLostBytes bool
 	closeOnce    sync.Once
 	closed       chan struct{}
+
+	// queue holds what was written during a partition, as a socket's send buffer does. Without it, the alert that TLS
+	// writes when a client abandons a request would block that client.
+	mutex sync.Mutex
+	queue []byte
+	// flushed is nil while the queue is not in use.
+	flushed chan struct{}
 }
 
 func (c *ruledConnection) Write(content []byte) (int, error) {
-	if !c.network.waitForLink(c.link, c.closed) {
-		return 0, net.ErrClosed
+	c.mutex.Lock()
+	if isHeld, _ := c.network.hasEffect(c.link, HoldTraffic); isHeld && c.flushed == nil {
+		c.flushed = make(chan struct{})
+		go c.flushQueue()
 	}
-	return c.Conn.Write(content)
+	flushed := c.flushed
+	if flushed == nil {
+		c.mutex.Unlock()
+		return c.Conn.Write(content)
+	}
+	c.queue = append(c.queue, content...)
+	isFull := len(c.queue) > sendBufferSize
+	c.mutex.Unlock()
+	if isFull {
+		select {
+		case <-flushed:
+		case <-c.closed:
+			return 0, net.ErrClosed
+		}
+	}
+	return len(content), nil
+}
+
+func (c *ruledConnection) flushQueue() {
+	for c.network.waitForLink(c.link, nil) {
+		c.mutex.Lock()
+		content := c.queue
+		if c.queue = nil; len(content) == 0 {
+			close(c.flushed)
+			c.flushed = nil
+			c.mutex.Unlock()
+			return
+		}
+		c.mutex.Unlock()
+		_, _ = c.Conn.Write(content) // The next Read or Write reports a broken connection.
+	}
 }
 
 func (c *ruledConnection) Read(buffer []byte) (int, error) {
@@ -151,6 +193,12 @@ func (c *ruledConnection) Close() error {
 		close(c.closed)
 		go func() {
 			c.network.waitForLink(c.link, nil) // The destination learns of the disconnection only after a partition.
+			c.mutex.Lock()
+			flushed := c.flushed
+			c.mutex.Unlock()
+			if flushed != nil {
+				<-flushed
+			}
 			_ = c.Conn.Close()
 		}()
 	})

@@ -65,6 +65,9 @@ func (c Config) getRunSettings() protocol.RunSettings {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, c.DeadlineSeconds, c.TrainingSeconds
 	settings.Learning.Compression = c.Compression
+	if c.Links.Minimum > 0 {
+		settings.SlowestLinkMbit = c.Links.Minimum
+	}
 	if c.AgentCount > 0 {
 		// The checker reads the agents' updates from the cluster, and may be a few versions behind.
 		settings.PayloadRetention = settings.VersionRetention

@@ -54,7 +54,7 @@ func buildLayout(parameterCount int) []tensor {
 }
 
 func buildSpecification(tensors []tensor) protocol.Specification {
-	specification := protocol.Specification{FormatVersion: protocol.SpecificationFormatVersion}
+	specification := protocol.Specification{FormatVersion: protocol.SpecificationFormatVersion, AdapterConfig: []byte(`{"peft_type":"LORA"}`)}
 	for _, matrix := range tensors {
 		specification.ParameterCount += matrix.rowCount * matrix.columnCount
 		specification.Tensors = append(specification.Tensors, protocol.Tensor{Name: matrix.name, Shape: []int{matrix.rowCount, matrix.columnCount}, DType: "F32"})

@@ -105,8 +105,8 @@ func (w *Workload) inviteMembers(ctx context.Context) (invitations []protocol.In
 	var invitees []operator.Invitee
 	prefix := fmt.Sprintf("%s%08x", namePrefix, rand.Uint32()) // The names of revoked members stay taken.
 	for index, rank := range rand.New(rand.NewPCG(w.config.Seed, 0)).Perm(w.config.MemberCount) {
-		name, quantile := fmt.Sprintf("%s-%d", prefix, index), float64(rank)/float64(max(1, w.config.MemberCount-1))
-		w.contractCounts[name] = uint32(minimumContractCount * math.Pow(maximumContractCount/minimumContractCount, quantile))
+		name := fmt.Sprintf("%s-%d", prefix, index)
+		w.contractCounts[name] = computeContractCount(rank, w.config.MemberCount)
 		invitees = append(invitees, operator.Invitee{Name: name, ContractCount: w.contractCounts[name]})
 	}
 	issued, err := w.operator.InviteMembers(ctx, invitees, operator.InvitationOptions{Lifetime: invitationLifetime})
@@ -118,6 +118,10 @@ func (w *Workload) inviteMembers(ctx context.Context) (invitations []protocol.In
 		invitations = append(invitations, invitation)
 	}
 	return invitations, err
+}
+
+func computeContractCount(rank, memberCount int) uint32 {
+	return uint32(minimumContractCount * math.Pow(maximumContractCount/minimumContractCount, float64(rank)/float64(max(1, memberCount-1))))
 }
 
 // enrolMember creates a member.

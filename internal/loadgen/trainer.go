@@ -109,14 +109,14 @@ func (t *Trainer) GetCheckedRound() uint32 { return t.checkedRound.Load() }
 // runTask returns the id of the task that it completed.
 func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error) {
 	task, err := t.client.GetTask(ctx, previousID)
-	if err != nil {
+	switch {
+	case err != nil:
 		return "", err
-	} else if task == nil {
+	case task == nil:
 		return previousID, nil
-	} else if task.State == agent.TaskFinished {
+	case task.State == agent.TaskFinished:
 		return task.ID, nil
-	}
-	if task.ID != t.task.ID {
+	case task.ID != t.task.ID:
 		if err := t.checkTask(ctx, task); err != nil {
 			return "", err
 		}
@@ -124,7 +124,7 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 	sleep(ctx, convertSeconds(task.TrainingSeconds/computeSpread))
 	content, err := binary.Append(nil, binary.LittleEndian, t.generateDelta(task))
 	t.pauseMutex.Lock()
-	t.pauseMutex.Unlock() //nolint:staticcheck,gocritic // The empty critical section waits for the end of a Pause.
+	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.
 	if err := errors.Join(err, os.WriteFile(task.ResultPath, content, 0o600)); err != nil {
 		return "", err
 	}

@@ -119,6 +119,9 @@ func runWithBackground(ctx context.Context, foreground func(context.Context) err
 
 func (w *Workload) detectStall(ctx context.Context) error {
 	for sleep(ctx, time.Second) {
+		if w.recorder.hasUploadBefore(time.Now().Add(-stallTimeout)) {
+			return fmt.Errorf("an upload has had no reply for %s", stallTimeout)
+		}
 		pause, sincePublication := w.recorder.getStall()
 		if pause > stallTimeout || sincePublication > stallTimeout+convertSeconds(w.config.DeadlineSeconds) {
 			return fmt.Errorf("the cluster stalled: last publication %s ago, and pending work without progress for %s", sincePublication, pause)

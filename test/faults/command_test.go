@@ -1,0 +1,72 @@
+package faults_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/localcluster/clustertest"
+	"sparsemerge/internal/operator"
+)
+
+// runBench runs `sparsemerge bench` on a small workload and returns its report, its diagnostics and its exit code.
+func runBench(t *testing.T, arguments ...string) (report map[string]any, diagnostics string, exitCode int) {
+	t.Helper()
+	directory := t.TempDir()
+	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t),
+		append([]string{"bench", "--members=20", "--parameters=300000", "--rounds=3", "--json", "--work-directory", directory}, arguments...)...)
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if command.Run() == nil {
+		require.NoError(t, json.Unmarshal(stdout.Bytes(), &report))
+	}
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries, "the work directory is not clean:\n%s%s", &stdout, &stderr)
+	return report, stderr.String(), command.ProcessState.ExitCode()
+}
+
+func TestBenchReportsEveryFigureUnderFaults(t *testing.T) {
+	t.Parallel()
+	report, diagnostics, exitCode := runBench(t, "--links=5-50", "--faults", "--seed=3")
+	require.Zero(t, exitCode, diagnostics)
+	require.EqualValues(t, 0, report["violation_count"])
+	require.EqualValues(t, 3, report["rounds_published"])
+	require.LessOrEqual(t, report["upload_bytes_max"], 4000.0)
+	for _, key := range strings.Fields(`upload_bytes_max download_bytes_median turnaround_p99_seconds ack_p99_seconds
+		publish_median_seconds server_cpu_seconds_per_update server_peak_rss_bytes shard_imbalance failover_max_seconds`) {
+		require.Positive(t, report[key], key)
+	}
+}
+
+func TestBenchReusesGivenClusterButRefusesOneInUse(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 3, 1)
+	for range 2 {
+		report, diagnostics, exitCode := runBench(t, "--cluster", cluster.Directory)
+		require.Zero(t, exitCode, diagnostics)
+		require.Len(t, report["servers"], 4)
+	}
+	_, err := cluster.Operator.InviteMembers(t.Context(), []operator.Invitee{{Name: "firm", ContractCount: 1}}, operator.InvitationOptions{Lifetime: conditionTimeout})
+	require.NoError(t, err)
+	_, diagnostics, exitCode := runBench(t, "--cluster", cluster.Directory)
+	require.Equal(t, 1, exitCode)
+	require.Contains(t, diagnostics, "use a cluster that is set up for benchmarks")
+}
+
+func TestBenchRefusesInvalidFlags(t *testing.T) {
+	t.Parallel()
+	for argument, expected := range map[string]string{
+		"--members=0": "member count is 0", "--parameters=5": "parameter count is 5", "--rounds=0": "round count is 0",
+		"--links=50-5": "such as 5-50", "--hostile=9": "hostile member count is 9", "--fault-count=1": "fault count is 1",
+	} {
+		_, diagnostics, exitCode := runBench(t, argument)
+		require.Equal(t, 2, exitCode, argument)
+		require.Contains(t, diagnostics, expected)
+	}
+}
