@@ -71,7 +71,11 @@ func (m *merge) computeResult() (Result, error) {
 	for _, result := range results {
 		entryCounts[cmp.Or(result.address, m.pool.config.SelfAddress)] += result.entryCount
 	}
-	delta, err := codec.EncodeDelta(m.partitioning, m.flatSums)
+	delta, err := codec.EncodeDelta(m.partitioning, m.flatSums, m.job.TensorShapes...)
+	if err != nil { // The shapes only improve compression, so wrong ones must not block a version.
+		m.pool.config.Logger.Warn("tensor shapes ignored", "job", m.job.ID, "error", err)
+		delta, err = codec.EncodeDelta(m.partitioning, m.flatSums)
+	}
 	return Result{Delta: delta, SquaredNorm: addStatistics(results).SquaredNorm, EntryCounts: entryCounts}, err
 }
 

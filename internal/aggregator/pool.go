@@ -20,6 +20,8 @@ type Job struct {
 	// ID identifies the run and the round.
 	ID             string
 	ParameterCount int
+	// TensorShapes, in flat order, make the delta smaller. They are optional.
+	TensorShapes [][]int
 	// Updates may be in any order.
 	Updates []digest.Digest
 	// Checksum is the sum of the updates' checksums mod 2^64. Prefetch ignores it.

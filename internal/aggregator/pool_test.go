@@ -35,6 +35,20 @@ func TestMergeGivesTheSameDeltaForAnyAggregatorCount(t *testing.T) {
 	}
 }
 
+func TestMergeUsesValidTensorShapesAndIgnoresOthers(t *testing.T) {
+	cluster := newTestCluster(t)
+	job := cluster.createJob("a", 3)
+	job.TensorShapes = [][]int{{5}}
+	cluster.mergeAndCheck(job)
+
+	job.TensorShapes = [][]int{{15, 10_000}, {1}}
+	result, err := cluster.pool.Merge(t.Context(), job.Job)
+	require.NoError(t, err)
+	expected, err := codec.EncodeDelta(cluster.partitioning, job.sums, job.TensorShapes...)
+	require.NoError(t, err)
+	require.Equal(t, expected, result.Delta)
+}
+
 func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 	cases := map[string]func(*testCluster, *testAggregator) testJob{
 		"more updates": func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("a", 30) },

@@ -5,76 +5,23 @@ import (
 	"math/bits"
 )
 
-const riceEscape = 16
+// maximumGolombPrefix caps the unary prefix, so that a hostile code yields a large value, not an overflow.
+const maximumGolombPrefix = 16
 
 // bitWriter appends bits, least significant first.
 type bitWriter struct {
 	output []byte
+	// buffer holds the count bits, fewer than 8, that do not fill a byte yet.
 	buffer uint64
 	count  uint
 }
 
+// writeBits appends value, which has at most count bits; count is at most 56.
 func (w *bitWriter) writeBits(value uint64, count uint) {
-	w.buffer |= value << w.count
-	for w.count += count; w.count >= 8; w.count -= 8 {
-		w.output = append(w.output, byte(w.buffer))
-		w.buffer >>= 8
-	}
+	buffer, total := w.buffer|value<<(w.count%8), w.count+count
+	w.output = binary.LittleEndian.AppendUint64(w.output, buffer)[:len(w.output)+int(total/8)]
+	w.buffer, w.count = buffer>>(total&56), total%8
 }
-
-func (w *bitWriter) writeRice(value uint32, parameter uint) {
-	quotient := uint(value >> parameter)
-	if quotient >= riceEscape {
-		w.writeBits(uint64(value)<<riceEscape, riceEscape+32)
-		return
-	}
-	w.writeBits((uint64(value)&(1<<parameter-1)<<1|1)<<quotient, quotient+1+parameter)
-}
-
-func (w *bitWriter) finishBytes() []byte {
-	w.writeBits(0, -w.count&7)
-	return w.output
-}
-
-// bitReader reads zeros past the end of its input.
-type bitReader struct {
-	input    []byte
-	position uint
-}
-
-func (r *bitReader) peekBits() uint64 {
-	var window [8]byte
-	copy(window[:], r.input[min(int(r.position/8), len(r.input)):])
-	return binary.LittleEndian.Uint64(window[:]) >> (r.position % 8)
-}
-
-func (r *bitReader) readBits(count uint) uint32 {
-	value := r.peekBits() & (1<<count - 1)
-	r.position += count
-	return uint32(value)
-}
-
-func (r *bitReader) readRice(parameter uint) uint32 {
-	window := r.peekBits()
-	quotient := uint(bits.TrailingZeros64(window))
-	if quotient >= riceEscape {
-		r.position += riceEscape + 32
-		return uint32(window >> riceEscape)
-	}
-	r.position += quotient + 1 + parameter
-	return uint32(quotient<<parameter) | uint32(window>>(quotient+1)&(1<<parameter-1))
-}
-
-func (r *bitReader) isAtEnd() bool {
-	return int(r.position+7)/8 == len(r.input)
-}
-
-func chooseRiceParameter(total uint64, count int) uint {
-	return uint(max(bits.Len64(total/uint64(count)), 1) - 1)
-}
-
-// maximumGolombPrefix caps the unary prefix, so that a hostile code yields a large value, not an overflow.
-const maximumGolombPrefix = 16
 
 // writeExponentialGolomb writes n zero bits, a one bit, and the low n+order bits of value+(1<<order),
 // where n+order+1 is the bit length of that sum.
@@ -85,8 +32,53 @@ func (w *bitWriter) writeExponentialGolomb(value uint32, order uint) {
 	w.writeBits(shifted-1<<width, width)
 }
 
+func countGolombBits(value uint32, order uint) int {
+	return 2*bits.Len32(value+1<<order) - 1 - int(order)
+}
+
+// finishBytes pads the last byte with zero bits and returns the output.
+func (w *bitWriter) finishBytes() []byte {
+	w.writeBits(0, -w.count%8)
+	return w.output
+}
+
+// bitReader reads the bits of a bitWriter. Past the end of its input it reads zeros, and isAtEnd is false.
+type bitReader struct {
+	input    []byte
+	position uint64
+}
+
+func (r *bitReader) peekBits() uint64 {
+	rest := r.input[min(r.position/8, uint64(len(r.input))):]
+	if len(rest) < 8 {
+		var padded [8]byte
+		copy(padded[:], rest)
+		return binary.LittleEndian.Uint64(padded[:]) >> (r.position % 8)
+	}
+	return binary.LittleEndian.Uint64(rest) >> (r.position % 8)
+}
+
+func (r *bitReader) readBits(count uint) uint32 {
+	value := r.peekBits() & (1<<count - 1)
+	r.position += uint64(count)
+	return uint32(value)
+}
+
 func (r *bitReader) readExponentialGolomb(order uint) uint32 {
 	prefix := min(uint(bits.TrailingZeros64(r.peekBits())), maximumGolombPrefix)
-	r.position += prefix + 1
+	r.position += uint64(prefix) + 1
 	return 1<<(prefix+order) + r.readBits(prefix+order) - 1<<order
+}
+
+func (r *bitReader) isAtEnd() bool {
+	return (r.position+7)/8 == uint64(len(r.input))
+}
+
+// encodeZigzag maps 0, -1, 1, -2, ... to 0, 1, 2, 3, ...
+func encodeZigzag(value int16) uint16 {
+	return uint16(value<<1 ^ value>>15)
+}
+
+func decodeZigzag(code uint16) int16 {
+	return int16(code>>1) ^ -int16(code&1)
 }

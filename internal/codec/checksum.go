@@ -1,5 +1,10 @@
 package codec
 
+import (
+	"math"
+	"math/bits"
+)
+
 // The linear checksum is sum(value * hash(index)) mod 2^64, where hash(index) is the product of an
 // odd hash of the stripe and an odd hash of the offset in the stripe. The product form turns the
 // checksum of dense sums into one dot product per stripe.
@@ -27,12 +32,8 @@ type SumStatistics struct {
 func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatistics {
 	var statistics SumStatistics
 	for position, stripeHash := range p.partitionHashes[partition] {
-		var dotProduct uint64
-		for offset, sum := range getStripe(sums, position) {
-			dotProduct += uint64(sum) * offsetHashes[offset]
-			statistics.SquaredNorm += float64(int64(sum) * int64(sum))
-		}
-		statistics.Checksum += dotProduct * stripeHash
+		dotProduct, squaredNorm := measureStripe(getStripe(sums, position))
+		statistics.Add(SumStatistics{Checksum: dotProduct * stripeHash, SquaredNorm: squaredNorm})
 	}
 	return statistics
 }
@@ -41,4 +42,16 @@ func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatisti
 func (s *SumStatistics) Add(other SumStatistics) {
 	s.Checksum += other.Checksum
 	s.SquaredNorm += other.SquaredNorm
+}
+
+func measureStripe(sums []int32) (dotProduct uint64, squaredNorm float64) {
+	// A square has up to 62 bits, so the total needs two words.
+	var low, high, carry uint64
+	hashes := offsetHashes[:len(sums)]
+	for offset, sum := range sums {
+		dotProduct += uint64(sum) * hashes[offset]
+		low, carry = bits.Add64(low, uint64(sum)*uint64(sum), 0)
+		high, _ = bits.Add64(high, 0, carry)
+	}
+	return dotProduct, math.Ldexp(float64(high), 64) + float64(low)
 }

@@ -2,103 +2,114 @@ package codec
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/parallel"
 )
 
 const (
-	// BlockLength is the number of consecutive sums in one independently decodable block of a delta.
-	BlockLength = 1 << 18
-
 	deltaFormatVersion = 1
+	// blockHeaderSize is the size of a block's sum count and byte count.
+	blockHeaderSize = 8
 )
 
-// EncodeDelta returns the lossless encoding of sums, which are in flat order.
-func EncodeDelta(p *Partitioning, sums []int32) ([]byte, error) {
+// EncodeDelta returns the lossless encoding of sums, which are in flat order. tensorShapes, if given,
+// are the shapes of all tensors in flat order; they make the delta smaller, and decoders do not need them.
+func EncodeDelta(p *Partitioning, sums []int32, tensorShapes ...[]int) ([]byte, error) {
 	if len(sums) != p.parameterCount {
 		return nil, fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
 	}
-	delta := binary.LittleEndian.AppendUint32([]byte{deltaFormatVersion}, uint32(p.parameterCount))
-	for start := 0; start < len(sums); start += BlockLength {
-		block := sums[start:min(start+BlockLength, len(sums))]
-		segment := AppendBlock(nil, block)
-		delta = append(binary.LittleEndian.AppendUint32(delta, uint32(len(segment))), segment...)
+	matrices, err := planMatrices(p.parameterCount, tensorShapes)
+	if err != nil {
+		return nil, err
 	}
-	return delta, nil
+	plans := groupMatrices(matrices)
+	blocks := make([][]byte, len(plans))
+	parallel.RunLoop(len(plans), func(index int) {
+		plan := plans[index]
+		block := appendBlock(make([]byte, blockHeaderSize), sums[plan.start:plan.end], plan.matrices)
+		binary.LittleEndian.PutUint32(block, uint32(plan.end-plan.start))
+		binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderSize))
+		blocks[index] = block
+	})
+	return bytes.Join(slices.Insert(blocks, 0, appendHeader(nil, deltaFormatVersion, p)), nil), nil
 }
 
 // DecodeDelta returns the sums of delta in flat order.
 func DecodeDelta(p *Partitioning, delta []byte) ([]int32, error) {
 	sums := make([]int32, p.parameterCount)
-	if err := ReadDelta(p, bytes.NewReader(delta), func(start int, block []int32) { copy(sums[start:], block) }); err != nil {
+	if err := ReadDelta(p, bytes.NewReader(delta), func(start int, part []int32) { copy(sums[start:], part) }); err != nil {
 		return nil, err
 	}
 	return sums, nil
 }
 
-// ReadDelta decodes delta while it is read and calls visit once for each block, concurrently and
-// in any order, with the flat index of the block's first sum. visit must not retain sums.
+// ReadDelta reads delta to its end and decodes its blocks on all cores while later ones arrive. It
+// calls visit concurrently with disjoint parts that cover the sums, each with its first flat index;
+// visit must not retain a part. An error can follow calls of visit, and no call follows the return.
 func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []int32)) error {
-	var header [5]byte
-	if _, err := io.ReadFull(delta, header[:]); err != nil {
-		return fmt.Errorf("read delta header: %w", err)
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	readError := readBlocks(p, delta, func(start, length int, block []byte) bool {
+		group.Go(func() error {
+			if err := decodeBlock(block, length, func(offset int, sums []int32) { visit(start+offset, sums) }); err != nil {
+				return fmt.Errorf("delta block at index %d: %w", start, err)
+			}
+			return nil
+		})
+		return ctx.Err() == nil
+	})
+	return errors.Join(readError, group.Wait())
+}
+
+// readBlocks passes each block to handle until that returns false.
+func readBlocks(p *Partitioning, delta io.Reader, handle func(start, length int, block []byte) bool) error {
+	header, err := readExactly(delta, headerSize)
+	if err != nil {
+		return err
 	}
-	if header[0] != deltaFormatVersion || int(binary.LittleEndian.Uint32(header[1:])) != p.parameterCount {
-		return newMalformedError("delta header is not that of format %d for %d parameters", deltaFormatVersion, p.parameterCount)
+	if _, err := removeHeader(header, "delta", deltaFormatVersion, p); err != nil {
+		return err
 	}
-	for start := 0; start < p.parameterCount; start += BlockLength {
-		if _, err := io.ReadFull(delta, header[:4]); err != nil {
-			return fmt.Errorf("read delta block: %w", err)
-		}
-		reader := bitReader{input: make([]byte, min(binary.LittleEndian.Uint32(header[:]), 7*BlockLength))}
-		if _, err := io.ReadFull(delta, reader.input); err != nil {
-			return fmt.Errorf("read delta block: %w", err)
-		}
-		block := make([]int32, min(BlockLength, p.parameterCount-start))
-		if err := DecodeBlock(block, reader.input); err != nil {
+	for start := 0; start < p.parameterCount; {
+		if header, err = readExactly(delta, blockHeaderSize); err != nil {
 			return err
 		}
-		visit(start, block)
+		length, size := int64(binary.LittleEndian.Uint32(header)), int64(binary.LittleEndian.Uint32(header[4:]))
+		if length == 0 || length > int64(min(MaximumBlockLength, p.parameterCount-start)) || size > getMaximumSize(length, 1) {
+			return newMalformedError("delta block at index %d declares %d sums in %d bytes", start, length, size)
+		}
+		block, err := readExactly(delta, int(size))
+		if err != nil || !handle(start, int(length), block) {
+			return err
+		}
+		start += int(length)
 	}
-	if count, err := io.ReadFull(delta, header[:1]); count > 0 {
-		return newMalformedError("delta has trailing bytes")
-	} else if err != io.EOF {
+	switch _, err := io.ReadFull(delta, header[:1]); {
+	case err == nil:
+		return newMalformedError("delta has bytes after its last block")
+	case err != io.EOF: //nolint:errorlint // A wrapped io.EOF is a failed download, not the end of the delta.
 		return fmt.Errorf("read end of delta: %w", err)
 	}
 	return nil
 }
 
-// AppendBlock appends the encoding of at most BlockLength sums.
-func AppendBlock(output []byte, block []int32) []byte {
-	writer := bitWriter{output: output}
-	for stripe := range divideRoundingUp(len(block), StripeLength) {
-		var total uint64
-		for _, sum := range getStripe(block, stripe) {
-			total += uint64(uint32(sum<<1 ^ sum>>31))
-		}
-		parameter := chooseRiceParameter(total, len(getStripe(block, stripe)))
-		writer.writeBits(uint64(parameter), 5)
-		for _, sum := range getStripe(block, stripe) {
-			writer.writeRice(uint32(sum<<1^sum>>31), parameter)
-		}
+func readExactly(delta io.Reader, size int) ([]byte, error) {
+	content := make([]byte, size)
+	_, err := io.ReadFull(delta, content)
+	if err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // io.ReadFull returns them unwrapped.
+		return nil, fmt.Errorf("%w: delta is truncated: %w", ErrMalformed, io.ErrUnexpectedEOF)
 	}
-	return writer.finishBytes()
-}
-
-// DecodeBlock fills block from input.
-func DecodeBlock(block []int32, input []byte) error {
-	reader := bitReader{input: input}
-	var parameter uint
-	for index := range block {
-		if index%StripeLength == 0 {
-			parameter = uint(reader.readBits(5))
-		}
-		value := reader.readRice(parameter)
-		block[index] = int32(value>>1) ^ -int32(value&1)
+	if err != nil {
+		return nil, fmt.Errorf("read delta: %w", err)
 	}
-	if !reader.isAtEnd() {
-		return newMalformedError("delta block has the wrong length")
-	}
-	return nil
+	return content, nil
 }

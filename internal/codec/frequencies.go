@@ -3,7 +3,7 @@ package codec
 import "math/bits"
 
 // symbolCountBits is the width of the field that gives the length of a frequency table.
-const symbolCountBits = 7
+const symbolCountBits = 8
 
 // normalizeFrequencies scales counts to frequencies that sum to 1<<precision, keeping every used
 // symbol at 1 or more and dropping unused symbols at the end. Without any used symbol, symbol 0

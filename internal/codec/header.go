@@ -25,6 +25,10 @@ func removeHeader(input []byte, kind string, formatVersion byte, p *Partitioning
 
 // GetMaximumEncodedSize bounds the size in bytes of any update, any delta, and the blocks of all partitions.
 func (p *Partitioning) GetMaximumEncodedSize() int64 {
-	const bytesPerValue, bytesPerPartition = 8, 16 << 10
-	return bytesPerValue*int64(p.parameterCount) + bytesPerPartition*int64(p.PartitionCount())
+	return getMaximumSize(int64(p.parameterCount), int64(p.PartitionCount()))
+}
+
+// getMaximumSize allows for each value's token, escape and table entry, and for each part's fixed costs.
+func getMaximumSize(valueCount, partCount int64) int64 {
+	return 12*valueCount + 32<<10*partCount
 }

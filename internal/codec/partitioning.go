@@ -37,6 +37,11 @@ type Partitioning struct {
 	partitionStripes [][]uint32
 	// partitionHashes holds the checksum's hash of each of those stripes.
 	partitionHashes [][]uint64
+	stripeLocations []stripeLocation
+}
+
+type stripeLocation struct {
+	partition, firstLocalIndex uint32
 }
 
 // NewPartitioning returns the partitioning of parameterCount indices.
@@ -46,8 +51,12 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 	}
 	stripeCount := divideRoundingUp(parameterCount, StripeLength)
 	partitionCount := max(min(stripeCount, minimumPartitionCount), divideRoundingUp(stripeCount, maximumPartitionStripes))
-	partitionStripes := make([][]uint32, partitionCount)
-	partitionHashes := make([][]uint64, partitionCount)
+	p := &Partitioning{
+		parameterCount:   parameterCount,
+		partitionStripes: make([][]uint32, partitionCount),
+		partitionHashes:  make([][]uint64, partitionCount),
+		stripeLocations:  make([]stripeLocation, stripeCount),
+	}
 	permutation := make([]int, partitionCount)
 	for firstStripe := 0; firstStripe < stripeCount; firstStripe += partitionCount {
 		for position := range permutation {
@@ -56,11 +65,13 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 			permutation[other] = position
 		}
 		for position, partition := range permutation[:min(partitionCount, stripeCount-firstStripe)] {
-			partitionStripes[partition] = append(partitionStripes[partition], uint32(firstStripe+position))
-			partitionHashes[partition] = append(partitionHashes[partition], hashStripe(firstStripe+position))
+			stripe := firstStripe + position
+			p.stripeLocations[stripe] = stripeLocation{uint32(partition), uint32(firstStripe / partitionCount * StripeLength)}
+			p.partitionStripes[partition] = append(p.partitionStripes[partition], uint32(stripe))
+			p.partitionHashes[partition] = append(p.partitionHashes[partition], hashStripe(stripe))
 		}
 	}
-	return &Partitioning{parameterCount: parameterCount, partitionStripes: partitionStripes, partitionHashes: partitionHashes}, nil
+	return p, nil
 }
 
 // ParameterCount returns the size of the flat index space.
@@ -86,10 +97,6 @@ func (p *Partitioning) ScatterPartition(partition int, flat, local []int32) {
 	for position, stripe := range p.partitionStripes[partition] {
 		copy(getStripe(flat, int(stripe)), getStripe(local, position))
 	}
-}
-
-func (p *Partitioning) countStripes() int {
-	return divideRoundingUp(p.parameterCount, StripeLength)
 }
 
 // getStripe returns one stripe of values; only the last can be shorter than StripeLength.

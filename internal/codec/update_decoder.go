@@ -44,15 +44,7 @@ func ParseUpdate(p *Partitioning, payload []byte) (*Update, error) {
 func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
 	var summary Summary
 	err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
-		stripes := p.partitionStripes[partition]
-		hashes := p.partitionHashes[partition][:len(stripes)]
-		maximumLevel, squaredNorm, checksum := summary.MaximumLevel, summary.SquaredNorm, summary.Checksum
-		for _, entry := range entries {
-			maximumLevel = max(maximumLevel, entry.level, -entry.level)
-			squaredNorm += uint64(entry.level * entry.level)
-			checksum += uint64(entry.level) * offsetHashes[entry.index%StripeLength] * hashes[entry.index>>stripeBits]
-		}
-		summary = Summary{summary.EntryCount + len(entries), maximumLevel, squaredNorm, checksum}
+		summary.addEntries(entries, p.partitionHashes[partition])
 	})
 	if err != nil {
 		return Summary{}, err
@@ -60,11 +52,23 @@ func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
 	return summary, nil
 }
 
+func (s *Summary) addEntries(entries []localEntry, stripeHashes []uint64) {
+	maximumLevel, squaredNorm, checksum := uint32(s.MaximumLevel), s.SquaredNorm, s.Checksum
+	for _, entry := range entries {
+		if magnitude := computeMagnitude(entry.level); magnitude > maximumLevel {
+			maximumLevel = magnitude
+		}
+		squaredNorm += uint64(entry.level * entry.level)
+		checksum += uint64(entry.level) * offsetHashes[entry.index%StripeLength] * stripeHashes[entry.index>>stripeBits]
+	}
+	*s = Summary{s.EntryCount + len(entries), int32(maximumLevel), squaredNorm, checksum}
+}
+
 // DecodeUpdate returns the entries of payload.
 func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 	// An entry takes at least one bit, so the allocations are proportional to the payload size.
 	unordered := make([]localEntry, 0, len(payload))
-	stripeStarts := make([]uint32, p.countStripes()+1)
+	stripeStarts := make([]uint32, len(p.stripeLocations)+1)
 	err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
 		for _, entry := range entries {
 			entry.index = p.GetFlatIndex(partition, entry.index)
@@ -75,7 +79,9 @@ func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 	if err != nil {
 		return Entries{}, err
 	}
-	accumulateCounts(stripeStarts)
+	for stripe := range p.stripeLocations {
+		stripeStarts[stripe+1] += stripeStarts[stripe]
+	}
 	entries := Entries{Indices: make([]uint32, len(unordered)), Levels: make([]int32, len(unordered))}
 	for _, entry := range unordered {
 		position := &stripeStarts[entry.index>>stripeBits]

@@ -56,48 +56,40 @@ func validateEntries(p *Partitioning, entries Entries) error {
 		if index >= uint32(p.parameterCount) || position > 0 && index <= entries.Indices[position-1] {
 			return fmt.Errorf("index %d at position %d is not ascending or not below the parameter count %d", index, position, p.parameterCount)
 		}
-		if level := entries.Levels[position]; level == 0 || level > MaximumLevel || level < -MaximumLevel {
+		if level := entries.Levels[position]; computeMagnitude(level)-1 >= MaximumLevel {
 			return fmt.Errorf("level %d at index %d is zero or exceeds %d in absolute value", level, index, MaximumLevel)
 		}
 	}
 	return nil
 }
 
-// modelEntries returns the entries of each partition in local order.
+// modelEntries returns the entries of each partition in local order. It reads entries in flat
+// order, because reading them stripe by stripe misses the cache once for every few entries.
 func modelEntries(p *Partitioning, entries Entries) [][]modelledEntry {
-	stripeStarts := make([]uint32, p.countStripes()+1)
+	type cursor struct{ entryCount, nextIndex, history uint32 }
+	cursors := make([]cursor, p.PartitionCount())
 	for _, index := range entries.Indices {
-		stripeStarts[index>>stripeBits+1]++
+		cursors[p.stripeLocations[index>>stripeBits].partition].entryCount++
 	}
-	accumulateCounts(stripeStarts)
-	modelled := make([]modelledEntry, 0, len(entries.Indices))
-	partitions := make([][]modelledEntry, p.PartitionCount())
-	for partition, stripes := range p.partitionStripes {
-		first, nextIndex, history := len(modelled), uint32(0), uint32(initialHistory)
-		for stripePosition, stripe := range stripes {
-			for position := stripeStarts[stripe]; position < stripeStarts[stripe+1]; position++ {
-				localIndex := uint32(stripePosition)<<stripeBits | entries.Indices[position]%StripeLength
-				level := entries.Levels[position]
-				modelled = append(modelled, modelledEntry{
-					gap:       localIndex - nextIndex,
-					magnitude: uint16(max(level, -level) - 1),
-					signBit:   uint8(uint32(level) >> 31),
-					context:   uint8(selectUpdateContext(history)),
-				})
-				gapClass, _ := classifyValue(localIndex - nextIndex)
-				nextIndex, history = localIndex+1, advanceHistory(history, gapClass)
-			}
+	partitions := make([][]modelledEntry, len(cursors))
+	for partition := range partitions {
+		partitions[partition] = make([]modelledEntry, cursors[partition].entryCount)
+		cursors[partition] = cursor{history: initialHistory}
+	}
+	for position, index := range entries.Indices {
+		location, level := p.stripeLocations[index>>stripeBits], entries.Levels[position]
+		current := &cursors[location.partition]
+		localIndex := location.firstLocalIndex + index%StripeLength
+		gapClass, _ := classifyValue(localIndex - current.nextIndex)
+		partitions[location.partition][current.entryCount] = modelledEntry{
+			gap:       localIndex - current.nextIndex,
+			magnitude: uint16(computeMagnitude(level) - 1),
+			signBit:   uint8(uint32(level) >> 31),
+			context:   uint8(selectUpdateContext(current.history)),
 		}
-		partitions[partition] = modelled[first:]
+		*current = cursor{current.entryCount + 1, localIndex + 1, advanceHistory(current.history, gapClass)}
 	}
 	return partitions
-}
-
-// accumulateCounts replaces each count by the sum of the counts up to and including it.
-func accumulateCounts(counts []uint32) {
-	for position := 1; position < len(counts); position++ {
-		counts[position] += counts[position-1]
-	}
 }
 
 type updateEncoder struct {
@@ -112,19 +104,25 @@ func (e *updateEncoder) appendSegment(output []byte, entries []modelledEntry) []
 		return output
 	}
 	e.codes = e.codes[:0]
-	var gapState, magnitudeState uint32
+	gapState, magnitudeState := uint32(stateCount), uint32(stateCount)
 	for _, entry := range slices.Backward(entries) {
 		var gapCode, magnitudeCode uint64
 		var gapBitCount, magnitudeBitCount uint
 		gapState, gapCode, gapBitCount = e.gapTables[entry.context].encodeValue(entry.gap, gapState)
 		magnitudeState, magnitudeCode, magnitudeBitCount = e.magnitudeTables[entry.context].encodeValue(uint32(entry.magnitude), magnitudeState)
-		code := uint64(entry.signBit) | gapCode<<1 | magnitudeCode<<(1+gapBitCount)
+		code := uint64(entry.signBit) | gapCode<<1 | magnitudeCode<<((1+gapBitCount)%64)
 		e.codes = append(e.codes, code<<8|uint64(1+gapBitCount+magnitudeBitCount))
 	}
 	writer := bitWriter{output: binary.AppendUvarint(output, uint64(len(entries)))}
-	writer.writeBits(uint64(gapState|magnitudeState<<stateBits), 2*stateBits)
+	writer.writeBits(uint64(gapState%stateCount|magnitudeState%stateCount<<stateBits), 2*stateBits)
 	for _, code := range slices.Backward(e.codes) {
 		writer.writeBits(code>>8, uint(code&0xff))
 	}
 	return writer.finishBytes()
+}
+
+// computeMagnitude returns the absolute value without a branch, which random signs would mispredict.
+func computeMagnitude(value int32) uint32 {
+	sign := value >> 31
+	return uint32((value ^ sign) - sign)
 }

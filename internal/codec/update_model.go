@@ -22,7 +22,7 @@ const (
 // Values below 4 are their own class; each higher power of two has two classes.
 func classifyValue(value uint32) (class uint32, extraBitCount uint) {
 	extraBitCount = uint(bits.Len32(value >> 2))
-	return 2*uint32(extraBitCount) + value>>extraBitCount, extraBitCount
+	return 2*uint32(extraBitCount) + value>>(extraBitCount%32), extraBitCount
 }
 
 // advanceHistory returns the history after a gap of the given class; it approaches 4*gapClass.
@@ -84,22 +84,29 @@ func buildDecodingTable(table *[stateCount]decodingState, frequencies []uint32) 
 	}
 }
 
-// encodingTable is the inverse of a decoding table.
+// encodingTable is the inverse of a decoding table. It holds states with stateCount added.
 type encodingTable struct {
-	frequencies, starts [gapClassCount]uint32
-	// states lists the states of each class in ascending order, from starts[class].
+	classes [64]struct {
+		// (state + bitCountBias) >> 16 is the number of state bits to write.
+		bitCountBias int32
+		// state>>stateBitCount + rankBias is an index into states.
+		rankBias int32
+	}
+	// states lists the states class by class, in ascending order.
 	states [stateCount]uint16
 }
 
 func buildEncodingTable(table *encodingTable, frequencies []uint32) {
+	var positions [gapClassCount]uint32
 	var start uint32
 	for class, frequency := range frequencies {
-		table.frequencies[class], table.starts[class] = frequency, start
-		start += frequency
+		maximumBitCount := stateBits + 1 - bits.Len32(frequency)
+		table.classes[class].bitCountBias = int32(maximumBitCount<<16) - int32(frequency<<maximumBitCount)
+		table.classes[class].rankBias = int32(start) - int32(frequency)
+		positions[class], start = start, start+frequency
 	}
-	positions := table.starts
 	for state, class := range spreadClasses(frequencies) {
-		table.states[positions[class]] = uint16(state)
+		table.states[positions[class]] = uint16(stateCount + state)
 		positions[class]++
 	}
 }
@@ -108,12 +115,9 @@ func buildEncodingTable(table *encodingTable, frequencies []uint32) {
 // state: those that lead to nextState, then the extra bits.
 func (t *encodingTable) encodeValue(value, nextState uint32) (state uint32, code uint64, bitCount uint) {
 	class, extraBitCount := classifyValue(value)
-	frequency := t.frequencies[class]
-	stateBitCount := uint(stateBits + 1 - bits.Len32(frequency))
-	if nextState+stateCount < frequency<<stateBitCount {
-		stateBitCount--
-	}
-	state = uint32(t.states[t.starts[class]+(nextState+stateCount)>>stateBitCount-frequency])
-	code = uint64(nextState&(1<<stateBitCount-1)) | uint64(value&(1<<extraBitCount-1))<<stateBitCount
+	biases := t.classes[class%64]
+	stateBitCount := uint(int32(nextState)+biases.bitCountBias) >> 16 % 32
+	state = uint32(t.states[(nextState>>stateBitCount+uint32(biases.rankBias))%stateCount])
+	code = uint64(nextState&(1<<stateBitCount-1) | value&(1<<(extraBitCount%32)-1)<<stateBitCount)
 	return state, code, stateBitCount + extraBitCount
 }

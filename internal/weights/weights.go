@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"sparsemerge/internal/codec"
 	"sparsemerge/internal/digest"
@@ -17,7 +18,7 @@ import (
 const digestFormatVersion = 1
 
 // chunkLength is the number of values that are hashed together.
-const chunkLength = codec.BlockLength
+const chunkLength = 1 << 18
 
 // Apply sets destination[i] = source[i] + float32(factor*float32(sum[i])) for the sums in delta and
 // returns the digest of destination. It decodes on all cores while delta is read, and reads delta
@@ -27,10 +28,18 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 		return digest.Digest{}, fmt.Errorf("destination has %d values and source has %d, expected %d", len(destination), len(source), p.ParameterCount())
 	}
 	chunkDigests := make([]digest.Digest, countChunks(len(source)))
+	// Whoever writes the last values of a chunk hashes it, while it is still in the cache.
+	writtenCounts := make([]atomic.Int32, len(chunkDigests))
 	err := codec.ReadDelta(p, delta, func(start int, sums []int32) {
-		chunk := destination[start : start+len(sums)]
-		addScaledSums(chunk, source[start:], sums, factor)
-		chunkDigests[start/chunkLength] = digest.Compute(viewBytes(chunk))
+		for len(sums) > 0 {
+			index := start / chunkLength
+			chunk, count := getChunk(destination, index), min(len(sums), chunkLength-start%chunkLength)
+			addScaledSums(destination[start:], source[start:], sums[:count], factor)
+			if int(writtenCounts[index].Add(int32(count))) == len(chunk) {
+				chunkDigests[index] = digest.Compute(viewBytes(chunk))
+			}
+			start, sums = start+count, sums[count:]
+		}
 	})
 	if err != nil {
 		return digest.Digest{}, err
@@ -42,10 +51,13 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(values)))
 	parallel.RunLoop(len(chunkDigests), func(index int) {
-		start := index * chunkLength
-		chunkDigests[index] = digest.Compute(viewBytes(values[start:min(start+chunkLength, len(values))]))
+		chunkDigests[index] = digest.Compute(viewBytes(getChunk(values, index)))
 	})
 	return combineDigests(p, chunkDigests)
+}
+
+func getChunk(values []float32, index int) []float32 {
+	return values[index*chunkLength : min((index+1)*chunkLength, len(values))]
 }
 
 func countChunks(valueCount int) int {
@@ -62,6 +74,7 @@ func combineDigests(p *codec.Partitioning, chunkDigests []digest.Digest) digest.
 }
 
 func addScaledSums(destination, source []float32, sums []int32, factor float32) {
+	destination, source = destination[:len(sums)], source[:len(sums)]
 	for index, sum := range sums {
 		// The explicit conversion rounds the product, which forbids a fused multiply-add.
 		destination[index] = source[index] + float32(factor*float32(sum))

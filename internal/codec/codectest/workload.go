@@ -1,4 +1,4 @@
-// Package codectest generates seeded synthetic updates for tests and benchmarks of the codec and the merge.
+// Package codectest generates seeded synthetic updates and sums for tests and benchmarks of the codec and the merge.
 package codectest
 
 import (

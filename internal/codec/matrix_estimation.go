@@ -1,0 +1,90 @@
+package codec
+
+import "math"
+
+// The encoder's choices in this file affect only the size of a delta, never its decoded sums.
+const (
+	// predictionEfficiency is the share of the Gaussian coding gain that prediction realizes on
+	// sums of sparse updates; see journal/delta-encoding.md.
+	predictionEfficiency = 0.5
+	// coefficientRounding is below one half because a smaller coefficient is cheaper to transmit.
+	coefficientRounding = 0.4
+	// The prior counts as much as this many rows.
+	minimumPriorWeight, maximumPriorWeight = 0.5, 64.0
+)
+
+// estimateCoefficients appends the least-squares predictor of each row from the earlier rows, or
+// nothing if its gain does not pay for its bits. It orthogonalizes the rows with their Gram matrix.
+func estimateCoefficients(coefficients []int16, buffers *matrixBuffers) []int16 {
+	shape := buffers.shape
+	// Row r minus the weights[r] combination of the earlier rows has the squared norm residuals[r].
+	var weights [maximumDepth][maximumDepth]float64
+	var products, residuals [maximumDepth]float64
+	var gainPerColumn float64
+	for row := range shape.depth {
+		for other := range row + 1 {
+			products[other] = float64(kernels.multiplyRows(getRow(buffers.values, shape, row), getRow(buffers.values, shape, other)))
+		}
+		// The added 1 regularizes rows of zeros.
+		residuals[row] = products[row] + 1
+		for other := range row {
+			projection := products[other]
+			for earlier, weight := range weights[other][:other] {
+				projection -= weight * products[earlier]
+			}
+			weights[row][other] = projection / residuals[other]
+			residuals[row] -= projection * weights[row][other]
+			for earlier, weight := range weights[other][:other] {
+				weights[row][earlier] -= weights[row][other] * weight
+			}
+		}
+		if !(residuals[row] > 0.5) { // The 32-bit products have overflowed.
+			return coefficients[:0]
+		}
+		gainPerColumn += math.Log2((products[row]+1)/residuals[row]) / 2
+		for _, weight := range weights[row][:row] {
+			magnitude := min(math.Abs(weight)*(1<<coefficientBits)+coefficientRounding, maximumCoefficient)
+			coefficients = append(coefficients, int16(math.Copysign(magnitude, weight)))
+		}
+	}
+	if _, bitCount := chooseCoefficientOrder(coefficients); predictionEfficiency*gainPerColumn*float64(shape.width) < float64(bitCount) {
+		return coefficients[:0]
+	}
+	return coefficients
+}
+
+// estimatePriorWeight returns how many rows the prior should count as. It regresses the columns'
+// activity in the later rows on that in the first rowCount rows: the less columns differ, the
+// more the prior weighs.
+func estimatePriorWeight(firstActivities, totalActivities []uint16, rowCount int) float64 {
+	var firstSum, laterSum, squareSum, productSum int64
+	for column, activity := range firstActivities {
+		first, later := int64(activity), int64(totalActivities[column]-activity)
+		firstSum, laterSum = firstSum+first, laterSum+later
+		squareSum, productSum = squareSum+first*first, productSum+first*later
+	}
+	firstMean := float64(firstSum) / float64(len(firstActivities))
+	covariance, variance := float64(productSum)-firstMean*float64(laterSum), float64(squareSum)-firstMean*float64(firstSum)
+	if covariance <= 0 {
+		return maximumPriorWeight
+	}
+	slope := covariance / variance * float64(firstSum) / float64(laterSum)
+	return min(max(float64(rowCount)*(1-slope)/slope, minimumPriorWeight), maximumPriorWeight)
+}
+
+// estimateScales sets the prior and the offsets of model so that a column's scale context follows
+// its row's mean magnitude times the column's activity relative to the mean activity.
+func (m *matrixModel) estimateScales(rowMagnitudes []uint32, priorWeight float64) {
+	var total float64
+	for _, magnitude := range rowMagnitudes {
+		total += float64(magnitude)
+	}
+	m.initialActivity = uint16(min(max(math.Round(priorWeight*total/float64(m.countSums())*(1<<activityBits)), 1), math.MaxUint16/2))
+	meanActivity := float64(m.initialActivity)
+	m.scaleOffsets = m.scaleOffsets[:0]
+	for _, magnitude := range rowMagnitudes {
+		mean := float64(magnitude) / float64(m.width)
+		m.scaleOffsets = append(m.scaleOffsets, int16(math.Round(4*math.Log2(max(mean, smallestScale)/smallestScale/meanActivity))))
+		meanActivity += mean * (1 << activityBits)
+	}
+}
