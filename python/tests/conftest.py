@@ -11,6 +11,7 @@ from sparsemerge.sample_contracts import write_contracts
 
 os.environ.setdefault("SPARSEMERGE_BINARY", str(REPOSITORY / "bin" / "sparsemerge"))
 os.environ["OMP_NUM_THREADS"] = "1"  # Several trainers run at once.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # Without cached bytecode, each process compiles torch again.
 torch.set_num_threads(1)
 
 

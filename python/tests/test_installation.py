@@ -72,7 +72,7 @@ def test_installed_commands_enroll_train_revoke_and_export(
     subprocess.run([*PIP, "--python", scripts_directory / "python", "install", requirement], check=True)
 
     with Consortium(tmp_path, scripts_directory) as consortium:
-        names = ("alder", "basalt")
+        names = ("alder", "basalt", "corvid")
         for name in names:
             consortium.enroll_member(name)
         trainers = [consortium.start_trainer(name, contracts_directory) for name in names]
@@ -80,18 +80,16 @@ def test_installed_commands_enroll_train_revoke_and_export(
         assert consortium.start_process("create", "sparsemerge-create-adapter", *flags).wait(TIMEOUT_SECONDS) == 0
         consortium.create_run(tmp_path / "initial", rounds=1000)
 
-        def wait_for_version(version):
-            wait_until(lambda: trainers[0].poll() is not None or consortium.get_run()["version"] >= version)
-
-        wait_for_version(3)
+        wait_until(lambda: all(member["saved_count"] for member in consortium.run_command("member", "list")))
         consortium.run_command("member", "revoke", "basalt")
         assert trainers[1].wait(TIMEOUT_SECONDS) == 4
         assert "revoked" in consortium.read_log("basalt")
-        wait_for_version(consortium.get_run()["version"] + 3)
+        revocation_round = consortium.get_run()["version"] + 1
+        wait_until(lambda: consortium.get_run()["version"] >= revocation_round + 3)
         consortium.run_command("run", "stop")
-        assert trainers[0].wait(TIMEOUT_SECONDS) == 0
-        kept, revoked = consortium.run_command("member", "list")
-        assert kept["saved_count"] > revoked["saved_count"] >= 3
+        assert [trainer.wait(TIMEOUT_SECONDS) for trainer in trainers] == [0, 4, 0]
+        last_rounds = [member["last_saved_round"] for member in consortium.run_command("member", "list")]
+        assert last_rounds[1] <= revocation_round < min(last_rounds[0], last_rounds[2])
         model = PeftModel.from_pretrained(
             AutoModelForCausalLM.from_pretrained(base_directory), consortium.export_adapter()
         )
