@@ -12,6 +12,9 @@ TEST_PARALLELISM ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESS
 export SPARSEMERGE_BINARY := $(CURDIR)/$(BINARY)
 export SPARSEMERGE_TEST_BINARY := $(CURDIR)/$(BINARY)
 
+# Without cached bytecode, every Python process of the demo and the tests compiles PyTorch again.
+unexport PYTHONDONTWRITEBYTECODE
+
 .PHONY: build setup demo test test-go test-python lint lint-go lint-python format clean
 
 build:

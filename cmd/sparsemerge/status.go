@@ -91,7 +91,7 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		}
 		fmt.Fprintln(output)
 	}
-	if merge := run.LastPublication; merge != nil {
+	if merge := run.LastPublication; merge != nil && merge.SavedCount > 0 {
 		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",
 			merge.SavedCount, formatBytes(int64(merge.UploadBytes)), formatBytes(merge.DeltaBytes), merge.Scale, merge.MergeSeconds)
 	}

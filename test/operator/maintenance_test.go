@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,6 +114,19 @@ func TestReplaceCoordinator(t *testing.T) {
 			clustertest.StartNodes(t, c.cluster)
 		}
 	}
+	require.EqualValues(t, 4, c.getRun().Version)
+
+	// After a total loss, the coordinators form a new cluster once the join lines are deleted.
+	c.runCommand("cluster", "backup", "backup")
+	for _, node := range c.cluster.Coordinators {
+		c.eraseNode(node)
+	}
+	definition, err := os.ReadFile(c.getPath("cluster", provision.ClusterFile))
+	require.NoError(t, err)
+	c.writeFile(filepath.Join("cluster", provision.ClusterFile), strings.ReplaceAll(string(definition), "join = true", ""))
+	c.runCommand("cluster", "renew")
+	clustertest.StartNodes(t, c.cluster)
+	c.runCommand("cluster", "restore", "backup")
 	require.EqualValues(t, 4, c.getRun().Version)
 }
 
