@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"log/slog"
 	"os"
 
@@ -27,7 +28,8 @@ func newMemberAgentCommand() *cobra.Command {
 The agent downloads and verifies versions, keeps the residual, and signs and uploads updates. It retries through
 outages and may be killed at any time. The trainer starts an agent itself unless one is running.
 
-It runs until interrupted, and exits with code 4 once the member is revoked. One directory admits one agent.`,
+It runs until interrupted, and exits with code 4 once the member is revoked. One directory admits one agent.
+With --json, it prints one line with the path of its socket once the trainer can connect.`,
 		Example: "  sparsemerge member agent --directory /var/lib/sparsemerge/member",
 		Args:    cobra.NoArgs,
 	}
@@ -38,7 +40,13 @@ It runs until interrupted, and exits with code 4 once the member is revoked. One
 		if *exitsWithStdin {
 			ctx = withStdinCancellation(ctx)
 		}
-		return member.RunAgent(ctx, member.AgentOptions{Directory: *directory, Logger: slog.Default()})
+		options := member.AgentOptions{Directory: *directory, Logger: slog.Default()}
+		if isJSONOutput(command) {
+			options.OnListen = func(socketPath string) {
+				_ = json.NewEncoder(command.OutOrStdout()).Encode(map[string]string{"socket": socketPath}) // A closed output must not stop the agent.
+			}
+		}
+		return member.RunAgent(ctx, options)
 	}
 	return command
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/time/rate"
 
 	"sparsemerge/internal/client"
@@ -24,6 +25,8 @@ import (
 type AgentOptions struct {
 	Directory string
 	Logger    *slog.Logger
+	// OnListen, if set, is called once the trainer can connect.
+	OnListen func(socketPath string)
 	// OnStep, if set, is called before and after each durable step with the step's name. Crash tests kill the process in it.
 	OnStep func(name string)
 }
@@ -39,10 +42,11 @@ type agent struct {
 	onStep                     func(name string)
 	stop                       context.CancelCauseFunc
 
-	// transitionMutex serializes every sequence of reading the state and committing its successor.
-	transitionMutex sync.Mutex
-	state           atomic.Pointer[state]
-	// preparedTask is the task whose files this process has written, and taskTime is when. Both need transitionMutex.
+	state atomic.Pointer[state]
+	// transitionMutex serializes every sequence of reading the state and committing its successor, and guards this group.
+	transitionMutex  sync.Mutex
+	fatalCommitError error
+	// preparedTask is the task whose start this process wrote to startPath at taskTime.
 	preparedTask *issuedTask
 	startPath    string
 	taskTime     time.Time
@@ -87,7 +91,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	var group sync.WaitGroup
 	group.Go(func() { a.watchView(agentContext) })
 	group.Go(func() { a.followCluster(agentContext) })
-	stop(a.serve(agentContext))
+	stop(a.serve(agentContext, options.OnListen))
 	group.Wait()
 	if ctx.Err() != nil {
 		return nil
@@ -148,13 +152,17 @@ func syncFile(path string) error {
 // commit makes next the durable state, then deletes the files that only the previous state refers to.
 // The caller holds transitionMutex.
 func (a *agent) commit(step string, next state, records ...LedgerRecord) error {
+	if a.fatalCommitError != nil {
+		return a.fatalCommitError
+	}
 	previous := a.state.Load()
 	next.BytesSent, next.BytesReceived = a.bytesSent.Load(), a.bytesReceived.Load()
 	a.onStep(step + ".before_commit")
 	if err := writeState(a.directory, previous, &next, records); err != nil {
-		// A full disk fails a transaction before its commit point. After any other failure the outcome is unknown,
-		// and only a restart reads it.
-		if !errors.Is(err, syscall.ENOSPC) {
+		// A full disk or a lock timeout fails a transaction before its commit point. After any other failure the
+		// outcome is unknown, and only a restart reads it.
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, bolterrors.ErrTimeout) {
+			a.fatalCommitError = err
 			a.stop(err)
 		}
 		return err

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -155,5 +156,23 @@ func TestBadTrainerInputIsRefusedAndChangesNothing(t *testing.T) {
 		require.Equal(t, expectedCode, protocol.GetCode(err))
 	}
 	m.trainRounds(1)
+	m.checkConservation()
+}
+
+func TestFailedWriteOfTheResidualCanBeRetried(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.parameterCount = 1_200_000 // several extents
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(1)
+	task := m.waitForTask()
+	obstruction := strings.Replace(task.ResultPath, "-delta-", "-residual-", 1)
+	require.NoError(t, os.Mkdir(obstruction, 0o700))
+	m.writeDelta(task, 1)
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(m.trainer.SubmitDelta(t.Context(), task, 1)))
+	require.NoError(t, os.Remove(obstruction))
+	m.trainRounds(2)
 	m.checkConservation()
 }

@@ -100,7 +100,7 @@ func openDelta(path string, parameterCount int) (*os.File, error) {
 }
 
 // writeResidual computes the open task's residual in values and makes its file durable. The disk is the bottleneck,
-// so it receives each chunk as soon as that is computed, and the update is built during the fsync.
+// so it receives each extent as soon as that is computed, and the update is built during the fsync.
 func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os.File, values []float32) (*residualFile, *createdUpdate, error) {
 	file, err := durable.CreateTemporary(a.tensorDirectory)
 	if err != nil {
@@ -117,8 +117,11 @@ func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os
 			return err
 		}
 		residual.Checksums[start/chunkLength] = computeChecksum(chunk)
-		defer startWriteback(file.File, start, len(chunk))
-		return writeValues(file.File, chunk, start)
+		err := writeValues(file.File, chunk, start)
+		if end := start + len(chunk); end%extentLength == 0 {
+			startWriteback(file.File, end-extentLength, extentLength)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, nil, err

@@ -44,7 +44,7 @@ type EvaluationRequest struct {
 }
 
 // serve answers the trainer until ctx ends, and then completes the requests in progress.
-func (a *agent) serve(ctx context.Context) error {
+func (a *agent) serve(ctx context.Context, onListen func(socketPath string)) error {
 	socketPath, err := createSocketPath(a.directory)
 	if err != nil {
 		return err
@@ -67,6 +67,9 @@ func (a *agent) serve(ctx context.Context) error {
 	}
 	defer func() { _ = os.Remove(addressPath) }()
 	a.logger.Info("agent started", "member", a.config.Name, "socket", socketPath)
+	if onListen != nil {
+		onListen(socketPath)
+	}
 
 	server := &http.Server{Handler: a.newHandler(ctx), ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
 	go func() { a.stop(server.Serve(listener)) }()

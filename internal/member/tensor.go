@@ -2,50 +2,33 @@ package member
 
 import (
 	"os"
-	"runtime"
-	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
-
 	"sparsemerge/internal/durable"
+	"sparsemerge/internal/parallel"
 )
 
 const (
 	// chunkLength is part of the stored format, as the unit of the residual's checksums. Two chunks fit in an L2 cache.
 	chunkLength = 1 << 16
-	// maximumWorkerCount saturates the page cache's bandwidth.
-	maximumWorkerCount = 8
+	// extentLength is the unit of parallel work and of writeback. It fills a huge page, so no two workers fault in the same one.
+	extentLength = 8 * chunkLength
 )
 
 func countChunks(length int) int { return (length + chunkLength - 1) / chunkLength }
 
-// processChunks calls process in parallel, in roughly ascending order, for each chunk of a vector of the given length.
-// Both buffers have the chunk's length and undefined content.
+// processChunks calls process for each chunk of a vector of the given length: in order within an extent, and in
+// parallel across extents. Both buffers have the chunk's length and undefined content.
 func processChunks(length int, process func(start int, first, second []float32) error) error {
-	var group errgroup.Group
-	var nextIndex atomic.Int64
-	for range min(runtime.GOMAXPROCS(0), maximumWorkerCount, countChunks(length)) {
-		group.Go(func() error {
-			buffers, release, err := allocateVector(2 * min(chunkLength, length))
-			if err != nil {
+	return parallel.RunTasks((length+extentLength-1)/extentLength, func(buffers *[2][chunkLength]float32, extent int) error {
+		for start, end := extent*extentLength, min((extent+1)*extentLength, length); start < end; start += chunkLength {
+			count := min(chunkLength, end-start)
+			if err := process(start, buffers[0][:count], buffers[1][:count]); err != nil {
 				return err
 			}
-			defer release()
-			for {
-				start := int(nextIndex.Add(1)-1) * chunkLength
-				if start >= length {
-					return nil
-				}
-				count := min(chunkLength, length-start)
-				if err := process(start, buffers[:count], buffers[count:2*count]); err != nil {
-					nextIndex.Store(int64(countChunks(length)))
-					return err
-				}
-			}
-		})
-	}
-	return group.Wait()
+		}
+		return nil
+	})
 }
 
 func readValues(file *os.File, values []float32, start int) error {
