@@ -21,7 +21,8 @@ const (
 	invalidInputInterval = 20 * time.Millisecond
 	slowDripInterval     = 100 * time.Millisecond
 	// One cycle through the defects in twoUpdatePeriod ends with two updates for one round, and the others with a slow drip.
-	twoUpdatePeriod  = 10
+	// It is rare because the advisory hold makes later rounds wait for a member that was saved.
+	twoUpdatePeriod  = 100
 	slowDripDuration = 3 * time.Second
 )
 
@@ -118,7 +119,7 @@ func (m *member) sendInvalidInput(ctx context.Context) error {
 		switch cycle, kind := turn/(len(defects)+1), turn%(len(defects)+1); {
 		case kind < len(defects):
 			err = m.sendDefect(ctx, d, defects[kind])
-		case (cycle+m.index)%twoUpdatePeriod == 0:
+		case cycle%twoUpdatePeriod == 0:
 			err = m.sendTwoUpdates(ctx, d)
 		default:
 			err = m.sendSlowly(ctx, d)
