@@ -138,7 +138,12 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
 		manifest.Scale, prepared.command.Recipe = recipe.ComputeScale(current.settings, current.recipe, current.outcome)
 		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
-		prepared.blobs = append(prepared.blobs, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
+		// The delta travels to the other replicas' disks while this one applies it.
+		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
+		if err != nil {
+			return nil, err
+		}
+		prepared.blobs = append(prepared.blobs, delta)
 		p.deltas.newest.Store(&cachedDelta{name: manifest.Delta.Digest, content: merged.Delta})
 	}
 	prepared.command.Delta = manifest.Delta
