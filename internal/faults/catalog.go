@@ -2,13 +2,8 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
-
-	"sparsemerge/internal/wallclock"
 )
 
 // Role selects the target of a fault at the moment of injection.
@@ -132,6 +127,9 @@ var catalog = []kind{
 		return convertHeal(i.Network.AddRules(Rule{Source: SimulatedMembers, Effect: DropReplies}))
 	}},
 	{name: "empty_disk_with_lagging_peers", roles: clusterRoles, mayBlockRounds: true, inject: injectAmnesia},
+	{name: "kill_during_recovery", roles: clusterRoles, mayBlockRounds: true, inject: injectKillDuringRecovery},
+	{name: "power_loss_during_recovery", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: injectPowerLossDuringRecovery},
+	{name: "flapping_links", roles: clusterRoles, inject: injectFlappingLinks},
 }
 
 func convertHeal(heal func()) (func() error, error) {
@@ -155,42 +153,4 @@ func (i injection) shuffleCoordinators() []*Target {
 	followers := slices.DeleteFunc(slices.Clone(i.Coordinators), func(target *Target) bool { return target == i.leader })
 	i.random.Shuffle(len(followers), func(a, b int) { followers[a], followers[b] = followers[b], followers[a] })
 	return append([]*Target{i.leader}, followers...)
-}
-
-// injectOldDisk rolls the target back by at least two rounds. In half of the cases its machine also reboots.
-func injectOldDisk(ctx context.Context, i injection) (func() error, error) {
-	rollBack, err := i.CopyDisk(i.target)
-	if err == nil {
-		err = i.WaitForRecovery(context.WithoutCancel(ctx))
-	}
-	if err != nil {
-		return nil, err
-	}
-	i.load.WaitForRound(ctx)
-	i.load.WaitForRound(ctx)
-	restart, err := rollBack()
-	if i.random.IntN(2) == 0 {
-		err = errors.Join(err, os.RemoveAll(i.target.RuntimeDirectory))
-	}
-	return restart, err
-}
-
-// injectWrongClock restarts the target with its wall clock an hour off. The clock stays wrong.
-func injectWrongClock(_ context.Context, i injection) (func() error, error) {
-	prefix := wallclock.OffsetVariable + "="
-	i.target.Environment = slices.DeleteFunc(i.target.Environment, func(variable string) bool { return strings.HasPrefix(variable, prefix) })
-	i.target.Environment = append(i.target.Environment, prefix+[]string{"-1h", "1h"}[i.random.IntN(2)])
-	return func() error { return nil }, Kill(i.target)()
-}
-
-// injectAmnesia is the schedule in which plain Raft loses acknowledged entries. A minority misses a round. Then the rest
-// is killed, and one of those comes back with an empty disk, which gives the lagging minority a majority of votes.
-func injectAmnesia(ctx context.Context, i injection) (func() error, error) {
-	coordinators := i.shuffleCoordinators()
-	current, lagging := coordinators[:len(coordinators)/2+1], coordinators[len(coordinators)/2+1:]
-	restartLagging := Kill(lagging...)
-	i.load.WaitForRound(ctx)
-	restartCurrent := Kill(current[:len(current)-1]...)
-	restartErased, err := EraseDisk(current[len(current)-1])
-	return restartCurrent, errors.Join(err, restartErased(), restartLagging())
 }
