@@ -67,6 +67,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 		}
 		select {
 		case <-ticker.C:
+		case <-*s.heartbeatSignal.Load():
 		case <-ctx.Done():
 			return
 		}
@@ -88,4 +89,16 @@ func (s *Server) sendHeartbeat(ctx context.Context, address string, message []by
 	var reply heartbeatReply
 	err = json.Unmarshal(body, &reply)
 	return reply, err
+}
+
+// sendBusyHeartbeats makes every sender send a heartbeat each busyHeartbeatInterval until ctx ends.
+func (s *Server) sendBusyHeartbeats(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(busyHeartbeatInterval):
+			close(*s.heartbeatSignal.Swap(new(make(chan struct{}))))
+		case <-ctx.Done():
+			return
+		}
+	}
 }

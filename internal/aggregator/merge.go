@@ -30,11 +30,11 @@ type timeouts struct {
 	silent time.Duration
 	// busy makes a session late if its aggregator has sent heartbeats but no merge responses.
 	busy time.Duration
-	// liveness is the silence after which an aggregator receives no new shard.
+	// liveness is the silence after which an aggregator receives no new shard and its sessions are late.
 	liveness time.Duration
 }
 
-var defaultTimeouts = timeouts{silent: 600 * time.Millisecond, busy: 1500 * time.Millisecond, liveness: 2 * time.Second}
+var defaultTimeouts = timeouts{silent: 600 * time.Millisecond, busy: 1500 * time.Millisecond, liveness: 3 * time.Second}
 
 var errSessionLate = errors.New("aggregator is too slow")
 
@@ -176,10 +176,10 @@ func (m *merge) isSessionLate(session *session, elapsed time.Duration, isFirst b
 		return false
 	}
 	timeouts, fastest := m.pool.timeouts, time.Duration(m.fastestShard.Load())
-	withoutProgress := time.Since(*session.lastProgress.Load())
+	withoutProgress := min(time.Since(*session.lastProgress.Load()), elapsed)
 	withoutHeartbeat := time.Since(m.pool.registry.getLastHeartbeat(session.address))
-	return min(withoutProgress, withoutHeartbeat) > timeouts.silent ||
-		min(withoutProgress, elapsed) > timeouts.busy ||
+	return min(withoutProgress, withoutHeartbeat) > timeouts.silent || withoutProgress > timeouts.busy ||
+		withoutHeartbeat > timeouts.liveness ||
 		isFirst && fastest > 0 && elapsed > timeouts.busy+stragglerFactor*fastest
 }
 
@@ -197,7 +197,7 @@ func (m *merge) decodeOutcome(shard shard, outcome sessionOutcome) (shardResult,
 
 // chooseReplacement returns another aggregator with a recent heartbeat, or localAddress.
 func (m *merge) chooseReplacement(shardIndex int, failedAddress string) string {
-	candidates := slices.DeleteFunc(m.pool.registry.listHealthyAddresses(m.pool.timeouts.silent), func(address string) bool {
+	candidates := slices.DeleteFunc(m.pool.registry.listHealthyAddresses(heartbeatInterval+m.pool.timeouts.silent), func(address string) bool {
 		return address == failedAddress
 	})
 	if len(candidates) == 0 {

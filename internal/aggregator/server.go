@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"sparsemerge/internal/codec"
 )
@@ -26,6 +28,8 @@ type ServerConfig struct {
 // Server merges the shards that coordinators send to it.
 type Server struct {
 	config ServerConfig
+	// heartbeatSignal is closed and replaced to request a heartbeat at once.
+	heartbeatSignal atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex
 	// sessions holds the idle sessions, least recently used first. A request takes its session out.
@@ -39,7 +43,9 @@ type serverSession struct {
 
 // NewServer returns a server. The caller serves Handler and calls Run.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config}
+	server := &Server{config: config}
+	server.heartbeatSignal.Store(new(make(chan struct{})))
+	return server
 }
 
 // Handler serves UpdatesPath and SumsPath. The caller admits only coordinators.
@@ -52,6 +58,9 @@ func (s *Server) Handler() http.Handler {
 
 func (s *Server) handleSession(handle func(http.ResponseWriter, *http.Request, serverSession) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		go s.sendBusyHeartbeats(ctx)
 		session, err := s.takeSession(request)
 		if err == nil {
 			err = handle(writer, request, session)

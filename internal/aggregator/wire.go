@@ -25,7 +25,10 @@ const (
 	// SumsPath is the route of a Server that ends a session and returns its encoded sums.
 	SumsPath = "/v1/merge/sums"
 
-	heartbeatInterval = 200 * time.Millisecond
+	heartbeatInterval = time.Second
+	// busyHeartbeatInterval applies while a request is in progress, when the pool must tell a busy
+	// aggregator from a paused one.
+	busyHeartbeatInterval = 200 * time.Millisecond
 	// maximumControlSize bounds a heartbeat, its reply and an error message.
 	maximumControlSize = 16 << 10
 	// maximumBatchCount bounds the updates in one request, and so the memory of their decoding tables.

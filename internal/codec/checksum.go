@@ -1,10 +1,5 @@
 package codec
 
-import (
-	"math"
-	"math/bits"
-)
-
 // The linear checksum is sum(value * hash(index)) mod 2^64, where hash(index) is the product of an
 // odd hash of the stripe and an odd hash of the offset in the stripe. The product form turns the
 // checksum of dense sums into one dot product per stripe.
@@ -45,13 +40,21 @@ func (s *SumStatistics) Add(other SumStatistics) {
 }
 
 func measureStripe(sums []int32) (dotProduct uint64, squaredNorm float64) {
-	// A square has up to 62 bits, so the total needs two words.
-	var low, high, carry uint64
+	measure := measureSumsPortable
+	if len(sums) == StripeLength {
+		measure = kernels.measureSums
+	}
+	dotProduct, low, high := measure(sums)
+	return dotProduct, float64(high)*(1<<32) + float64(low)
+}
+
+// measureSumsPortable returns the dot product with offsetHashes, and the totals of the low and the
+// high 32 bits of the squares, which cannot overflow. The assembly needs a whole stripe.
+func measureSumsPortable(sums []int32) (dotProduct, low, high uint64) {
 	hashes := offsetHashes[:len(sums)]
 	for offset, sum := range sums {
-		dotProduct += uint64(sum) * hashes[offset]
-		low, carry = bits.Add64(low, uint64(sum)*uint64(sum), 0)
-		high, _ = bits.Add64(high, 0, carry)
+		square := uint64(sum) * uint64(sum)
+		dotProduct, low, high = dotProduct+uint64(sum)*hashes[offset], low+square%(1<<32), high+square>>32
 	}
-	return dotProduct, math.Ldexp(float64(high), 64) + float64(low)
+	return dotProduct, low, high
 }

@@ -4,6 +4,7 @@ package codec
 // version, and both versions give identical bits.
 type kernelSet struct {
 	decodeEntries  func(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) (result segmentResult)
+	measureSums    func(sums []int32) (dotProduct, low, high uint64)
 	narrowRow      func(values []int16, sums []int32)
 	multiplyRows   func(left, right []int16) (product int32)
 	predictRow     func(predictions, values []int16, stride int, coefficients []int16)
@@ -18,6 +19,7 @@ type kernelSet struct {
 
 var portableKernels = kernelSet{
 	decodeEntries:  decodeEntriesPortable,
+	measureSums:    measureSumsPortable,
 	narrowRow:      narrowRowPortable,
 	multiplyRows:   multiplyRowsPortable,
 	predictRow:     predictRowPortable,

@@ -34,6 +34,7 @@ func init() {
 	}
 	kernels = kernelSet{
 		decodeEntries:  decodeEntriesBMI2,
+		measureSums:    measureSumsAVX2,
 		narrowRow:      narrowRowAVX2,
 		multiplyRows:   multiplyRowsAVX2,
 		predictRow:     predictRowAVX2,
@@ -49,6 +50,9 @@ func init() {
 
 //go:noescape
 func decodeEntriesBMI2(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) (result segmentResult)
+
+//go:noescape
+func measureSumsAVX2(sums []int32) (dotProduct, low, high uint64)
 
 //go:noescape
 func narrowRowAVX2(values []int16, sums []int32)

@@ -33,6 +33,7 @@ func TestRowKernelsMatchThePortableOnes(t *testing.T) {
 		symbols, activities := drawIntegers[uint16](t, width), drawIntegers[uint16](t, width)
 		scaleOffset := drawIntegers[int16](t, 1)[0]
 		columnCount := rapid.IntRange(1, width).Draw(t, "columnCount")
+		stripe := drawIntegers[int32](t, StripeLength)
 		runKernels := func() []any {
 			narrowed, predicted, values := make([]int16, width), make([]int16, width), make([]int16, width)
 			tokens, contexts, added := make([]uint16, width), slices.Clone(symbols), slices.Clone(activities)
@@ -44,7 +45,11 @@ func TestRowKernelsMatchThePortableOnes(t *testing.T) {
 			kernels.selectContexts(contexts, predictions, activities, scaleOffset)
 			total, escapeCount := kernels.addMagnitudes(added, symbols)
 			transposeMatrix(transposed, depth+1, sums, width, depth+1, columnCount)
-			return []any{narrowed, predicted, tokens, reconstructed, values, contexts, added, total, escapeCount, transposed, kernels.multiplyRows(predictions, rows)}
+			dotProduct, low, high := kernels.measureSums(stripe)
+			return []any{
+				dotProduct, low, high, narrowed, predicted, tokens, reconstructed, values, contexts,
+				added, total, escapeCount, transposed, kernels.multiplyRows(predictions, rows),
+			}
 		}
 		actual := runKernels()
 		RunWithPortableKernels(func() { require.Equal(t, runKernels(), actual) })

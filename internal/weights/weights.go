@@ -72,11 +72,3 @@ func combineDigests(p *codec.Partitioning, chunkDigests []digest.Digest) digest.
 	}
 	return digest.Compute(content)
 }
-
-func addScaledSums(destination, source []float32, sums []int32, factor float32) {
-	destination, source = destination[:len(sums)], source[:len(sums)]
-	for index, sum := range sums {
-		// The explicit conversion rounds the product, which forbids a fused multiply-add.
-		destination[index] = source[index] + float32(factor*float32(sum))
-	}
-}

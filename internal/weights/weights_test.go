@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/codec"
+	"sparsemerge/internal/codec/codectest"
 )
 
 type testVersion struct {
@@ -22,7 +23,7 @@ type testVersion struct {
 	delta        []byte
 }
 
-func createVersion(t testing.TB, parameterCount int) testVersion {
+func createVersion(t *testing.T, parameterCount int) testVersion {
 	t.Helper()
 	partitioning, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
@@ -57,6 +58,24 @@ func TestApplyRoundsTheProductAndTheSumSeparately(t *testing.T) {
 			require.True(t, bytes.Equal(viewBytes(expected), viewBytes(destination)))
 			require.Equal(t, ComputeDigest(version.partitioning, expected), actual)
 		}
+	}
+}
+
+func TestVectorAndPortableSumsHaveIdenticalBits(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	// Without the exponent's highest bit, a float32 is below 2; the shift yields subnormal numbers too.
+	drawFloat := func() float32 {
+		return math.Float32frombits(random.Uint32()<<31 | random.Uint32()>>(2+10*random.IntN(2)))
+	}
+	for length := range 300 {
+		source, sums, factor := make([]float32, length), make([]int32, length), drawFloat()
+		for index := range length {
+			source[index], sums[index] = drawFloat(), int32(random.Uint32())>>random.IntN(32)
+		}
+		expected, actual := make([]float32, length), make([]float32, length)
+		addScaledPortable(expected, source, sums, factor)
+		addScaledSums(actual, source, sums, factor)
+		require.Equal(t, viewBytes(expected), viewBytes(actual))
 	}
 }
 
@@ -107,16 +126,28 @@ func FuzzCheckpoint(f *testing.F) {
 
 // BenchmarkVersion is meant to run with -cpu 2 (agent) and -cpu 4 (coordinator).
 func BenchmarkVersion(b *testing.B) {
-	version := createVersion(b, 40_000_000)
+	shapes := codectest.ListLoRAShapes(153, 32, 4096)
+	sums := codectest.GenerateSums(shapes, 1.5, 1)
+	p, err := codec.NewPartitioning(len(sums))
+	require.NoError(b, err)
+	delta, err := codec.EncodeDelta(p, sums, shapes...)
+	require.NoError(b, err)
+	values := slices.Repeat([]float32{0.01}, len(sums))
 	b.Run("apply", func(b *testing.B) {
 		for b.Loop() {
-			_, err := Apply(version.partitioning, version.source, version.source, bytes.NewReader(version.delta), 1e-9)
+			_, err := Apply(p, values, values, bytes.NewReader(delta), 1e-6)
 			require.NoError(b, err)
 		}
 	})
 	b.Run("digest", func(b *testing.B) {
 		for b.Loop() {
-			ComputeDigest(version.partitioning, version.source)
+			ComputeDigest(p, values)
+		}
+	})
+	b.Run("copy", func(b *testing.B) { // The memory roofline of one core.
+		destination := slices.Clone(values)
+		for b.Loop() {
+			copy(destination, values)
 		}
 	})
 }
