@@ -102,6 +102,9 @@ func (b *Staged) Commit() error {
 	}
 	info, err := b.file.Stat()
 	if err == nil {
+		err = flushInChunks(b.file.File, b.Size)
+	}
+	if err == nil {
 		err = b.file.Sync()
 	}
 	if err == nil {

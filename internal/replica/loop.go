@@ -21,30 +21,37 @@ const (
 	// collectionGracePeriod keeps a pushed blob until the entry that refers to it arrives. Safety does not
 	// depend on it: a blob that was collected too early is fetched again.
 	collectionGracePeriod = 10 * time.Second
+	// recoveryGracePeriod is longer, because the blobs of a lost log and those pushed meanwhile save transfers.
+	recoveryGracePeriod = 10 * time.Minute
 )
 
-// Run runs the replica until ctx ends or the state machine fails. It may be called once.
+// Run runs the replica until ctx ends or an error stops it. It may be called once.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	writes, tasks := make(chan *consensus.Write, 1), make(chan []*consensus.Task)
 	group.Go(func() error { return n.runTasks(ctx, tasks) })
 	group.Go(func() error { n.runWrites(ctx, writes); return nil })
 	group.Go(func() error { n.runCollector(ctx); return nil })
-	n.runEventLoop(ctx, writes, tasks)
+	group.Go(func() error { return n.runEventLoop(ctx, writes, tasks) })
+	<-ctx.Done()
 	close(n.stopped)
+	err := group.Wait()
 	n.transport.Close()
 	n.fetches.Wait()
-	return errors.Join(group.Wait(), n.closeFiles())
+	return errors.Join(err, n.closeFiles())
 }
 
 // runEventLoop never waits for the disk, the network or the state machine.
-func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write, tasks chan<- []*consensus.Task) {
+func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write, tasks chan<- []*consensus.Task) error {
 	// A ticker drops ticks while the process is starved or paused, so such time never counts against the leader.
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
 	var queuedTasks []*consensus.Task
 	for {
 		output := n.core.Flush()
+		if output.Err != nil {
+			return output.Err
+		}
 		n.publishStatus()
 		n.dispatchOutput(ctx, output)
 		if output.Write != nil {
@@ -56,7 +63,7 @@ func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write,
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case taskSink <- queuedTasks:
 			queuedTasks = nil
 		case <-ticker.C:
@@ -121,7 +128,6 @@ func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) err
 	}
 }
 
-// runCollector leaves the blobs of a recovering replica alone: those of a lost log save transfers.
 func (n *Node) runCollector(ctx context.Context) {
 	for {
 		select {
@@ -129,10 +135,11 @@ func (n *Node) runCollector(ctx context.Context) {
 			return
 		case <-time.After(collectionInterval):
 		}
+		gracePeriod := collectionGracePeriod
 		if status := n.status.Load(); status.Recovering && status.DiskError == "" {
-			continue
+			gracePeriod = recoveryGracePeriod
 		}
-		if err := n.store.Collect(collectionGracePeriod); err != nil {
+		if err := n.store.Collect(gracePeriod); err != nil {
 			n.config.Logger.Error("blob garbage collection failed", "error", err)
 		}
 	}

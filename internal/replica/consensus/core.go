@@ -22,7 +22,7 @@ import (
 const TickInterval = 50 * time.Millisecond
 
 const (
-	heartbeatTicks = 2
+	heartbeatTicks = 4
 	electionTicks  = 20
 
 	// maximumAppendBytes is small because a follower holds a whole MsgApp until all its blobs are durable.
@@ -69,6 +69,8 @@ type Output struct {
 	Results []Result
 	// Addresses, unless nil, replaces the set of replicas that the transport connects to.
 	Addresses map[uint64]string
+	// Err, unless nil, means that the replica must stop without carrying out the rest.
+	Err error
 }
 
 // Core is one replica's protocol state. It is not safe for concurrent use.
@@ -179,6 +181,10 @@ func (c *Core) receiveRaft(message *raftpb.Message) {
 	c.observeElectionMessage(message)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgSnap:
+		if err := c.checkDivergence(message); err != nil {
+			c.output.Err = err
+			return
+		}
 		c.holdMessage(message)
 	case raftpb.MsgHeartbeat:
 		c.stepHeartbeat(message)

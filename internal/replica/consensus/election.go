@@ -15,6 +15,8 @@ import (
 // ForgetLeader and Campaign: Raft's timer is random between one and two timeouts, also after a split vote,
 // and cannot be seeded. See journal/election-timer.md.
 const (
+	// leaseMarginTicks lets the other followers forget the leader before the first campaign reaches them.
+	leaseMarginTicks = 2
 	// staggerTicks separates the campaigns of two voters by more than a wide-area round trip.
 	staggerTicks = 5
 	// reconnectTicks is what remains of the election timeout after the connection to the leader closed.
@@ -23,6 +25,8 @@ const (
 	campaignRetryTicks = 8
 	// impairedTicks is how long a replica counts as impaired after it failed to store or to repair a blob.
 	impairedTicks = 100
+	// healthTicks is the interval between Health messages.
+	healthTicks = 5
 
 	// A leader hands over if its fastest recent write is slower than this function of a follower's median.
 	slowDiskFactor = 4
@@ -44,7 +48,7 @@ type electionState struct {
 
 // getCampaignStagger orders the voters other than the leader by ID.
 func (c *Core) getCampaignStagger() int {
-	ticks := heartbeatTicks
+	ticks := leaseMarginTicks
 	for _, id := range c.applied.membership.Voters {
 		if id < c.config.ID && id != c.leader {
 			ticks += staggerTicks
@@ -63,7 +67,7 @@ func (c *Core) getImpairment() error {
 
 func (c *Core) tickElection() {
 	election := &c.election
-	if c.tickCount%heartbeatTicks == 0 {
+	if c.tickCount%healthTicks == 0 {
 		c.broadcastHealth()
 	}
 	if c.role == raft.StateLeader {

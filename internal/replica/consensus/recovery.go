@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -19,9 +18,6 @@ const (
 	// overrideTicks is how long a probe round waits for reports after an override.
 	overrideTicks = 20
 )
-
-// ErrNotRecovering reports an override on a replica that is not recovering.
-var ErrNotRecovering = errors.New("the replica is not recovering, so there is nothing to override")
 
 // Probe asks a replica for a Report.
 type Probe struct {
@@ -242,26 +238,4 @@ func (c *Core) checkCaughtUp() {
 	c.storage.next.required = true // writes the marker
 	c.setMembership(c.applied.membership)
 	c.completeReads()
-}
-
-// OverrideRecovery repeats the probes and continues with the replicas that answer. Entries that only the
-// silent replicas hold can be lost.
-func (c *Core) OverrideRecovery() error {
-	if c.recovery == nil {
-		return ErrNotRecovering
-	}
-	c.config.Logger.Warn("recovery overridden by the operator", "awaited_peers", c.listAwaitedPeers())
-	c.startProbeRound(&survey{isOverride: true})
-	return nil
-}
-
-// stepHeartbeat guards against a leader that remembers entries which this replica has lost. That needs an
-// override of the recovery. Raft would panic; a new term makes the leader forget instead.
-func (c *Core) stepHeartbeat(message *raftpb.Message) {
-	c.drainReady()
-	if message.GetTerm() >= c.term && message.GetCommit() > c.storage.lastIndex {
-		c.config.Logger.Error("the leader expects entries that this log lacks", "commit_index", message.GetCommit(), "last_index", c.storage.lastIndex)
-		c.advanceTerm(message.GetTerm() + 1)
-	}
-	c.step(message)
 }

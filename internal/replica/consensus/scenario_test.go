@@ -215,3 +215,37 @@ func TestLeaderWithLostUncommittedBlobStepsDown(t *testing.T) {
 	s.requireCommit(t, followers[0])
 	require.NotContains(t, s.history, lostCommand)
 }
+
+// An override can lose acknowledged commands. The replica that still holds them must stop, not diverge.
+func TestReplicaSkippedByOverrideStopsIfItDiverges(t *testing.T) {
+	for _, lostCount := range []int{0, 3, 4 * simulatedSnapshotEntryCount} {
+		s := newSimulator(1, 3)
+		skipped, followers := s.startCluster(t)
+		survivingCount := len(s.history)
+		s.setIsolation(followers[1].id, true)
+		for range lostCount {
+			s.requireCommit(t, skipped)
+		}
+		skipped.crash(false)
+		s.setIsolation(followers[1].id, false)
+		followers[0].replaceDisk(newSimulatedDisk())
+		followers[0].start()
+		require.False(t, s.retryRequest(5*time.Second, followers[1], s.submitRead))
+
+		s.history, s.acknowledgedCount = s.history[:survivingCount], survivingCount
+		require.NoError(t, followers[0].core.OverrideRecovery())
+		s.requireCommit(t, followers[1])
+		s.isHistoryChecked = false
+		found := catchViolation(func() {
+			skipped.start()
+			s.runFor(5 * time.Second)
+		})
+		if lostCount == 0 {
+			require.Nil(t, found)
+			require.Equal(t, followers[1].machine.commands, skipped.machine.commands)
+		} else {
+			require.NotNil(t, found)
+			require.Contains(t, found.text, ErrDiverged.Error())
+		}
+	}
+}

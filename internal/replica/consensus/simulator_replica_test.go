@@ -205,6 +205,9 @@ func (r *simulatedReplica) process(run func()) {
 	}
 	r.pausedEvents = r.pausedEvents[:0]
 	output := r.core.Flush()
+	if output.Err != nil {
+		s.reportViolation(errors.Is(output.Err, ErrDiverged), "replica %d stopped: %v", r.id, output.Err)
+	}
 	if r.core.IsLeader() {
 		s.observeLeader(r.id, r.core.term)
 	}

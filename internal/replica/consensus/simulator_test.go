@@ -76,6 +76,7 @@ type simulator struct {
 
 	// history is the sequence of commands that the replicas have applied.
 	history           []uint64
+	isHistoryChecked  bool
 	acknowledgedCount int // the length of history up to the last acknowledged command
 	lastRequestID     uint64
 	leaders           map[uint64]uint64 // by term
@@ -83,7 +84,7 @@ type simulator struct {
 
 func newSimulator(seed uint64, voterCount int) *simulator {
 	s := &simulator{
-		random: rand.New(rand.NewPCG(seed, uint64(voterCount))), latency: time.Millisecond,
+		random: rand.New(rand.NewPCG(seed, uint64(voterCount))), latency: time.Millisecond, isHistoryChecked: true,
 		peers: map[uint64]string{}, leaders: map[uint64]uint64{},
 		blockedLinks: map[link]bool{}, linkDelays: map[link]time.Duration{}, laneDeadlines: map[laneKey]time.Duration{},
 	}
@@ -212,7 +213,7 @@ func (s *simulator) getLastTerm() uint64 {
 func (s *simulator) observeApply(id uint64, position int, command uint64) {
 	if position == len(s.history) {
 		s.history = append(s.history, command)
-	} else if s.history[position] != command {
+	} else if s.isHistoryChecked && s.history[position] != command {
 		s.reportViolation(position < s.acknowledgedCount, "replica %d applied command %d in place of %d", id, command, s.history[position])
 	}
 }

@@ -97,7 +97,7 @@ func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout
 		select {
 		case <-joined.done:
 			return t.config.Store.Has(name)
-		case <-time.After(keepaliveInterval):
+		case <-time.After(pushWait):
 		}
 	}
 	return t.config.Store.Has(name)

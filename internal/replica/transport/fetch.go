@@ -21,10 +21,12 @@ import (
 const (
 	maximumDownloadCount = 32
 	// pushWait is how long a fetch waits for a push before it asks the origin whether one is on its way.
-	pushWait = 100 * time.Millisecond
+	pushWait             = 100 * time.Millisecond
+	maximumPushWaitCount = 10
 	// A fetch asks every reachable peer fetchPassCount times, fetchRetryInterval apart.
-	fetchPassCount     = 3
-	fetchRetryInterval = 200 * time.Millisecond
+	fetchPassCount       = 3
+	fetchRetryInterval   = 200 * time.Millisecond
+	maximumIdlePollCount = 5
 	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
 	offerGracePeriod = time.Second
 )
@@ -50,10 +52,8 @@ func (t *Transport) FetchBlob(ctx context.Context, fetch consensus.Fetch) error 
 }
 
 func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
-	var wait time.Duration
-	if t.IsReachable(fetch.Origin) {
-		wait = pushWait
-	}
+	t.waitForPush(fetch)
+	var wait time.Duration // before the pass
 	cause := errors.New("no peer is reachable")
 	for range fetchPassCount {
 		if t.waitForBlob(t.lifetime, fetch.Digest, wait) {
@@ -69,6 +69,19 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
 }
 
+// waitForPush spares a busy origin the question whether a push is on its way, for as long as its pushes arrive.
+func (t *Transport) waitForPush(fetch consensus.Fetch) {
+	origin := t.findPeer(fetch.Origin)
+	if origin == nil {
+		return
+	}
+	for range maximumPushWaitCount {
+		if t.waitForBlob(origin.getSession(), fetch.Digest, pushWait) || origin.incomingPushCount.Load() == 0 {
+			return
+		}
+	}
+}
+
 // listSources puts the origin first, because only it knows whether a push is on its way.
 func (t *Transport) listSources(fetch consensus.Fetch) []*peer {
 	preferred := []uint64{fetch.Source, fetch.Origin}
@@ -79,8 +92,9 @@ func (t *Transport) listSources(fetch consensus.Fetch) []*peer {
 	return sources
 }
 
+// fetchFromPeer waits for a push that source has queued, but only briefly while none of its pushes arrive.
 func (t *Transport) fetchFromPeer(source *peer, name digest.Digest) error {
-	for {
+	for idleCount := 0; idleCount < maximumIdlePollCount; {
 		session := source.getSession()
 		if err := t.downloadBlob(session, source, name); !errors.Is(err, errInFlight) {
 			return err
@@ -88,7 +102,11 @@ func (t *Transport) fetchFromPeer(source *peer, name digest.Digest) error {
 		if t.waitForBlob(session, name, fetchRetryInterval) {
 			return nil
 		}
+		if source.incomingPushCount.Load() == 0 {
+			idleCount++
+		}
 	}
+	return fmt.Errorf("the push from replica %d does not arrive", source.id)
 }
 
 func (t *Transport) downloadBlob(session context.Context, source *peer, name digest.Digest) error {

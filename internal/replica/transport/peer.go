@@ -3,17 +3,18 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/replica/consensus"
 )
 
 const (
-	keepaliveInterval = 100 * time.Millisecond
-	// After this many keepalive intervals without a message, a peer is unreachable and its transfers are aborted.
-	unreachableIntervalCount = 10
+	monitorInterval = 250 * time.Millisecond
+	// After this many monitor intervals without a message, a peer is unreachable and its transfers are aborted.
+	unreachableIntervalCount = 5
 	// After this many, a peer that is not a member is forgotten.
-	expiryIntervalCount = 100
+	expiryIntervalCount = 40
 
 	messageQueueLength = 4096
 )
@@ -27,6 +28,8 @@ type peer struct {
 	cancel   context.CancelFunc
 	lanes    [consensus.LaneCount]lane
 	pushes   *pushQueue
+	// incomingPushCount is the number of the peer's push requests that are being served.
+	incomingPushCount atomic.Int32
 
 	mutex sync.Mutex
 	// session lasts while the peer is reachable. Blob transfers run under it.
@@ -68,7 +71,7 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 
 // runMonitor counts intervals instead of reading the clock, so that a pause of this process does not count.
 func (t *Transport) runMonitor(target *peer) {
-	for sleepUntilCanceled(target.lifetime, keepaliveInterval) {
+	for sleepUntilCanceled(target.lifetime, monitorInterval) {
 		target.mutex.Lock()
 		target.silentIntervalCount++
 		silentIntervalCount := target.silentIntervalCount

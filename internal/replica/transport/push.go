@@ -164,6 +164,8 @@ func (t *Transport) servePush(writer http.ResponseWriter, request *http.Request,
 	if sender == nil {
 		return fmt.Errorf("replica %d is not a member", from)
 	}
+	sender.incomingPushCount.Add(1)
+	defer sender.incomingPushCount.Add(-1)
 	session := sender.getSession()
 	defer interruptOnCancel(session, writer)()
 	controller := http.NewResponseController(writer)

@@ -16,6 +16,7 @@ import (
 const (
 	// streamTimeout is how long a stream may be silent before its reader opens a new connection.
 	streamTimeout     = 2 * time.Second
+	keepaliveInterval = 500 * time.Millisecond
 	reconnectInterval = 50 * time.Millisecond
 
 	unreachableQueueLength = 16
@@ -106,6 +107,9 @@ func (t *Transport) runStreamReader(source *peer, lane consensus.Lane) {
 	for {
 		wasConnected, err := t.readStream(source, lane)
 		t.config.Logger.Debug("incoming stream ended", "peer", source.id, "lane", int(lane), "error", err)
+		if errors.Is(err, errStalled) {
+			t.config.Client.CloseIdleConnections() // whatever broke this connection silently has broken those too
+		}
 		if wasConnected {
 			if lane == consensus.LaneControl {
 				t.markUnreachable(source, err)
@@ -126,7 +130,7 @@ func (t *Transport) readStream(source *peer, lane consensus.Lane) (wasConnected 
 	t.mutex.Unlock()
 	response, err := t.callPeer(ctx, source, http.MethodGet, streamPath, query, nil)
 	if err != nil {
-		return false, err
+		return false, errors.Join(err, context.Cause(ctx))
 	}
 	defer response.Body.Close()
 	decoder := gob.NewDecoder(watchdog.observeReader(response.Body))

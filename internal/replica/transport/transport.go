@@ -169,7 +169,7 @@ func (t *Transport) SetAddresses(addresses map[uint64]string) {
 	}
 }
 
-// IsReachable reports whether a message from the peer has arrived within the last second.
+// IsReachable reports whether a message from the peer has arrived within about the last second.
 func (t *Transport) IsReachable(id uint64) bool {
 	found := t.findPeer(id)
 	return found != nil && found.getSession().Err() == nil

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+var (
+	// ErrNotRecovering reports an override on a replica that is not recovering.
+	ErrNotRecovering = errors.New("the replica is not recovering, so there is nothing to override")
+	// ErrDiverged reports that the cluster continued without entries which this replica knows to be committed.
+	ErrDiverged = errors.New("the leader's log contradicts this replica's committed log")
+)
+
+// OverrideRecovery repeats the probes and continues with the replicas that answer. Entries that only the
+// silent replicas hold can be lost.
+func (c *Core) OverrideRecovery() error {
+	if c.recovery == nil {
+		return ErrNotRecovering
+	}
+	c.config.Logger.Warn("recovery overridden by the operator", "awaited_peers", c.listAwaitedPeers())
+	c.startProbeRound(&survey{isOverride: true})
+	return nil
+}
+
+// stepHeartbeat guards against a leader that remembers entries which this replica has lost. That needs an
+// override of the recovery. Raft would panic; a new term makes the leader forget instead.
+func (c *Core) stepHeartbeat(message *raftpb.Message) {
+	c.drainReady()
+	if message.GetTerm() >= c.term && message.GetCommit() > c.storage.lastIndex {
+		c.config.Logger.Error("the leader expects entries that this log lacks", "commit_index", message.GetCommit(), "last_index", c.storage.lastIndex)
+		c.advanceTerm(message.GetTerm() + 1)
+	}
+	c.step(message)
+}
+
+// checkDivergence guards against the return of a replica that an override skipped, and that alone holds
+// committed entries. Raft never compares committed entries, so the two states would differ silently.
+func (c *Core) checkDivergence(message *raftpb.Message) error {
+	if message.GetTerm() < c.term {
+		return nil
+	}
+	log := c.config.Disk.Log
+	commitIndex := max(c.config.Disk.getHardState().GetCommit(), c.storage.snapshotIndex)
+	snapshot := message.GetSnapshot().GetMetadata()
+	positions := []Position{{message.GetLogTerm(), message.GetIndex()}, {snapshot.GetTerm(), snapshot.GetIndex()}}
+	for _, entry := range message.GetEntries() {
+		positions = append(positions, Position{entry.GetTerm(), entry.GetIndex()})
+	}
+	for _, position := range positions {
+		if position.Index == 0 || position.Index > commitIndex {
+			continue
+		}
+		term, err := log.Term(position.Index)
+		if err != nil { // compacted: the term was at most that of the commit index
+			commitTerm, _ := log.Term(commitIndex)
+			term = min(position.Term, commitTerm)
+		}
+		if term != position.Term {
+			return fmt.Errorf("%w at index %d, which happens after a recovery override; the data directory may hold the only copy "+
+				"of acknowledged updates, so move it away and keep it, then start the replica again", ErrDiverged, position.Index)
+		}
+	}
+	return nil
+}
