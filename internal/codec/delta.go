@@ -96,7 +96,7 @@ func readBlocks(p *Partitioning, delta io.Reader, handle func(start, length int,
 	switch _, err := io.ReadFull(delta, header[:1]); {
 	case err == nil:
 		return newMalformedError("delta has bytes after its last block")
-	case err != io.EOF: //nolint:errorlint // A wrapped io.EOF is a failed download, not the end of the delta.
+	case err != io.EOF: // A wrapped io.EOF is a failed download, not the end of the delta.
 		return fmt.Errorf("read end of delta: %w", err)
 	}
 	return nil
@@ -105,7 +105,7 @@ func readBlocks(p *Partitioning, delta io.Reader, handle func(start, length int,
 func readExactly(delta io.Reader, size int) ([]byte, error) {
 	content := make([]byte, size)
 	_, err := io.ReadFull(delta, content)
-	if err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // io.ReadFull returns them unwrapped.
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		return nil, fmt.Errorf("%w: delta is truncated: %w", ErrMalformed, io.ErrUnexpectedEOF)
 	}
 	if err != nil {
