@@ -49,6 +49,7 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
 	flags.BoolVar(&options.UseTestbed, "faults", false, "inject faults into the local cluster and the agents, one at a time")
+	flags.BoolVar(&options.ProbeReplicas, "probe", false, "also read from every replica 20 times a second, to find stale answers; --faults implies it")
 	flags.IntVar(&extent.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
 	flags.DurationVar(&extent.Duration, "duration", 0, "continue beyond --rounds for at least this long")
 	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
@@ -62,7 +63,7 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	}
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
-		extent.HasFaults = options.UseTestbed
+		extent.HasFaults, options.ProbeReplicas = options.UseTestbed, options.ProbeReplicas || options.UseTestbed
 		if extent.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
 			options.AgentCount = faultAgentCount
 		}

@@ -30,6 +30,9 @@ type Config struct {
 	Compression float64
 	// MaximumOverrunSeconds, if positive, makes a round that stays open this long after its deadline a violation.
 	MaximumOverrunSeconds float64
+	// ProbeReplicas reads a view from every replica 20 times a second, so that the history shows a replica that answers
+	// while it is cut off or behind. Members leave such a replica at its first error.
+	ProbeReplicas bool
 
 	// DialContext, if set, opens the members' connections.
 	DialContext DialFunc

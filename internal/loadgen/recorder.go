@@ -22,6 +22,7 @@ const (
 	countDeclaredLosses        = "declared_residual_losses"
 	countUndetectableRollbacks = "rollbacks_without_a_saved_update"
 	countSuspensions           = "suspended_honest_members"
+	countProbes                = "replica_probes"
 	countMergedUpdates         = "merged_updates"
 )
 

@@ -18,9 +18,12 @@ import (
 	"sparsemerge/internal/protocol"
 )
 
-// stallTimeout is how long the cluster may leave uploads unanswered, a closed round unpublished, or a round open
-// after its deadline before the workload fails.
-const stallTimeout = 2 * time.Minute
+const (
+	// stallTimeout is how long the cluster may leave uploads unanswered, a closed round unpublished, or a round open
+	// after its deadline before the workload fails.
+	stallTimeout = 2 * time.Minute
+	probePeriod  = 50 * time.Millisecond
+)
 
 // Workload is a roster of simulated members and their run.
 type Workload struct {
@@ -95,7 +98,24 @@ func (w *Workload) runObserved(ctx context.Context, foreground func(context.Cont
 	for _, m := range w.hostileMembers {
 		background = append(background, m.sendInvalidInput)
 	}
+	if w.config.ProbeReplicas {
+		for _, address := range w.operator.Client.GetCoordinators() {
+			background = append(background, func(ctx context.Context) error { return w.probeReplica(ctx, address) })
+		}
+	}
 	return runWithBackground(ctx, foreground, background)
+}
+
+// probeReplica records the views that one replica returns. A replica may refuse to answer, but must not answer wrongly.
+func (w *Workload) probeReplica(ctx context.Context, address string) error {
+	for replica := w.operator.Client.SelectReplica(address, 1); sleep(ctx, probePeriod); {
+		read := w.Checker.BeginRead()
+		if view, err := replica.GetView(ctx, ""); err == nil {
+			w.Checker.RecordView(read, view.View, view.Round)
+			w.recorder.addCount(countProbes)
+		}
+	}
+	return ctx.Err()
 }
 
 // runWithBackground cancels the background functions when foreground returns. It returns the first failure.

@@ -27,7 +27,7 @@ func TestMain(m *testing.M) { clustertest.RunTests(m) }
 // getOptions returns a small workload in lockstep whose rounds never reach their deadline.
 func getOptions(memberCount int) bench.Options {
 	return bench.Options{
-		Config:           loadgen.Config{MemberCount: memberCount, ParameterCount: 50_000, Seed: 1, DeadlineSeconds: 600, Compression: 100},
+		Config:           loadgen.Config{MemberCount: memberCount, ParameterCount: 50_000, Seed: 1, DeadlineSeconds: 600, Compression: 100, ProbeReplicas: true},
 		CoordinatorCount: 3, AggregatorCount: 2, UseTestbed: true,
 	}
 }
