@@ -8,7 +8,6 @@ import dataclasses
 import hashlib
 import itertools
 import logging
-import multiprocessing
 import os
 import sqlite3
 import time
@@ -20,6 +19,7 @@ from pathlib import Path
 from sparsemerge.contracts import Contract, Problem, is_json_lines, list_files, read_file
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.hardware import count_cores
+from sparsemerge.process_pool import create_process_pool
 
 logger = logging.getLogger(__name__)
 
@@ -83,7 +83,7 @@ class Corpus:
         (scan,) = self._database.execute("SELECT coalesce(max(scan), 0) + 1 FROM files").fetchone()
         files = (item for item in list_files(root.resolve()) if not self._is_own_file(item))
         file_count, progress_time = 0, time.monotonic()
-        with ProcessPoolExecutor(count_cores(), multiprocessing.get_context("fork")) as executor:
+        with create_process_pool(count_cores()) as executor:
             while items := list(itertools.islice(files, FILES_PER_TRANSACTION)):
                 with self._database:
                     self._scan_batch(items, scan, executor)

@@ -22,6 +22,8 @@ from sparsemerge.simulation.runner import run_simulation
 
 MEMBER_COUNT, ROUND_COUNT, SAMPLE_CONTRACT_COUNT = 16, 24, 400
 EVALUATION_TOKEN_COUNT = 4096
+# The simulator holds its contracts in memory, and a demo trains on far fewer than these.
+CONTRACT_LIMIT = 1000
 # The simulator evaluates in bfloat16 where the hardware has it, and the check is in float32.
 LOSS_TOLERANCE = 0.01
 MARKER_NAME = ".sparsemerge-demo"
@@ -41,9 +43,10 @@ def prepare_output_directory(directory: Path, data_path: Path | None) -> None:
 
 def evaluate_exported_adapter(options: SimulationOptions, adapter_directory: Path) -> float:
     """Returns the test loss as computed by unmodified transformers and PEFT."""
-    torch.set_num_threads(count_cores())
     tokenizer = load_tokenizer(options.base_model)
-    dataset = load_dataset(options.data, tokenizer, options.sequence_length, options.evaluation_tokens, False)
+    dataset = load_dataset(
+        options.data, tokenizer, options.sequence_length, options.evaluation_tokens, False, CONTRACT_LIMIT
+    )
     base_model = AutoModelForCausalLM.from_pretrained(options.base_model, dtype=torch.float32)
     model = PeftModel.from_pretrained(base_model, adapter_directory)
     with torch.no_grad():
@@ -78,6 +81,7 @@ def run_demo() -> None:
     run_directory = arguments.output / "run"
     options = SimulationOptions(
         data=arguments.data or arguments.output / "contracts",
+        contract_limit=CONTRACT_LIMIT,
         members=MEMBER_COUNT,
         rounds=arguments.rounds,
         base_model=arguments.base_model,

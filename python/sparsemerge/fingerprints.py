@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-from collections.abc import Iterator
 
 import torch
 from peft import PeftModel
@@ -10,6 +9,7 @@ from peft.utils import ModulesToSaveWrapper
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.layout import AdapterLayout
 
 SAMPLES_PER_TENSOR = 8
 FLOAT_DTYPES = (torch.float32, torch.float16, torch.bfloat16)
@@ -22,12 +22,20 @@ def sample_base_model(model: PeftModel) -> dict[str, list[float]]:
 
     Unlike a digest, samples can be compared with a model that was loaded in another dtype.
     """
-    return {name: _sample_tensor(tensor).tolist() for name, tensor in _list_base_tensors(model)}
+    modules = model.get_base_model().named_modules()
+    # The adapter replaces these modules, whose original values can be random (a new classification head).
+    replaced = tuple(f"{name}." for name, module in modules if isinstance(module, ModulesToSaveWrapper))
+    adapter_ids = {id(tensor) for tensor in AdapterLayout(model).tensors}
+    return {
+        name: _sample_tensor(tensor).tolist()
+        for name, tensor in _get_base_tensors(model).items()
+        if not (id(tensor) in adapter_ids or name.startswith(replaced) or "lora_" in name)
+    }
 
 
 def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]], expected_name: str) -> None:
     """Raises SparsemergeError unless the base tensors equal the samples, up to rounding to a 16-bit dtype."""
-    tensors = dict(_list_base_tensors(model))
+    tensors = _get_base_tensors(model)
     for name, values in expected_samples.items():
         if name not in tensors:
             problem = "is absent"
@@ -58,13 +66,8 @@ def check_tokenizer(tokenizer: PreTrainedTokenizerBase, expected_digest: str, ex
         )
 
 
-def _list_base_tensors(model: PeftModel) -> Iterator[tuple[str, torch.Tensor]]:
-    base_model = model.get_base_model()
-    # The adapter replaces these modules, whose original values can be random (a new classification head).
-    replaced = tuple(f"{name}." for name, item in base_model.named_modules() if isinstance(item, ModulesToSaveWrapper))
-    for name, tensor in base_model.named_parameters():
-        if not (name.startswith(replaced) or tensor.requires_grad or "lora_" in name):
-            yield name.replace(".base_layer.", "."), tensor
+def _get_base_tensors(model: PeftModel) -> dict[str, torch.Tensor]:
+    return {name.replace(".base_layer.", "."): tensor for name, tensor in model.get_base_model().named_parameters()}
 
 
 def _sample_tensor(tensor: torch.Tensor) -> torch.Tensor:

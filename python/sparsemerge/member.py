@@ -187,8 +187,12 @@ def _check_model(
 
 
 def _evaluate_base_model(model: PeftModel, evaluate: Callable[[], float]) -> float:
+    frozen_parameters = [parameter for parameter in model.parameters() if not parameter.requires_grad]
     with model.disable_adapter():
-        return float(evaluate())
+        loss = float(evaluate())
+    for parameter in frozen_parameters:  # Leaving disable_adapter makes every adapter tensor trainable.
+        parameter.requires_grad_(False)
+    return loss
 
 
 def _format_counters(status: dict[str, Any]) -> str:

@@ -44,6 +44,8 @@ def test_plain_loop_ends_with_the_logits_of_the_export(consortium, base_director
     initial_model = create_model(base_directory, dtype, adapter_name, **lora_options)
     member_directory = start_run(consortium, initial_model, base_directory, rounds=3)
     model = create_model(base_directory, dtype, "local_name", **lora_options)
+    frozen_parameter = next(parameter for name, parameter in model.named_parameters() if "lora_A" in name)
+    frozen_parameter.requires_grad_(False)
     optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
     step_counts = {}
 
@@ -57,6 +59,7 @@ def test_plain_loop_ends_with_the_logits_of_the_export(consortium, base_director
                 optimizer.step()
             step_counts[current_round.number] = current_round.step_count
 
+    assert not frozen_parameter.requires_grad
     assert step_counts == {1: 4, 2: 4, 3: 4}
     assert compute_loss(model) < compute_loss(initial_model)
     assert torch.equal(load_export(consortium, base_directory, dtype)(TOKENS).logits, model(TOKENS).logits)

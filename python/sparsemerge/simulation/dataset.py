@@ -56,10 +56,15 @@ class Dataset:
 
 
 def load_dataset(
-    path: Path, tokenizer: PreTrainedTokenizerBase, sequence_length: int, evaluation_tokens: int, has_labels: bool
+    path: Path,
+    tokenizer: PreTrainedTokenizerBase,
+    sequence_length: int,
+    evaluation_tokens: int,
+    has_labels: bool,
+    contract_limit: int | None = None,
 ) -> Dataset:
     """Reads, deduplicates, tokenizes and splits the contracts. Records with ids `X#1`, `X#2` belong to contract X."""
-    contracts = _read_unique_contracts(path)
+    contracts = _read_unique_contracts(path, contract_limit)
     type_indices = {name: index for index, name in enumerate(sorted({records[0].type for records in contracts}))}
     records = [record for contract_records in contracts for record in contract_records]
     positions = np.repeat(
@@ -84,13 +89,16 @@ def load_dataset(
     )
 
 
-def _read_unique_contracts(path: Path) -> list[list[Contract]]:
+def _read_unique_contracts(path: Path, contract_limit: int | None) -> list[list[Contract]]:
     """Returns the records of each contract, with the contracts ordered by type and then by a digest of their text."""
     digests: dict[str, bytes] = {}
     seen_digests: set[bytes] = set()
     records: dict[str, list[Contract]] = defaultdict(list)
     problem_count = duplicate_count = 0
     for item in read_contracts(path):
+        if len(records) == contract_limit:
+            logger.info("using only the first %d contracts", contract_limit)
+            break
         if isinstance(item, Problem):
             logger.warning("%s", item)
             problem_count += 1

@@ -21,6 +21,7 @@ class SimulationOptions:
     """Each field is the `sparsemerge-simulate` flag of the same name."""
 
     data: Path = define_option(None, "directory of contracts, or JSON Lines file", type=Path, required=True)
+    contract_limit: int | None = define_option(None, "read only this many contracts (default: all)", 1, type=int)
     members: int = define_option(20, "member count", 1)
     rounds: int = define_option(40, "round count", 1)
     seed: int = define_option(0, "seed of member sizes, speeds, batches and the initial adapter", 0)

@@ -14,7 +14,7 @@ FORMAT_VERSION = 1
 # A baseline is comparable with a sparse run only if these options are equal.
 WORKLOAD_OPTIONS = (
     *("members", "rounds", "seed", "task", "base_model", "rank", "local_steps", "compute_spread", "size_spread"),
-    *("batch_size", "sequence_length", "evaluation_tokens", "hostile"),
+    *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit"),
 )
 
 
@@ -22,7 +22,7 @@ def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
     """Returns the baselines of an earlier report with the same workload."""
     try:
         report = json.loads(path.read_text())
-        values = {name: report["options"][name] for name in WORKLOAD_OPTIONS}
+        values = {name: report["options"].get(name) for name in WORKLOAD_OPTIONS}
         data_name = Path(report["options"]["data"]).name
     except (ValueError, KeyError, TypeError) as error:
         raise SparsemergeError(f"{path} is not the --json output of sparsemerge-simulate: {error!r}") from error

@@ -37,7 +37,12 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
     tokenizer = load_tokenizer(options.base_model)
     tokenizer.pad_token = tokenizer.pad_token or tokenizer.eos_token
     dataset = load_dataset(
-        options.data, tokenizer, options.sequence_length, options.evaluation_tokens, options.task == "classification"
+        options.data,
+        tokenizer,
+        options.sequence_length,
+        options.evaluation_tokens,
+        options.task == "classification",
+        options.contract_limit,
     )
     members = create_members(options, len(dataset.train))
     # Dealing the members out by speed gives every machine the same amount of training.

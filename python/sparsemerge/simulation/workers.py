@@ -4,12 +4,8 @@ import ctypes
 import dataclasses
 import math
 import mmap
-import multiprocessing
 import os
 import platform
-import signal
-import threading
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +15,7 @@ from peft import PeftModel
 from sparsemerge.hardware import choose_device, choose_dtype, count_cores
 from sparsemerge.layout import AdapterLayout
 from sparsemerge.local_training import Batch, LocalTrainer, OptimizerState
+from sparsemerge.process_pool import create_process_pool
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.options import SimulationOptions
@@ -80,8 +77,7 @@ class WorkerPool:
             member.index: torch.frombuffer(mmap.mmap(-1, 4 * vector_length), dtype=torch.float32) for member in members
         }
         _state = _WorkerState(options, dataset, LocalTrainer(model, layout), self._optimizer_vectors)
-        context = multiprocessing.get_context("fork")
-        self._executor = ProcessPoolExecutor(self.worker_count, context, _initialize_worker, (gpu_count,))
+        self._executor = create_process_pool(self.worker_count, lambda: _initialize_worker(gpu_count))
         self._executor.submit(os.getpid).result()  # The first job forks every worker.
 
     def close(self) -> None:
@@ -117,9 +113,6 @@ class WorkerPool:
 
 
 def _initialize_worker(gpu_count: int) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
     torch.set_num_threads(1)
     if platform.libc_ver()[0] == "glibc":
         # By default each large tensor is a new mapping, whose page faults cost as much as a pass over it.
@@ -130,13 +123,6 @@ def _initialize_worker(gpu_count: int) -> None:
         torch.cuda.set_device(os.getpid() % gpu_count)
         model = _state.trainer.model.to(choose_device())
         _state.trainer = LocalTrainer(model, AdapterLayout(model))
-
-
-def _exit_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
 
 
 def _create_batch(examples: Examples) -> Batch:

@@ -1,0 +1,29 @@
+"""A pool of forked processes that never outlive their parent."""
+
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+
+
+def create_process_pool(process_count: int, initialize: Callable[[], None] | None = None) -> ProcessPoolExecutor:
+    """Returns a pool that forks all its processes at its first job. Each of them calls `initialize`."""
+    return ProcessPoolExecutor(process_count, multiprocessing.get_context("fork"), _initialize_process, (initialize,))
+
+
+def _initialize_process(initialize: Callable[[], None] | None) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C and shuts the pool down.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    if initialize:
+        initialize()
+
+
+def _exit_with_parent() -> None:
+    """After a SIGKILL of the parent, an idle process would otherwise keep the parent's file locks for ever."""
+    parent = multiprocessing.parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)
