@@ -174,3 +174,23 @@ func BenchmarkMerge(b *testing.B) {
 		b.Run(name, func(b *testing.B) { runMergeBenchmark(b, benchmark) })
 	}
 }
+
+// BenchmarkAccumulator times the merge loop alone on one quarter of the partitions. Run it with -cpu 1.
+func BenchmarkAccumulator(b *testing.B) {
+	job, readPayload := createBenchmarkJob(b, mergeCase{parameterCount: 40_000_000, updateCount: 224})
+	partitioning, err := codec.NewPartitioning(job.ParameterCount)
+	require.NoError(b, err)
+	payloads, err := newPayloadCache(b.Context(), readPayload).readPayloads(job.Updates)
+	require.NoError(b, err)
+	for _, batchCount := range []int{1, 8, 32} {
+		b.Run("batch-"+strconv.Itoa(batchCount), func(b *testing.B) {
+			accumulator := newAccumulator(partitioning, shard{0, partitioning.PartitionCount() / 4})
+			for b.Loop() {
+				for batch := range slices.Chunk(payloads, batchCount) {
+					require.NoError(b, accumulator.addPayloads(batch))
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(accumulator.entryCount.Load()), "ns/entry")
+		})
+	}
+}

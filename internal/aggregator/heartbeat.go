@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -77,7 +76,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 func (s *Server) sendHeartbeat(ctx context.Context, address string, message []byte) (heartbeatReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	response, err := postRequest(ctx, s.config.Client, address, HeartbeatPath, bytes.NewReader(message))
+	response, err := postRequest(ctx, s.config.Client, address, HeartbeatPath, [][]byte{message})
 	if err != nil {
 		return heartbeatReply{}, err
 	}

@@ -3,8 +3,10 @@ package aggregator
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -18,20 +20,10 @@ const requestTimeout = time.Minute
 // localMerger merges a shard in this process.
 type localMerger struct {
 	accumulator *accumulator
-	batch       [][]byte
-	size        int
 }
 
-func (m *localMerger) queuePayload(payload []byte) (int, error) {
-	m.batch, m.size = append(m.batch, payload), m.size+len(payload)
-	// Larger batches than on the network make better use of each partition's time in the cache.
-	return m.size / 8, nil
-}
-
-func (m *localMerger) mergeBatch(context.Context) error {
-	batch := m.batch
-	m.batch, m.size = nil, 0
-	return m.accumulator.addPayloads(batch)
+func (m *localMerger) mergeBatch(_ context.Context, payloads [][]byte) error {
+	return m.accumulator.addPayloads(payloads)
 }
 
 func (m *localMerger) finishSums(context.Context) ([]byte, error) {
@@ -45,29 +37,20 @@ type remoteMerger struct {
 	partitioning   *codec.Partitioning
 	query          sessionQuery
 	recordProgress func()
-	batch          []byte
-	batchCount     int
 }
 
-func (m *remoteMerger) queuePayload(payload []byte) (int, error) {
-	if m.batch == nil {
-		m.batch = make([]byte, 0, readGroupSize*len(payload)/m.partitioning.PartitionCount()*m.query.shard.countPartitions())
+func (m *remoteMerger) mergeBatch(ctx context.Context, payloads [][]byte) error {
+	// The body refers to the payloads' bytes, so they are copied only into the connection.
+	var parts net.Buffers
+	for _, payload := range payloads {
+		slice, err := codec.SliceUpdate(m.partitioning, payload, m.query.shard.first, m.query.shard.end)
+		if err != nil {
+			return err
+		}
+		parts = append(append(parts, binary.LittleEndian.AppendUint32(nil, uint32(countBytes(slice)))), slice...)
 	}
-	batch, start := beginFrame(m.batch)
-	batch, err := codec.AppendUpdateSlice(batch, m.partitioning, payload, m.query.shard.first, m.query.shard.end)
-	if err != nil {
-		return 0, err
-	}
-	endFrame(batch, start)
-	m.batch, m.batchCount = batch, m.batchCount+1
-	return len(batch), nil
-}
-
-func (m *remoteMerger) mergeBatch(ctx context.Context) error {
-	_, err := m.sendRequest(ctx, UpdatesPath, m.batch, 0)
-	m.query.updateCount += m.batchCount
-	// The transport may still read the buffer after the response, so it is not reused.
-	m.batch, m.batchCount = nil, 0
+	_, err := m.sendRequest(ctx, UpdatesPath, parts, 0)
+	m.query.updateCount += len(payloads)
 	return err
 }
 
@@ -76,10 +59,10 @@ func (m *remoteMerger) finishSums(ctx context.Context) ([]byte, error) {
 }
 
 // sendRequest returns the response body, which must declare a size of at most maximumSize.
-func (m *remoteMerger) sendRequest(ctx context.Context, path string, body []byte, maximumSize int64) ([]byte, error) {
+func (m *remoteMerger) sendRequest(ctx context.Context, path string, body net.Buffers, maximumSize int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := postRequest(ctx, m.client, m.address, path+"?"+m.query.formatQuery(), bytes.NewReader(body))
+	response, err := postRequest(ctx, m.client, m.address, path+"?"+m.query.formatQuery(), body)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// batchSize is the number of bytes at which a batch of updates is merged.
-	batchSize = 4 << 20
 	// readGroupSize is the number of payloads that are read concurrently; it divides maximumBatchCount.
 	readGroupSize = 8
 	// prefetchInterval separates prefetch passes, so that a burst of updates forms batches.
@@ -25,9 +23,7 @@ const (
 
 // merger holds the sums of one shard, in a Server or in this process.
 type merger interface {
-	// queuePayload adds payload to the next batch and returns the size of the batch in bytes.
-	queuePayload(payload []byte) (int, error)
-	mergeBatch(ctx context.Context) error
+	mergeBatch(ctx context.Context, payloads [][]byte) error
 	// finishSums returns the output of accumulator.encodeSums. It is the last call.
 	finishSums(ctx context.Context) ([]byte, error)
 }
@@ -147,7 +143,7 @@ func (s *session) listMissingUpdates(updates []digest.Digest) (missing []digest.
 
 // mergeNextBatch merges a prefix of updates and returns its length.
 func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (int, error) {
-	count, size := 0, 0
+	var batch [][]byte
 	for group := range slices.Chunk(updates, readGroupSize) {
 		if err := ctx.Err(); err != nil {
 			return 0, err
@@ -156,14 +152,9 @@ func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (
 		if err != nil {
 			return 0, err
 		}
-		for _, payload := range payloads {
-			if size, err = s.merger.queuePayload(payload); err != nil {
-				return 0, err
-			}
-		}
-		if count += len(group); size >= batchSize || count == maximumBatchCount {
+		if batch = append(batch, payloads...); countBytes(batch) >= batchSize || len(batch) == maximumBatchCount {
 			break
 		}
 	}
-	return count, s.merger.mergeBatch(ctx)
+	return len(batch), s.merger.mergeBatch(ctx, batch)
 }

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,6 +33,8 @@ const (
 	busyHeartbeatInterval = 200 * time.Millisecond
 	// maximumControlSize bounds a heartbeat, its reply and an error message.
 	maximumControlSize = 16 << 10
+	// batchSize is the number of payload bytes after which a batch takes no further group of updates.
+	batchSize = 16 << 20
 	// maximumBatchCount bounds the updates in one request, and so the memory of their decoding tables.
 	maximumBatchCount = 64
 	frameLengthSize   = 4
@@ -112,14 +116,26 @@ func splitFrames(input []byte, maximumCount int) ([][]byte, error) {
 	return frames, nil
 }
 
+func countBytes(parts [][]byte) (count int) {
+	for _, part := range parts {
+		count += len(part)
+	}
+	return count
+}
+
 // errSessionLost means that a server does not hold the updates that a request presumes.
 var errSessionLost = errors.New("aggregator does not hold the session")
 
 // postRequest returns the response if its status is 200. The caller closes its body.
-func postRequest(ctx context.Context, client *http.Client, address, target string, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+target, body)
+func postRequest(ctx context.Context, client *http.Client, address, target string, body net.Buffers) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+target, nil)
 	if err != nil {
 		return nil, err
+	}
+	if request.ContentLength = int64(countBytes(body)); request.ContentLength > 0 {
+		// Reading consumes a net.Buffers, and the transport may send the body again on a new connection.
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(struct{ io.Reader }{new(slices.Clone(body))}), nil }
+		request.Body, _ = request.GetBody()
 	}
 	response, err := client.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {

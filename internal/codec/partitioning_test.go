@@ -45,9 +45,9 @@ func measureImbalance(t *testing.T, p *codec.Partitioning, entries codec.Entries
 	payload := encodeUpdate(t, p, entries)
 	stripedCounts, contiguousCounts := make([]int, shardCount), make([]int, shardCount)
 	for shard := range shardCount {
-		slice, err := codec.AppendUpdateSlice(nil, p, payload, shard*p.PartitionCount()/shardCount, (shard+1)*p.PartitionCount()/shardCount)
+		slice, err := codec.SliceUpdate(p, payload, shard*p.PartitionCount()/shardCount, (shard+1)*p.PartitionCount()/shardCount)
 		require.NoError(t, err)
-		summary, err := codec.InspectUpdate(p, slice)
+		summary, err := codec.InspectUpdate(p, slices.Concat(slice...))
 		require.NoError(t, err)
 		stripedCounts[shard] = summary.EntryCount
 	}

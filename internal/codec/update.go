@@ -66,29 +66,27 @@ func parseUpdateFrame(p *Partitioning, payload []byte) (updateFrame, error) {
 	return updateFrame{tables: rest[:ends[0]], body: rest, offsets: ends}, nil
 }
 
-// appendUpdateFrame appends a payload whose partitions from firstPartition on have the segments that
-// offsets delimits in body, and whose other partitions are empty.
-func appendUpdateFrame(output []byte, p *Partitioning, frame updateFrame, firstPartition int) []byte {
-	output = appendHeader(output, updateFormatVersion, p)
-	output = binary.AppendUvarint(output, uint64(len(frame.tables)))
-	segmentCount := len(frame.offsets) - 1
-	output = append(output, make([]byte, firstPartition)...)
+// listParts returns the parts of a payload whose partitions from firstPartition on have the frame's
+// segments, and whose other partitions are empty.
+func (f updateFrame) listParts(p *Partitioning, firstPartition int) [][]byte {
+	segmentCount := len(f.offsets) - 1
+	head := appendHeader(make([]byte, 0, 2*(headerSize+p.PartitionCount()+len(f.tables))), updateFormatVersion, p)
+	head = binary.AppendUvarint(head, uint64(len(f.tables)))
+	head = append(head, make([]byte, firstPartition)...)
 	for segment := range segmentCount {
-		output = binary.AppendUvarint(output, uint64(frame.offsets[segment+1]-frame.offsets[segment]))
+		head = binary.AppendUvarint(head, uint64(f.offsets[segment+1]-f.offsets[segment]))
 	}
-	output = append(output, make([]byte, p.PartitionCount()-firstPartition-segmentCount)...)
-	output = append(output, frame.tables...)
-	output = append(output, frame.body[frame.offsets[0]:frame.offsets[segmentCount]]...)
-	return append(output, make([]byte, updatePaddingSize)...)
+	head = append(head, make([]byte, p.PartitionCount()-firstPartition-segmentCount)...)
+	return [][]byte{append(head, f.tables...), f.body[f.offsets[0]:f.offsets[segmentCount]], make([]byte, updatePaddingSize)}
 }
 
-// AppendUpdateSlice appends the payload that has only the entries of partitions first to end-1 of
-// payload. It copies their segments without decoding them.
-func AppendUpdateSlice(output []byte, p *Partitioning, payload []byte, first, end int) ([]byte, error) {
+// SliceUpdate returns parts whose concatenation is the payload that has only the entries of
+// partitions first to end-1 of payload. It refers to their segments without decoding or copying them.
+func SliceUpdate(p *Partitioning, payload []byte, first, end int) ([][]byte, error) {
 	frame, err := parseUpdateFrame(p, payload)
 	if err != nil {
 		return nil, err
 	}
 	frame.offsets = frame.offsets[first : end+1]
-	return appendUpdateFrame(output, p, frame, first), nil
+	return frame.listParts(p, first), nil
 }

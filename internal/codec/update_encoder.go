@@ -45,7 +45,7 @@ func EncodeUpdate(p *Partitioning, entries Entries) ([]byte, error) {
 		frame.body = encoder.appendSegment(frame.body, partition)
 		frame.offsets = append(frame.offsets, len(frame.body))
 	}
-	return appendUpdateFrame(nil, p, frame, 0), nil
+	return slices.Concat(frame.listParts(p, 0)...), nil
 }
 
 func validateEntries(p *Partitioning, entries Entries) error {

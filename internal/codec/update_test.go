@@ -83,9 +83,9 @@ func TestUpdateSlicesAddUpToTheUpdate(t *testing.T) {
 		require.NoError(t, err)
 		boundary := rapid.IntRange(0, p.PartitionCount()).Draw(t, "boundary")
 		for _, bounds := range [][2]int{{0, boundary}, {boundary, p.PartitionCount()}} {
-			slice, err := codec.AppendUpdateSlice(nil, p, payload, bounds[0], bounds[1])
+			slice, err := codec.SliceUpdate(p, payload, bounds[0], bounds[1])
 			require.NoError(t, err)
-			summary, err := codec.InspectUpdate(p, slice)
+			summary, err := codec.InspectUpdate(p, slices.Concat(slice...))
 			require.NoError(t, err)
 			expected.EntryCount -= summary.EntryCount
 			expected.Checksum -= summary.Checksum
@@ -128,7 +128,7 @@ func checkUpdateDecoders(t require.TestingT, p *codec.Partitioning, payload []by
 		require.ErrorIs(t, err, codec.ErrMalformed)
 		_, err = codec.DecodeUpdate(p, payload)
 		require.ErrorIs(t, err, codec.ErrMalformed)
-		_, _ = codec.AppendUpdateSlice(nil, p, payload, 0, 1) // It must not panic; it does not validate segments.
+		_, _ = codec.SliceUpdate(p, payload, 0, 1) // It must not panic; it does not validate segments.
 		return
 	}
 	encodeUpdate(t, p, requireConsistentDecoders(t, p, payload))

@@ -7,6 +7,7 @@ package screening
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"sparsemerge/internal/codec"
 )
@@ -71,9 +72,9 @@ func readSample(p *codec.Partitioning, update Update, first, end int) (codec.Ent
 	if err != nil {
 		return codec.Entries{}, err
 	}
-	slice, err := codec.AppendUpdateSlice(nil, p, payload, first, end)
+	parts, err := codec.SliceUpdate(p, payload, first, end)
 	if err != nil {
 		return codec.Entries{}, err
 	}
-	return codec.DecodeUpdate(p, slice)
+	return codec.DecodeUpdate(p, slices.Concat(parts...))
 }
