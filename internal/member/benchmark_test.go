@@ -3,6 +3,7 @@ package member_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,6 +23,25 @@ func (m *testMember) readMemoryMegabytes(field string) float64 {
 	kibibytes, err := strconv.ParseFloat(string(regexp.MustCompile(field + `:\s*(\d+)`).FindSubmatch(content)[1]), 64)
 	require.NoError(m.t, err)
 	return kibibytes * 1024 / 1e6
+}
+
+func (m *testMember) measureIdleCPUPercent() float64 {
+	readCPUTime := func() (total time.Duration) {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", m.agent.GetPID()))
+		require.NoError(m.t, err)
+		for _, path := range paths {
+			var threadTime time.Duration
+			content, _ := os.ReadFile(path) // The thread may have ended.
+			_, _ = fmt.Sscan(string(content), &threadTime)
+			total += threadTime
+		}
+		return total
+	}
+	const interval = 2 * time.Second
+	time.Sleep(interval / 4) // Deleted files are still being freed.
+	initialTime := readCPUTime()
+	time.Sleep(interval)
+	return 100 * (readCPUTime() - initialTime).Seconds() / interval.Seconds()
 }
 
 // BenchmarkAgentProcess times a real agent from the trainer's side. One iteration is one round.
@@ -56,6 +76,7 @@ func BenchmarkAgentProcess(b *testing.B) {
 			}
 			b.ReportMetric(m.readMemoryMegabytes("VmHWM"), "peak-MB")
 			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")
+			b.ReportMetric(m.measureIdleCPUPercent(), "idle-cpu-percent")
 			for range 3 {
 				require.NoError(b, m.agent.Stop())
 				measure("listen", func() {
