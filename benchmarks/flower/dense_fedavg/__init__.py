@@ -1,0 +1,1 @@
+"""Stock Flower FedAvg on the adapter of `sparsemerge bench`, without training."""
