@@ -53,6 +53,22 @@ func (c *Core) listPeers() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.addresses)), func(id uint64) bool { return id == c.config.ID })
 }
 
+// isCommittedVoter reports whether this replica can campaign once it has applied its committed entries.
+func (c *Core) isCommittedVoter() bool {
+	if c.recovery != nil && slices.Contains(c.recovery.membership.RetiredIDs, c.config.ID) {
+		return false
+	}
+	isVoter := c.applied.membership.canVote(c.config.ID)
+	for _, entry := range c.config.Disk.listEntriesAfter(c.applied.membership.Index) {
+		change, _ := decodeChangeEntry(entry)
+		for _, single := range change.GetChanges() {
+			isPromotion := single.GetType() == raftpb.ConfChangeAddNode && single.GetNodeId() == c.config.ID
+			isVoter = isVoter || isPromotion && entry.GetIndex() <= c.storage.hardState.GetCommit()
+		}
+	}
+	return isVoter
+}
+
 // canChangeMembership reports whether Raft would accept a configuration change now.
 func (c *Core) canChangeMembership() bool {
 	applied := &c.applied

@@ -26,8 +26,9 @@ type Probe struct {
 
 // Report describes a replica's durable state at some time after the Probe with the same Nonce was sent.
 type Report struct {
-	Nonce      uint64
-	Term       uint64
+	Nonce uint64
+	Term  uint64
+	// Position is zero unless the replica is a voter.
 	Position   Position
 	Membership Membership
 	// LastChangeIndex is the index of the last configuration change in the log, applied or not.
@@ -100,10 +101,16 @@ func (c *Core) sendProbes() {
 // A follower that cannot write reports at once: it has acknowledged only what is on its disk.
 func (c *Core) answerProbe(from uint64, probe Probe) {
 	report := func() {
-		c.send(from, Message{Report: &Report{
-			Nonce: probe.Nonce, Term: c.storage.hardState.GetTerm(), Position: c.config.Disk.getPosition(),
+		answer := &Report{
+			Nonce: probe.Nonce, Term: c.storage.hardState.GetTerm(),
 			Membership: c.applied.membership, LastChangeIndex: c.applied.lastChangeIndex,
-		}})
+		}
+		// A learner or a retired replica never campaigns, so nobody could reach a position that only it holds.
+		// Its committed entries are also on a majority of the voters.
+		if c.isCommittedVoter() {
+			answer.Position = c.config.Disk.getPosition()
+		}
+		c.send(from, Message{Report: answer})
 	}
 	if c.node != nil {
 		c.drainReady()

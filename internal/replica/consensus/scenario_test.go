@@ -249,3 +249,28 @@ func TestReplicaSkippedByOverrideStopsIfItDiverges(t *testing.T) {
 		}
 	}
 }
+
+// A learner never campaigns, so recovering voters must not wait for an entry that only it holds.
+func TestRecoveryIgnoresPositionOfLearner(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	learner := s.addReplica()
+	s.isDropped = func(message Message) bool { return message.Health != nil } // prevents the promotion
+	s.submitReplacement(leader, followers[0].id, learner.id)
+	learner.start()
+	require.True(t, s.retryRequest(scenarioTimeout, learner, s.submitRead))
+	s.runFor(time.Second)
+
+	leader.diskLatency, leader.disk.blobs[getCommandBlob(s.lastRequestID+1)] = time.Minute, true
+	s.isDropped = func(message Message) bool { return isAppend(message) && message.To != learner.id }
+	s.submitCommand(leader, func(error) {})
+	s.runFor(100 * time.Millisecond)
+	require.True(t, leader.core.config.Disk.getPosition().isBehind(learner.core.config.Disk.getPosition()))
+	leader.diskLatency, s.isDropped = time.Millisecond, nil
+	for _, voter := range append(followers, leader) {
+		voter.crash(false)
+		voter.marker = nil
+		voter.start()
+	}
+	s.requireCommit(t, leader)
+}
