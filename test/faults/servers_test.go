@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -129,4 +130,36 @@ func TestEveryRoleRestartsFiftyTimes(t *testing.T) {
 	report := f.requireNoViolation()
 	require.GreaterOrEqual(t, report.Counts["residual_checks"], 2*restartCount)
 	require.Zero(t, report.Counts["declared_residual_losses"])
+}
+
+// Updates are acknowledged by two replicas while the third is down. One of the two then dies, and the other comes back
+// without them. The two that are up are a majority, but must not serve: plain Raft would lose the updates here.
+func TestReplicaWithLostDiskDoesNotFormMajority(t *testing.T) {
+	const observationTime = 6 * time.Second // several election timeouts
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			f := startFixture(t, getOptions(20))
+			lagging, damaged, intact := f.Testbed.Coordinators[0], f.Testbed.Coordinators[1], f.Testbed.Coordinators[2]
+			damageDisk, err := func() (func() error, error) { return faults.EraseDisk(damaged) }, error(nil)
+			if disk == "old" {
+				damageDisk, err = f.Testbed.CopyDisk(damaged)
+			}
+			require.NoError(t, err)
+			require.NoError(t, f.Testbed.WaitForRecovery(t.Context()))
+			restartLagging := faults.Kill(lagging)
+			round := f.startGatedRound()
+			round.saveUpdates(8)
+
+			restartIntact := faults.Kill(intact)
+			restartDamaged, err := damageDisk()
+			require.NoError(t, errors.Join(err, restartDamaged(), restartLagging()))
+			round.releaseAll()
+			time.Sleep(observationTime)
+			require.Equal(t, 8, round.countReplies(), "replicas without the acknowledged updates answered")
+
+			require.NoError(t, restartIntact())
+			require.Len(t, round.finish().Updates, 12)
+			f.requireNoViolation()
+		})
+	}
 }
