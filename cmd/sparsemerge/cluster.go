@@ -102,6 +102,9 @@ func newClusterUpCommand() *cobra.Command {
 			return err
 		}
 		defer cluster.Close()
+		if err := checkLocalClusterFlags(command, cluster); err != nil {
+			return err
+		}
 		ctx := getContext()
 		startContext, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
@@ -120,6 +123,19 @@ func newClusterUpCommand() *cobra.Command {
 		return cluster.Stop()
 	}
 	return command
+}
+
+// checkLocalClusterFlags refuses flags that contradict an existing cluster, which they cannot change.
+func checkLocalClusterFlags(command *cobra.Command, cluster *localcluster.Cluster) error {
+	for name, actual := range map[string]any{
+		"coordinators": len(cluster.Coordinators), "aggregators": len(cluster.Aggregators), "host": cluster.Operator.Cluster.Coordinators[0].ListHosts()[0],
+	} {
+		if flag := command.Flag(name); flag.Changed && flag.Value.String() != fmt.Sprint(actual) {
+			return withExitCode(exitUsage, fmt.Errorf("--%s is %s, but the existing cluster in %q has %v; omit the flag, or choose another --cluster",
+				name, flag.Value, cluster.Directory, actual))
+		}
+	}
+	return nil
 }
 
 func reportExit(ctx context.Context, node *localcluster.Node) {

@@ -21,6 +21,7 @@ func newExportCommand() *cobra.Command {
 			"PeftModel.from_pretrained loads. The default is the newest version of the newest run.",
 		Example: "  sparsemerge export adapter --best",
 		Args:    cobra.ExactArgs(1),
+		PreRun:  reduceHeapGrowth,
 	}
 	selector := addRunFlag(command)
 	version := command.Flags().Uint32("version", 0, "export this version, if it is still retained")

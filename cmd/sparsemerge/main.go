@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -88,6 +89,13 @@ func newGroupCommand(name, summary string) *cobra.Command {
 		Use: name, Short: summary, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
+}
+
+// reduceHeapGrowth halves the peak memory of a command whose heap is a few large arrays without pointers, which cost
+// almost nothing to collect. See journal/export-and-verify.md.
+func reduceHeapGrowth(*cobra.Command, []string) {
+	const garbageCollectionPercent = 10
+	debug.SetGCPercent(garbageCollectionPercent)
 }
 
 // withStdinCancellation returns a context that also ends when standard input closes, as it does when the parent dies.

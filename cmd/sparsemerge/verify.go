@@ -89,6 +89,7 @@ func newVerifyCommand() *cobra.Command {
 			"The cluster's public key never comes from the evidence. The exit code is 5 if a check fails.",
 		Example: "  sparsemerge verify evidence --directory member\n  sparsemerge verify evidence --cluster-key cluster/monitor/cluster-key.pem",
 		Args:    cobra.ExactArgs(1),
+		PreRun:  reduceHeapGrowth,
 	}
 	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check all of its receipts")
 	keyPath := command.Flags().String("cluster-key", "", "the cluster's public key `file`, "+identity.ClusterKeyFile)

@@ -31,7 +31,6 @@ func (v *verifier) verifySums(ctx context.Context, manifests []protocol.Manifest
 		if err := v.compareDelta(ctx, partitioning, manifest, sums); err != nil {
 			return fmt.Errorf("round %d: %w", manifest.Version, err)
 		}
-		runtime.GC() // The next round reuses the memory of this round's updates.
 	}
 	return nil
 }

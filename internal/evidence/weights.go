@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/model"
@@ -15,7 +14,6 @@ import (
 
 // verifyWeights recomputes every version from the checkpoint on, as a member would, with the directory as the source.
 func (v *verifier) verifyWeights(ctx context.Context) error {
-	runtime.GC() // The weights reuse the memory of the sums.
 	weights, err := model.New(v.Run, v.parameterCount)
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ func TestClusterUpLeavesNoProcessBehind(t *testing.T) {
 		if signal == syscall.SIGINT {
 			s.runCommand("member", "invite", "Kept", "--contracts", "1")
 			s.expectError(1, "already running", "cluster", "up")
+			s.expectError(2, "--coordinators is 5", "cluster", "up", "--coordinators", "5")
 		}
 		require.Contains(t, s.runCommand("member", "list"), "Kept")
 
