@@ -12,6 +12,19 @@ const (
 	normPerMagnitude = 1.1
 	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has reported.
 	initialStepCount = 4
+
+	// referenceGain is the best gain for referenceMemberCount members at referenceDensity (journal/learning-defaults.md).
+	referenceGain, referenceMemberCount, referenceDensity = 18, 200, 0.012
+	// maximumGainMemberCount is the largest member count at which a higher gain was measured to be stable.
+	maximumGainMemberCount = 400
+
+	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
+	// members who alone made an early deadline cannot set the bounds.
+	minimumReportingDivisor = 4
+
+	learningRatePerRMS = 0.25
+	// maximumLearningRate caps the derived rate, and is the rate of a run whose version 0 is all zeros.
+	maximumLearningRate = 4e-3
 )
 
 // Statistics are a roster member's weight and its latest signed statistics.
@@ -63,6 +76,9 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	if plan.Gain == 0 {
 		plan.Gain = computeGain(len(input.Members), float64(plan.EntryLimit)/float64(max(1, input.ParameterCount)))
 	}
+	if plan.LearningRate == 0 {
+		plan.LearningRate = computeLearningRate(state.InitialRMS)
+	}
 	if settings.AnnealFraction > 0 && input.TotalRoundCount > 0 {
 		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
 		plan.Anneal = min(1, remainingFraction/settings.AnnealFraction)
@@ -80,7 +96,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 			magnitudes, norms = append(magnitudes, member.Magnitude), append(norms, member.Norm)
 		}
 	}
-	if len(magnitudes) > 0 {
+	if len(magnitudes) > len(input.Members)/minimumReportingDivisor {
 		magnitude, norm = computeMedian(magnitudes), computeMedian(norms)
 	}
 	magnitude = clamp(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
@@ -93,7 +109,16 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 
 // computeGain grows with the member count, which averages noise away, and with the sparsity, which discards mass.
 func computeGain(memberCount int, density float64) float64 {
-	return max(1, 16*math.Pow(float64(min(memberCount, 400))/200, 0.4)*math.Pow(0.01/density, 0.5))
+	relativeCount := float64(min(memberCount, maximumGainMemberCount)) / referenceMemberCount
+	return max(1, referenceGain*math.Cbrt(relativeCount)*math.Sqrt(referenceDensity/density))
+}
+
+// computeLearningRate follows the size of the initial adapter, which falls with the width of the base model.
+func computeLearningRate(initialRMS float64) float64 {
+	if initialRMS == 0 {
+		return maximumLearningRate
+	}
+	return min(learningRatePerRMS*initialRMS, maximumLearningRate)
 }
 
 // GetLevelLimits returns the bounds of the plan in level space for a member of the given weight.

@@ -21,7 +21,7 @@ type Settings struct {
 	StepAhead float64 `json:"step_ahead" toml:"step_ahead"`
 	// AnnealFraction is the final fraction of the run over which the gain falls linearly to 0.
 	AnnealFraction float64 `json:"anneal_fraction" toml:"anneal_fraction"`
-	// LearningRate is the members' AdamW learning rate.
+	// LearningRate is the members' AdamW learning rate. 0 derives it from the root mean square of version 0.
 	LearningRate float64 `json:"learning_rate" toml:"learning_rate"`
 
 	// StepRatio is the grid step over the median weighted magnitude. A larger value shrinks the download.
@@ -41,8 +41,8 @@ type Settings struct {
 // GetDefaultSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultSettings() Settings {
 	return Settings{
-		Decay: 0.9, StepAhead: 0.6, AnnealFraction: 0.4, LearningRate: 1e-3,
-		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.55, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
+		Decay: 0.85, StepAhead: 0.6, AnnealFraction: 0.4,
+		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.7, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
 
@@ -59,7 +59,7 @@ func (s Settings) Validate() error {
 		{"decay", s.Decay, 0, 1, false},
 		{"step_ahead", s.StepAhead, 0, 2, false},
 		{"anneal_fraction", s.AnnealFraction, 0, 1, false},
-		{"learning_rate", s.LearningRate, 1e-9, 1, false},
+		{"learning_rate", s.LearningRate, 1e-9, 1, true},
 		{"step_ratio", s.StepRatio, 1e-3, 100, false},
 		{"norm_bound_ratio", s.NormBoundRatio, 0.1, 1e3, false},
 		{"entry_bound_ratio", s.EntryBoundRatio, 0.1, 1e3, false},

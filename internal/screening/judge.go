@@ -3,20 +3,35 @@ package screening
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
+// journal/learning-screening.md has the measurements behind these constants.
 const (
-	minimumUpdateCount     = 8
-	minimumMedianAgreement = 0.03
-	smoothing              = 0.3
-	suspensionThreshold    = 0.2
+	// minimumUpdateCount is the smallest round whose medians describe the honest members.
+	minimumUpdateCount = 5
+
+	// A member is suspended when its suspicion, the running sum of its evidence that never falls below 0, passes
+	// suspicionLimit. One round adds at most maximumEvidence, so no single round suspends a member.
+	suspicionLimit, maximumEvidence = 5.5, 4
+	// evidenceAllowance is subtracted in every round, in standard deviations, so that sampling noise does not add up.
+	evidenceAllowance = 0.5
+	// oppositionTolerance is the negative agreement that is no evidence, as a fraction of the median agreement.
+	oppositionTolerance = 0.25
+
+	// An update is empty if it has less than emptyFraction of the entries that are typical of its weight, and those
+	// are at least minimumExpectedEntries. It is a copy if its agreement exceeds copyAgreement and copyRatio times the median.
+	emptyFraction, minimumExpectedEntries = 0.02, 10
+	copyAgreement, copyRatio              = 0.6, 5
+	// patternEvidence is the evidence of an empty or copied update: the third in a row suspends the member.
+	patternEvidence = 2
 )
 
-// State is the replicated memory of the screening. The zero value starts a run. Its methods do not modify it.
+// State is the replicated memory of the screening. The zero value starts a run. No function modifies a State.
 type State struct {
-	// Deficits holds each member's moving average of 1 - agreement/median agreement.
-	Deficits map[uint32]float64 `json:"deficits,omitempty"`
+	// Suspicions holds the members whose suspicion is above 0.
+	Suspicions map[uint32]float64 `json:"suspicions,omitempty"`
 }
 
 // Suspension names a member to suspend and the reason for the audit log.
@@ -27,31 +42,72 @@ type Suspension struct {
 
 // ForgetMember returns the state without the history of member.
 func (s State) ForgetMember(member uint32) State {
-	s.Deficits = maps.Clone(s.Deficits)
-	delete(s.Deficits, member)
+	s.Suspicions = maps.Clone(s.Suspicions)
+	delete(s.Suspicions, member)
 	return s
 }
 
 // Judge adds one round's scores to state and returns the members to suspend.
+//
+// An agreement near 0 is no evidence: a small honest member, or one with unusual contracts, cannot be told from noise.
 func Judge(state State, scores []Score) (next State, suspensions []Suspension) {
 	if len(scores) < minimumUpdateCount {
 		return state, nil
 	}
-	agreements := make([]float64, len(scores))
-	for i, score := range scores {
-		agreements[i] = float64(score.Margin) / float64(max(1, score.EntryCount))
+	typical := medians{
+		agreement:  computeMedian(scores, Score.getAgreement),
+		entryCount: computeMedian(scores, func(score Score) float64 { return float64(score.EntryCount) }),
+		weight:     computeMedian(scores, func(score Score) float64 { return float64(score.Weight) }),
 	}
-	median := slices.Sorted(slices.Values(agreements))[len(scores)/2]
-	if median < minimumMedianAgreement {
-		return state, nil
-	}
-	next.Deficits = map[uint32]float64{}
-	maps.Copy(next.Deficits, state.Deficits)
-	for i, score := range scores {
-		next.Deficits[score.Member] += smoothing * (1 - agreements[i]/median - next.Deficits[score.Member])
-		if next.Deficits[score.Member] > 1-suspensionThreshold {
-			suspensions = append(suspensions, Suspension{score.Member, fmt.Sprintf("sign agreement is %.3f, and the median is %.3f", agreements[i], median)})
+	next.Suspicions = map[uint32]float64{}
+	maps.Copy(next.Suspicions, state.Suspicions)
+	for _, score := range scores {
+		evidence, description := typical.computeEvidence(score)
+		suspicion := next.Suspicions[score.Member] + evidence
+		if suspicion <= 0 {
+			delete(next.Suspicions, score.Member)
+			continue
+		}
+		next.Suspicions[score.Member] = suspicion
+		if evidence > 0 && suspicion > suspicionLimit {
+			suspensions = append(suspensions, Suspension{Member: score.Member, Reason: fmt.Sprintf(
+				"%s in several rounds: the last has %d sampled entries (median %.0f) and sign agreement %.3f (median %.3f)",
+				description, score.EntryCount, typical.entryCount, score.getAgreement(), typical.agreement)})
 		}
 	}
 	return next, suspensions
+}
+
+// medians describes the typical update of a round.
+type medians struct{ agreement, entryCount, weight float64 }
+
+// computeEvidence returns what score adds to its member's suspicion, and what a positive amount means.
+func (m medians) computeEvidence(score Score) (evidence float64, description string) {
+	entryCount, agreement := float64(score.EntryCount), score.getAgreement()
+	// Stochastic rounding thins a light member's update in proportion to its weight.
+	expectedEntries := m.entryCount * min(1, float64(score.Weight)/m.weight)
+	if expectedEntries >= minimumExpectedEntries && entryCount < emptyFraction*expectedEntries {
+		return patternEvidence, "updates were empty or nearly empty"
+	}
+	if entryCount >= minimumExpectedEntries && agreement > max(copyAgreement, copyRatio*m.agreement) {
+		return patternEvidence, "updates repeated those of other members"
+	}
+	// The agreement of independent signs has a standard deviation of at most 1/sqrt(entryCount).
+	deviations := -(agreement + oppositionTolerance*math.Abs(m.agreement)) * math.Sqrt(entryCount)
+	if m.agreement < 0 {
+		deviations += m.agreement * math.Sqrt(entryCount) // Near convergence, honest updates cancel each other.
+	}
+	return min(deviations-evidenceAllowance, maximumEvidence), "updates opposed those of the other members"
+}
+
+// getAgreement is 1 if every entry has the sign of the other members' majority, and -1 if every entry opposes it.
+func (s Score) getAgreement() float64 { return float64(s.Margin) / float64(max(1, s.EntryCount)) }
+
+func computeMedian(scores []Score, getValue func(Score) float64) float64 {
+	values := make([]float64, len(scores))
+	for index, score := range scores {
+		values[index] = getValue(score)
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
 }

@@ -1,11 +1,11 @@
-// Package screening finds members whose updates stay inside the bounds but persistently oppose or ignore the others'.
+// Package screening finds members whose updates stay inside the bounds but persistently oppose the others',
+// are empty, or repeat those of accomplices.
 //
 // It never changes a merge: its only result is a reversible suspension from later rounds. Only the leader calls it,
 // after publication, and its results are replicated. docs/learning.md lists what it does and does not stop.
 package screening
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,7 +14,7 @@ import (
 
 const (
 	// sampleLength is the number of parameters that one round's measurement covers, if the adapter has that many.
-	sampleLength = 1 << 20
+	sampleLength = 1 << 21
 	// sampleBudget bounds the sample length times the update count, and with it time and memory.
 	sampleBudget = 256 * sampleLength
 )
@@ -43,14 +43,14 @@ func Measure(p *codec.Partitioning, seed uint64, updates []Update) ([]Score, err
 	firstPartition := int(seed % uint64(p.PartitionCount()-partitionCount+1))
 
 	samples := make([]codec.Entries, len(updates))
-	votes := map[uint32]int{}
+	votes := make(voteTable, (p.ParameterCount()+codec.StripeLength-1)/codec.StripeLength)
 	for i, update := range updates {
 		sample, err := readSample(p, update, firstPartition, firstPartition+partitionCount)
 		if err != nil {
 			return nil, fmt.Errorf("read the update of member %d: %w", update.Member, err)
 		}
 		for j, index := range sample.Indices {
-			votes[index] += cmp.Compare(sample.Levels[j], 0)
+			*votes.getCounter(index) += getSign(sample.Levels[j])
 		}
 		samples[i] = sample
 	}
@@ -59,12 +59,25 @@ func Measure(p *codec.Partitioning, seed uint64, updates []Update) ([]Score, err
 	for i, sample := range samples {
 		scores[i] = Score{Member: updates[i].Member, Weight: updates[i].Weight, EntryCount: len(sample.Indices)}
 		for j, index := range sample.Indices {
-			sign := cmp.Compare(sample.Levels[j], 0)
-			scores[i].Margin += sign * cmp.Compare(votes[index]-sign, 0)
+			sign := getSign(sample.Levels[j])
+			scores[i].Margin += int(sign * getSign(*votes.getCounter(index)-sign))
 		}
 	}
 	return scores, nil
 }
+
+// voteTable holds the sum of the signs at each flat index. Only the sampled stripes are allocated.
+type voteTable []*[codec.StripeLength]int32
+
+func (t voteTable) getCounter(index uint32) *int32 {
+	stripe := &t[index/codec.StripeLength]
+	if *stripe == nil {
+		*stripe = new([codec.StripeLength]int32)
+	}
+	return &(*stripe)[index%codec.StripeLength]
+}
+
+func getSign(value int32) int32 { return min(max(value, -1), 1) }
 
 // readSample returns the entries of update in partitions first to end-1.
 func readSample(p *codec.Partitioning, update Update, first, end int) (codec.Entries, error) {
