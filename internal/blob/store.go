@@ -10,17 +10,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/durable"
 )
 
+// subdirectoryCount spreads the files by the first digit of their digest. The kernel serializes creations and
+// renames within one directory, which limited a burst of uploads. See journal/blob-write-path.md.
+const subdirectoryCount = 16
+
 // Store is a directory of blobs. It is safe for concurrent use by one process.
 type Store struct {
-	directory     string
-	directorySync groupSync
+	directory      string
+	directorySyncs [subdirectoryCount]groupSync
 
 	// nameLocks order the rename and the unlink of one file name. They are separate from mutex, so that
 	// Pin and Has never wait for the disk.
@@ -44,35 +51,48 @@ type record struct {
 
 // Open opens the store in directory, creating it if needed. No blob is pinned.
 func Open(directory string) (*Store, error) {
+	store := &Store{directory: directory, records: make(map[digest.Digest]*record), pinCounts: make(map[digest.Digest]int)}
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
+	var loads errgroup.Group
+	for index := range subdirectoryCount {
+		subdirectory := store.getSubdirectory(index)
+		store.directorySyncs[index].sync = func() error { return durable.SyncDirectory(subdirectory) }
+		loads.Go(func() error { return store.loadSubdirectory(subdirectory) })
+	}
+	if err := loads.Wait(); err != nil {
+		return nil, fmt.Errorf("open the blob store: %w", err)
+	}
+	return store, nil
+}
+
+func (s *Store) loadSubdirectory(path string) error {
+	if err := durable.MakeDirectory(path); err != nil {
+		return err
+	}
 	// The previous process may have ended between a rename and the directory fsync.
-	if err := errors.Join(durable.RemoveTemporaries(directory), durable.SyncDirectory(directory)); err != nil {
-		return nil, err
+	if err := errors.Join(durable.RemoveTemporaries(path), durable.SyncDirectory(path)); err != nil {
+		return err
 	}
-	files, err := os.ReadDir(directory)
+	files, err := os.ReadDir(path)
 	if err != nil {
-		return nil, fmt.Errorf("list blobs: %w", err)
-	}
-	store := &Store{
-		directory:     directory,
-		directorySync: groupSync{sync: func() error { return durable.SyncDirectory(directory) }},
-		records:       make(map[digest.Digest]*record, len(files)),
-		pinCounts:     make(map[digest.Digest]int),
+		return err
 	}
 	for _, file := range files {
 		name, err := digest.Parse(file.Name())
 		if err != nil {
-			continue // not a blob, such as lost+found
+			continue // not a blob
 		}
 		info, err := file.Info()
 		if err != nil {
-			return nil, fmt.Errorf("list blobs: %w", err)
+			return err
 		}
-		store.records[name] = &record{size: info.Size(), releasedAt: time.Now()}
+		s.mutex.Lock()
+		s.records[name] = &record{size: info.Size(), releasedAt: time.Now()}
+		s.mutex.Unlock()
 	}
-	return store, nil
+	return nil
 }
 
 // Has reports whether the blob is durable and not known to be corrupt.
@@ -175,5 +195,13 @@ func (s *Store) findRecord(name digest.Digest) *record {
 }
 
 func (s *Store) getPath(name digest.Digest) string {
-	return filepath.Join(s.directory, name.String())
+	return filepath.Join(s.getSubdirectory(getSubdirectoryIndex(name)), name.String())
+}
+
+func (s *Store) getSubdirectory(index int) string {
+	return filepath.Join(s.directory, strconv.FormatInt(int64(index), subdirectoryCount))
+}
+
+func getSubdirectoryIndex(name digest.Digest) int {
+	return int(name[0] >> 4)
 }

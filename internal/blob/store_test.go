@@ -1,8 +1,9 @@
 package blob
 
 import (
-	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,19 +28,19 @@ func openTestStore(t *testing.T) (*Store, digest.Digest) {
 
 func TestReopenKeepsOnlyCommittedBlobs(t *testing.T) {
 	store, name := openTestStore(t)
-	staged, err := store.Stage(func(writer io.Writer) error {
-		_, err := writer.Write([]byte("uncommitted"))
-		return err
-	})
+	uncommitted := digest.Compute([]byte("uncommitted"))
+	_, err := store.Stage(uncommitted, strings.NewReader("uncommitted"))
 	require.NoError(t, err)
-	require.False(t, store.Has(staged.Digest))
+	require.False(t, store.Has(uncommitted))
+	_, err = store.Stage(uncommitted, strings.NewReader("truncated"))
+	require.ErrorContains(t, err, "have the digest")
 
 	store, err = Open(store.directory)
 	require.NoError(t, err)
 	content, err := store.Read(name)
 	require.NoError(t, err)
 	require.Equal(t, testContent, content)
-	files, err := os.ReadDir(store.directory)
+	files, err := filepath.Glob(filepath.Join(store.directory, "*", "*"))
 	require.NoError(t, err)
 	require.Len(t, files, 1)
 }

@@ -18,11 +18,10 @@ var ErrWriteFailed = errors.New("blob write failed")
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 
-// Staged is content that is written but not yet durable. The caller must call Commit or Discard.
+// Staged is content that is written but not yet durable. The caller must call Commit.
 type Staged struct {
-	Digest digest.Digest
-	Size   int64
-
+	name  digest.Digest
+	size  int64
 	store *Store
 	file  *durable.Temporary
 }
@@ -41,22 +40,34 @@ func (s *Store) Put(content []byte) (digest.Digest, error) {
 
 // PutStream durably stores the bytes that write produces. The blob is pinned until release is called.
 func (s *Store) PutStream(write func(io.Writer) error) (name digest.Digest, size int64, release func(), err error) {
-	staged, err := s.Stage(write)
+	staged, err := s.stageStream(0, write)
 	if err != nil {
 		return digest.Digest{}, 0, nil, err
 	}
-	release = s.Pin(staged.Digest)
+	release = s.Pin(staged.name)
 	if err := staged.Commit(); err != nil {
 		release()
 		return digest.Digest{}, 0, nil, err
 	}
-	return staged.Digest, staged.Size, release, nil
+	return staged.name, staged.size, release, nil
 }
 
-// Stage writes and hashes the bytes that write produces without waiting for the disk. A caller that
+// Stage copies source and checks that its digest is name, without waiting for the disk. A caller that
 // receives many blobs in sequence stages each one and commits them concurrently.
-func (s *Store) Stage(write func(io.Writer) error) (*Staged, error) {
-	file, err := durable.CreateTemporary(s.directory)
+func (s *Store) Stage(name digest.Digest, source io.Reader) (*Staged, error) {
+	staged, err := s.stageStream(getSubdirectoryIndex(name), func(writer io.Writer) error {
+		_, err := io.Copy(writer, source)
+		return err
+	})
+	if err == nil && staged.name != name {
+		staged.file.Discard()
+		return nil, fmt.Errorf("%d bytes for blob %s have the digest %s", staged.size, name, staged.name)
+	}
+	return staged, err
+}
+
+func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) (*Staged, error) {
+	file, err := durable.CreateTemporary(s.getSubdirectory(subdirectoryIndex))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrWriteFailed, err)
 	}
@@ -72,7 +83,7 @@ func (s *Store) Stage(write func(io.Writer) error) (*Staged, error) {
 		file.Discard()
 		return nil, err
 	}
-	staged.Digest = digest.Digest(hash.Sum(nil))
+	staged.name = digest.Digest(hash.Sum(nil))
 	return staged, nil
 }
 
@@ -80,47 +91,42 @@ type stagedWriter struct{ staged *Staged }
 
 func (w stagedWriter) Write(content []byte) (int, error) {
 	byteCount, err := w.staged.file.Write(content)
-	w.staged.Size += int64(byteCount)
+	w.staged.size += int64(byteCount)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
 	}
 	return byteCount, err
 }
 
-// Discard deletes the staged content.
-func (b *Staged) Discard() {
-	b.file.Discard()
-}
-
 // Commit makes the blob durable and present. It replaces a corrupt copy.
 func (b *Staged) Commit() error {
 	store := b.store
-	defer b.Discard()
-	defer store.Pin(b.Digest)()
-	if store.Has(b.Digest) {
+	defer b.file.Discard()
+	defer store.Pin(b.name)()
+	if store.Has(b.name) {
 		return nil
 	}
 	info, err := b.file.Stat()
 	if err == nil {
-		err = flushInChunks(b.file.File, b.Size)
+		err = flushInChunks(b.file.File, b.size)
 	}
 	if err == nil {
 		err = b.file.Sync()
 	}
 	if err == nil {
-		store.nameLocks[b.Digest[0]].Lock()
-		err = b.file.Rename(store.getPath(b.Digest))
-		store.nameLocks[b.Digest[0]].Unlock()
+		store.nameLocks[b.name[0]].Lock()
+		err = b.file.Rename(store.getPath(b.name))
+		store.nameLocks[b.name[0]].Unlock()
 	}
 	if err == nil {
-		err = store.directorySync.waitForSync()
+		err = store.directorySyncs[getSubdirectoryIndex(b.name)].waitForSync()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrWriteFailed, err)
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.records[b.Digest] = &record{size: b.Size, verifiedAt: time.Now(), modifiedAt: info.ModTime()}
+	store.records[b.name] = &record{size: b.size, verifiedAt: time.Now(), modifiedAt: info.ModTime()}
 	return nil
 }
 

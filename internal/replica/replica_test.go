@@ -185,8 +185,8 @@ func TestCorruptBlobIsRepairedFromPeer(t *testing.T) {
 	cluster.requireReplicated(3, names)
 	for _, id := range []uint64{1, 2} {
 		directory := filepath.Join(cluster.replicas[id].config.DataDirectory, "blobs")
-		require.NoError(t, os.WriteFile(filepath.Join(directory, names[0].String()), make([]byte, 1000), 0o600))
-		require.NoError(t, os.Remove(filepath.Join(directory, names[1].String())))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, names[0].String()[:1], names[0].String()), make([]byte, 1000), 0o600))
+		require.NoError(t, os.Remove(filepath.Join(directory, names[1].String()[:1], names[1].String())))
 	}
 	content, err := cluster.getNode(1).ReadBlob(t.Context(), names[0])
 	require.NoError(t, err)
@@ -234,21 +234,19 @@ func TestCompactionReleasesBlobs(t *testing.T) {
 	require.False(t, store.Has(names[0]))
 }
 
-// A file in place of the blob directory makes every blob write fail, as a full disk does.
+// Without the blob directory every blob write fails, as on a full disk.
 func TestLeaderWithFailingDiskHandsOverAndCatchesUp(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
 	leader, _ := cluster.findRoles()
 	directory := filepath.Join(cluster.replicas[leader].config.DataDirectory, "blobs")
-	require.NoError(t, os.Remove(directory))
-	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	require.NoError(t, os.Rename(directory, directory+".moved"))
 	names := cluster.submitBlobs(leader, 5)
 	status := cluster.getNode(leader).GetStatus()
 	require.NotEqual(t, leader, status.Leader)
 	require.NotEmpty(t, status.DiskError)
 
-	require.NoError(t, os.Remove(directory))
-	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.Rename(directory+".moved", directory))
 	cluster.requireReplicated(leader, names)
 }
 

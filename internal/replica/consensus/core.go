@@ -101,6 +101,7 @@ func New(config Config) (*Core, error) {
 	c.holding.fetching = make(map[digest.Digest]bool)
 	c.holding.transfers = make(map[uint64]*snapshotTransfer)
 	c.election.health = make(map[uint64]Health)
+	c.election.contactTicks = make(map[uint64]int)
 	c.requests.pending = make(map[uint64]*request)
 	c.reads.nextContext = config.Random.Uint64()
 	c.addAddresses(config.Peers)
@@ -157,8 +158,11 @@ func (c *Core) Tick() {
 // Receive processes a message from a peer. The transport may drop and delay messages, but must deliver
 // those of one peer and one Lane in order, also across a restart of that peer.
 func (c *Core) Receive(message Message) {
+	if message.To != c.config.ID {
+		return
+	}
+	c.election.contactTicks[message.From] = c.tickCount
 	switch {
-	case message.To != c.config.ID:
 	case message.Probe != nil:
 		c.answerProbe(message.From, *message.Probe)
 	case message.Report != nil:

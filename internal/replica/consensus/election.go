@@ -44,6 +44,8 @@ type electionState struct {
 	blobFailure     error
 	blobFailureTick int
 	health          map[uint64]Health
+	// contactTicks holds the tick of the last message from each peer.
+	contactTicks map[uint64]int
 }
 
 // getCampaignStagger orders the voters other than the leader by ID.
@@ -65,9 +67,24 @@ func (c *Core) getImpairment() error {
 	return c.storage.failure
 }
 
+// isIsolated reports whether a majority of the voters has been silent for an election timeout.
+func (c *Core) isIsolated() bool {
+	voters, contactCount := c.applied.membership.Voters, 0
+	for _, id := range voters {
+		if id == c.config.ID || c.tickCount-c.election.contactTicks[id] <= electionTicks {
+			contactCount++
+		}
+	}
+	return len(voters) > 0 && contactCount <= len(voters)/2
+}
+
 func (c *Core) tickElection() {
 	election := &c.election
 	if c.tickCount%healthTicks == 0 {
+		c.broadcastHealth()
+	}
+	if c.role == raft.StateLeader && c.isIsolated() {
+		c.advanceTerm(c.term + 1) // Raft's own check takes up to twice as long, while the heartbeats prevent an election
 		c.broadcastHealth()
 	}
 	if c.role == raft.StateLeader {
@@ -158,7 +175,7 @@ func (c *Core) advanceTerm(term uint64) {
 }
 
 func (c *Core) broadcastHealth() {
-	health := &Health{Eligible: c.recovery == nil && c.getImpairment() == nil, HoldingSnapshot: c.isHoldingSnapshot()}
+	health := &Health{Eligible: c.recovery == nil && c.getImpairment() == nil, Isolated: c.isIsolated(), HoldingSnapshot: c.isHoldingSnapshot()}
 	if latencies := slices.Sorted(slices.Values(c.storage.latencies)); len(latencies) > 0 {
 		health.WriteLatency = latencies[len(latencies)/2]
 	}
@@ -169,6 +186,10 @@ func (c *Core) broadcastHealth() {
 
 func (c *Core) receiveHealth(from uint64, health Health) {
 	c.election.health[from] = health
+	if health.Isolated && from == c.leader {
+		c.election.countdown = c.getCampaignStagger()
+		_ = c.node.ForgetLeader() // never fails
+	}
 	if transfer := c.holding.transfers[from]; transfer != nil && health.HoldingSnapshot {
 		transfer.deadlineTick = c.tickCount + snapshotTimeoutTicks
 	}

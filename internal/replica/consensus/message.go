@@ -42,6 +42,8 @@ func (m Message) GetLane() Lane {
 type Health struct {
 	// Eligible reports that the replica has caught up and can write to its disk.
 	Eligible bool
+	// Isolated reports that the replica hears no majority, so that it does not lead.
+	Isolated bool
 	// WriteLatency is the median duration of the recent log writes.
 	WriteLatency time.Duration
 	// HoldingSnapshot reports that the replica is fetching the blobs of a snapshot.

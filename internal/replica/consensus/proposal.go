@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// leaderWaitTicks is how long requests wait for an election. Beyond it they fail at once, so that the
-	// clients of an isolated replica move on.
+	// leaderWaitTicks is how long requests wait for an election.
 	leaderWaitTicks = 40
 	// proposalTimeoutTicks bounds the wait for a proposal that was lost without notice.
 	proposalTimeoutTicks = 1200
@@ -41,7 +40,7 @@ type requestState struct {
 // Propose submits a command or a replacement. proposal.RequestID must be unique, also across restarts.
 // The driver stores the blobs locally and pushes them to the peers in the meantime.
 func (c *Core) Propose(proposal *Proposal) {
-	if c.requests.leaderlessTicks >= leaderWaitTicks {
+	if c.isUnavailable() {
 		c.output.Results = append(c.output.Results, newFailure(proposal.RequestID, c.explainMissingLeader()))
 		return
 	}
@@ -49,6 +48,11 @@ func (c *Core) Propose(proposal *Proposal) {
 	pending := &request{proposal: proposal, deadlineTick: c.tickCount + proposalTimeoutTicks}
 	c.requests.pending[proposal.RequestID] = pending
 	c.requests.unsent = append(c.requests.unsent, pending)
+}
+
+// isUnavailable reports that no leader is expected soon, so that requests fail at once and their clients move on.
+func (c *Core) isUnavailable() bool {
+	return c.leader == raft.None && (c.requests.leaderlessTicks >= leaderWaitTicks || c.isIsolated())
 }
 
 func (c *Core) explainMissingLeader() string {
@@ -155,7 +159,7 @@ func (c *Core) tickRequests() {
 	if c.leader == raft.None {
 		c.requests.leaderlessTicks++
 	}
-	if c.requests.leaderlessTicks == leaderWaitTicks {
+	if c.isUnavailable() {
 		c.failRequests(c.explainMissingLeader(), func(*request) bool { return true })
 	}
 	if c.storage.failure != nil {

@@ -36,7 +36,7 @@ type readState struct {
 // Read requests a linearizable barrier: its Result follows once the state machine has applied every command
 // that was committed before this call.
 func (c *Core) Read(requestID uint64) {
-	if c.requests.leaderlessTicks >= leaderWaitTicks {
+	if c.isUnavailable() {
 		c.output.Results = append(c.output.Results, newFailure(requestID, c.explainMissingLeader()))
 		return
 	}
@@ -107,7 +107,7 @@ func (c *Core) retryReads() {
 }
 
 func (c *Core) tickReads() {
-	isLeaderless := c.requests.leaderlessTicks >= leaderWaitTicks
+	isLeaderless := c.isUnavailable()
 	cause := "it did not catch up with the leader in time"
 	var failedIDs []uint64
 	if isLeaderless {

@@ -121,6 +121,9 @@ func TestCopyFromEarlierEpochNeedsRecovery(t *testing.T) {
 func TestFailoverTime(t *testing.T) {
 	faults := map[string]func(s *simulator, leader *simulatedReplica){
 		"silent leader": func(_ *simulator, leader *simulatedReplica) { leader.pause(time.Hour) },
+		"leader that only sends": func(s *simulator, leader *simulatedReplica) {
+			s.isDropped = func(message Message) bool { return message.To == leader.id }
+		},
 		"killed leader": func(s *simulator, leader *simulatedReplica) {
 			leader.crash(false)
 			s.closeConnections(leader.id)

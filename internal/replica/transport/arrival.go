@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -103,26 +102,10 @@ func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout
 	return t.config.Store.Has(name)
 }
 
-// stageBlob copies source into the store and verifies it. The caller must call commit, which waits for the disk.
-func (t *Transport) stageBlob(name digest.Digest, source io.Reader) (commit func() error, err error) {
-	staged, err := t.config.Store.Stage(func(writer io.Writer) error {
-		_, err := io.Copy(writer, source)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if staged.Digest != name {
-		staged.Discard()
-		return nil, fmt.Errorf("%d bytes for blob %s have the digest %s", staged.Size, name, staged.Digest)
-	}
-	return staged.Commit, nil
-}
-
 func (t *Transport) storeBlob(name digest.Digest, source io.Reader) error {
-	commit, err := t.stageBlob(name, source)
+	staged, err := t.config.Store.Stage(name, source)
 	if err != nil {
 		return err
 	}
-	return commit()
+	return staged.Commit()
 }

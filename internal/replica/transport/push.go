@@ -193,14 +193,14 @@ func (t *Transport) receivePushedBlob(name digest.Digest, content io.Reader, com
 		_, err := io.Copy(io.Discard, content)
 		return err
 	}
-	commit, err := t.stageBlob(name, content)
+	staged, err := t.config.Store.Stage(name, content)
 	if err != nil {
 		release()
 		return err
 	}
 	commits.Go(func() error {
 		defer release()
-		return commit()
+		return staged.Commit()
 	})
 	return nil
 }
