@@ -13,8 +13,10 @@ const (
 	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has reported.
 	initialStepCount = 4
 
-	// referenceGain is the best gain for referenceMemberCount members at referenceDensity (journal/learning-defaults.md).
-	referenceGain, referenceMemberCount, referenceDensity = 18, 200, 0.012
+	// referenceGain is the best gain for referenceMemberCount members at referenceDensity and referenceDecay.
+	// minimumLossRate keeps the gain at decay 1 at a third of that. See journal/learning-defaults.md.
+	referenceGain, referenceMemberCount, referenceDensity, referenceDecay = 18, 200, 0.012, 0.85
+	minimumLossRate                                                       = 0.02
 	// maximumGainMemberCount is the largest member count at which a higher gain was measured to be stable.
 	maximumGainMemberCount = 400
 
@@ -74,7 +76,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	}
 	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, len(input.Members))
 	if plan.Gain == 0 {
-		plan.Gain = computeGain(len(input.Members), float64(plan.EntryLimit)/float64(max(1, input.ParameterCount)))
+		plan.Gain = computeGain(len(input.Members), float64(plan.EntryLimit)/float64(max(1, input.ParameterCount)), settings.Decay)
 	}
 	if plan.LearningRate == 0 {
 		plan.LearningRate = computeLearningRate(state.InitialRMS)
@@ -107,10 +109,12 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	return plan
 }
 
-// computeGain grows with the member count, which averages noise away, and with the sparsity, which discards mass.
-func computeGain(memberCount int, density float64) float64 {
+// computeGain grows with the member count, which averages noise away. It also grows as the density and the decay
+// factor fall, because less of each delta is then ever sent.
+func computeGain(memberCount int, density, decay float64) float64 {
 	relativeCount := float64(min(memberCount, maximumGainMemberCount)) / referenceMemberCount
-	return max(1, referenceGain*math.Cbrt(relativeCount)*math.Sqrt(referenceDensity/density))
+	relativeLoss := (minimumLossRate + 1 - decay) / (minimumLossRate + 1 - referenceDecay)
+	return max(1, referenceGain*math.Cbrt(relativeCount)*math.Sqrt(relativeLoss*referenceDensity/density))
 }
 
 // computeLearningRate follows the size of the initial adapter, which falls with the width of the base model.

@@ -13,7 +13,7 @@ type Settings struct {
 	Compression float64 `json:"compression" toml:"compression"`
 	// Density is the largest fraction of the parameters in one update. 0 derives it from Compression.
 	Density float64 `json:"density" toml:"density"`
-	// Gain multiplies a local delta before it enters the residual. 0 derives it from the member count and the density.
+	// Gain multiplies a local delta before it enters the residual. 0 derives it from the member count, Density and Decay.
 	Gain float64 `json:"gain" toml:"gain"`
 	// Decay multiplies the residual in each round. 1 keeps all gradient mass, and 0 disables error feedback.
 	Decay float64 `json:"decay" toml:"decay"`
@@ -41,7 +41,7 @@ type Settings struct {
 // GetDefaultSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultSettings() Settings {
 	return Settings{
-		Decay: 0.85, StepAhead: 0.6, AnnealFraction: 0.4,
+		Decay: referenceDecay, StepAhead: 0.6, AnnealFraction: 0.4,
 		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.7, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
