@@ -1,0 +1,21 @@
+# A restore that cannot roll versions back
+
+**Problem.** A backup is always older than what members hold. If its run continued, the cluster would sign a second,
+different version 41, and break the promise that no client sees an older version after a newer one.
+
+| Option | Why not |
+| --- | --- |
+| Copy the coordinators' data directories | One old disk is repaired by its peers. All of them together look like a power cut |
+| Continue at a version number far ahead | The manifest chain has a gap, and "previous plus the saved updates" is false |
+| Rebuild the missing versions from members | Members keep weights, not updates, and one hostile member could supply the state |
+| **Restore only into an empty cluster, end the run, continue as a new run from its export** | chosen: it costs the rounds since the backup and the members' residuals |
+
+Members never see the restored run. The test trains past the backup, erases all three disks, restores, and lets the same
+agents, still running, train the new run.
+
+**A backup never replaces another.** The first design refreshed a directory and downloaded only new blobs. A nightly
+job would then overwrite the only good backup with the empty state of a cluster that had just lost its disks. A complete
+backup of 20,400 members and a 40M-parameter run with two retained rounds was 335 MB and took 1.4 s, and its restore 5.5 s
+(busy machine, in memory), so there was little to save.
+
+**Not solved:** revocations after the backup are lost with everything else. The command prints a reminder.
