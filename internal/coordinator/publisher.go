@@ -22,6 +22,9 @@ type publisher struct {
 	prepared *publication
 	// prefetched is the job that the aggregators were last told about.
 	prefetched aggregator.Job
+	// shapes are the tensor shapes of the specification with the digest shapesSource.
+	shapes       [][]int
+	shapesSource digest.Digest
 }
 
 type publication struct {
@@ -77,7 +80,7 @@ func planNextRound(state *round.State, run *round.Run, recipeState recipe.State)
 	return &plan
 }
 
-func (p *publisher) advanceRound(ctx context.Context) error {
+func (p *publisher) advanceRound(ctx context.Context) (err error) {
 	var opening *round.OpenRound
 	var current *unpublishedRound
 	p.machine.read(func(state *round.State) {
@@ -91,18 +94,37 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 			current = readUnpublishedRound(run)
 		}
 	})
-	switch {
-	case opening != nil:
-		_, err := p.execute(ctx, &round.Command{OpenRound: opening})
+	if opening != nil {
+		_, err = p.execute(ctx, &round.Command{OpenRound: opening})
+	}
+	if current == nil {
 		return err
-	case current == nil:
-	case current.isClosed:
+	}
+	if current.job.TensorShapes, err = p.getShapes(ctx, current.manifest.Specification); err != nil {
+		return err
+	}
+	if current.isClosed {
 		return p.publishRound(ctx, current)
-	case current.job.ID != p.prefetched.ID || len(current.job.Updates) != len(p.prefetched.Updates):
+	}
+	if current.job.ID != p.prefetched.ID || len(current.job.Updates) != len(p.prefetched.Updates) {
 		p.prefetched = current.job
 		p.pool.Prefetch(current.job)
 	}
 	return nil
+}
+
+func (p *publisher) getShapes(ctx context.Context, name digest.Digest) ([][]int, error) {
+	if name != p.shapesSource {
+		specification, err := p.readSpecification(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		p.shapes, p.shapesSource = nil, name
+		for _, tensor := range specification.Tensors {
+			p.shapes = append(p.shapes, tensor.Shape)
+		}
+	}
+	return p.shapes, nil
 }
 
 func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound) (err error) {

@@ -4,11 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"math"
+	"runtime/debug"
 	"slices"
 
-	"sparsemerge/internal/codec"
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/recipe"
 	"sparsemerge/internal/round"
 	"sparsemerge/internal/weights"
 )
@@ -27,59 +28,58 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 		return nil, err
 	}
 	defer release()
-	partitioning, err := c.readPartitioning(ctx, request.Specification)
+	specification, err := c.readSpecification(ctx, request.Specification)
 	if err != nil {
 		return nil, err
-	}
-	manifest := protocol.Manifest{
-		FormatVersion: protocol.ManifestFormatVersion, Run: request.Run, Specification: request.Specification, Scale: 1, Updates: []protocol.SavedUpdate{},
-	}
-	if manifest.Weights, err = c.inspectCheckpoint(ctx, partitioning, request.Checkpoint); err != nil {
-		return nil, err
-	}
-	signed, err := c.signManifest(manifest)
-	if err != nil {
-		return nil, err
-	}
-	parameterCount := partitioning.ParameterCount()
-	create := &round.CreateRun{Request: request, ParameterCount: parameterCount, CheckpointSize: weights.GetCheckpointSize(parameterCount), Manifest: signed.Digest}
-	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)
-}
-
-// readPartitioning validates a staged specification and returns its partitioning.
-func (c *coordinator) readPartitioning(ctx context.Context, name digest.Digest) (*codec.Partitioning, error) {
-	content, err := c.node.ReadBlob(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	var specification protocol.Specification
-	if err := json.Unmarshal(content, &specification); err != nil {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "decode specification: %v", err)
-	}
-	if specification.FormatVersion != protocol.SpecificationFormatVersion {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "specification has format version %d, expected %d",
-			specification.FormatVersion, protocol.SpecificationFormatVersion)
 	}
 	partitioning, err := c.getPartitioning(specification.ParameterCount)
 	if err != nil {
 		return nil, protocol.Refuse(protocol.CodeMalformed, "specification: %v", err)
 	}
-	return partitioning, nil
+	values, err := c.readInitialValues(ctx, request.Checkpoint, specification.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := c.signManifest(protocol.Manifest{
+		FormatVersion: protocol.ManifestFormatVersion, Run: request.Run, Specification: request.Specification,
+		Weights: weights.ComputeDigest(partitioning, values), Scale: 1, Updates: []protocol.SavedUpdate{},
+	})
+	if err != nil {
+		return nil, err
+	}
+	create := &round.CreateRun{
+		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
+		Manifest: signed.Digest, Recipe: recipe.NewState(values),
+	}
+	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
+	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)
 }
 
-// inspectCheckpoint validates a staged checkpoint and returns its weights digest.
-func (c *coordinator) inspectCheckpoint(ctx context.Context, partitioning *codec.Partitioning, name digest.Digest) (digest.Digest, error) {
+// readSpecification returns a validated specification.
+func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest) (specification protocol.Specification, err error) {
+	content, err := c.node.ReadBlob(ctx, name)
+	if err != nil {
+		return specification, err
+	}
+	if err := json.Unmarshal(content, &specification); err != nil {
+		return specification, protocol.Refuse(protocol.CodeMalformed, "decode specification: %v", err)
+	}
+	return specification, specification.Validate()
+}
+
+// readInitialValues returns the validated content of a staged checkpoint.
+func (c *coordinator) readInitialValues(ctx context.Context, name digest.Digest, parameterCount int) ([]float32, error) {
 	file, err := c.node.OpenBlob(ctx, name)
 	if err != nil {
-		return digest.Digest{}, err
+		return nil, err
 	}
 	defer file.Close()
-	values := make([]float32, partitioning.ParameterCount())
+	values := make([]float32, parameterCount)
 	if err := weights.ReadCheckpoint(file, values); err != nil {
-		return digest.Digest{}, protocol.Refuse(protocol.CodeMalformed, "initial checkpoint: %v", err)
+		return nil, protocol.Refuse(protocol.CodeMalformed, "initial checkpoint: %v", err)
 	}
 	if index := slices.IndexFunc(values, func(value float32) bool { return !(math.Abs(float64(value)) <= math.MaxFloat32) }); index >= 0 {
-		return digest.Digest{}, protocol.Refuse(protocol.CodeMalformed, "initial weight %d is %g, expected a finite value", index, values[index])
+		return nil, protocol.Refuse(protocol.CodeMalformed, "initial weight %d is %g, expected a finite value", index, values[index])
 	}
-	return weights.ComputeDigest(partitioning, values), nil
+	return values, nil
 }

@@ -94,6 +94,7 @@ type CreateRun struct {
 	ParameterCount int                 `json:"parameter_count"`
 	CheckpointSize int64               `json:"checkpoint_size"`
 	Manifest       digest.Digest       `json:"manifest"`
+	Recipe         recipe.State        `json:"recipe"`
 }
 
 func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
@@ -110,7 +111,7 @@ func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
 		}
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
-			ParameterCount: c.ParameterCount, Specification: c.Request.Specification,
+			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
 			Participants: map[uint32]Participant{},
