@@ -44,16 +44,6 @@ TEXT ·decodeEntriesBMI2(SB), NOSPLIT, $16-88
 	MOVQ AX, lastOffset-16(SP)
 	LEAQ ·classBases(SB), BASES
 
-	// A merge decodes each update's segment in turn, so its tables have left the cache. Fetching them
-	// at once overlaps the misses, which the dependent loads of the loop cannot.
-	XORL AX, AX
-
-prefetch:
-	PREFETCHT0 (TABLES)(AX*1)
-	ADDQ       $64, AX
-	CMPQ       AX, $(const_updateContextCount*decodingTables__size)
-	JB         prefetch
-
 	MOVL  (INPUT), GAP_STATE
 	MOVL  GAP_STATE, MAGNITUDE_STATE
 	SHRL  $const_stateBits, MAGNITUDE_STATE
