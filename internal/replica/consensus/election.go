@@ -2,11 +2,9 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"sparsemerge/internal/digest"
 )
@@ -23,14 +21,6 @@ const (
 	reconnectTicks = 6
 	// campaignRetryTicks is the shortest interval between two campaigns of one replica.
 	campaignRetryTicks = 8
-	// impairedTicks is how long a replica counts as impaired after it failed to store or to repair a blob.
-	impairedTicks = 100
-	// healthTicks is the interval between Health messages.
-	healthTicks = 5
-
-	// A leader hands over if its fastest recent write is slower than this function of a follower's median.
-	slowDiskFactor = 4
-	slowDiskMargin = 30 * time.Millisecond
 )
 
 type electionState struct {
@@ -57,14 +47,6 @@ func (c *Core) getCampaignStagger() int {
 		}
 	}
 	return ticks
-}
-
-// getImpairment returns the reason why this replica should not lead, or nil.
-func (c *Core) getImpairment() error {
-	if c.storage.failure == nil && c.tickCount < c.election.blobFailureTick+impairedTicks {
-		return c.election.blobFailure
-	}
-	return c.storage.failure
 }
 
 // isIsolated reports whether a majority of the voters has been silent for an election timeout.
@@ -172,65 +154,4 @@ func (c *Core) ReportLostBlob(name digest.Digest, err error) {
 func (c *Core) advanceTerm(term uint64) {
 	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 	c.drainReady()
-}
-
-func (c *Core) broadcastHealth() {
-	health := &Health{Eligible: c.recovery == nil && c.getImpairment() == nil, Isolated: c.isIsolated(), HoldingSnapshot: c.isHoldingSnapshot()}
-	if latencies := slices.Sorted(slices.Values(c.storage.latencies)); len(latencies) > 0 {
-		health.WriteLatency = latencies[len(latencies)/2]
-	}
-	for _, id := range c.listPeers() {
-		c.send(id, Message{Health: health})
-	}
-}
-
-func (c *Core) receiveHealth(from uint64, health Health) {
-	c.election.health[from] = health
-	if health.Isolated && from == c.leader {
-		c.election.countdown = c.getCampaignStagger()
-		_ = c.node.ForgetLeader() // never fails
-	}
-	if transfer := c.holding.transfers[from]; transfer != nil && health.HoldingSnapshot {
-		transfer.deadlineTick = c.tickCount + snapshotTimeoutTicks
-	}
-}
-
-// checkLeaderDisk hands the leadership over if the leader's disk is full or much slower than a follower's,
-// because every command waits for the leader's copy of its blobs.
-func (c *Core) checkLeaderDisk() {
-	impairment, latencies := c.getImpairment(), c.storage.latencies
-	if impairment == nil && (len(latencies) < latencySampleCount || slices.Min(latencies) < slowDiskMargin) {
-		return
-	}
-	successor := c.selectSuccessor()
-	if successor == raft.None || c.node.BasicStatus().LeadTransferee != raft.None {
-		return
-	}
-	if impairment != nil || slices.Min(latencies) > slowDiskFactor*c.election.health[successor].WriteLatency+slowDiskMargin {
-		c.config.Logger.Warn("transferring the leadership because the disk is slow or failing", "successor", successor, "error", impairment)
-		c.storage.latencies = nil
-		c.node.TransferLeader(successor)
-	}
-}
-
-// selectSuccessor returns the eligible follower with the longest log, or raft.None.
-func (c *Core) selectSuccessor() (successor uint64) {
-	var bestMatch uint64
-	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if c.election.health[id].Eligible && slices.Contains(c.applied.membership.Voters, id) &&
-			progress.RecentActive && progress.Match > bestMatch {
-			successor, bestMatch = id, progress.Match
-		}
-	})
-	return successor
-}
-
-// TransferLeadership starts to hand the leadership to the best follower, if this replica is the leader.
-func (c *Core) TransferLeadership() {
-	if c.role != raft.StateLeader || c.node.BasicStatus().LeadTransferee != raft.None {
-		return
-	}
-	if successor := c.selectSuccessor(); successor != raft.None {
-		c.node.TransferLeader(successor)
-	}
 }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -36,18 +35,6 @@ func (m Message) GetLane() Lane {
 		return LaneLog
 	}
 	return LaneControl
-}
-
-// Health is what every replica tells the others periodically.
-type Health struct {
-	// Eligible reports that the replica has caught up and can write to its disk.
-	Eligible bool
-	// Isolated reports that the replica hears no majority, so that it does not lead.
-	Isolated bool
-	// WriteLatency is the median duration of the recent log writes.
-	WriteLatency time.Duration
-	// HoldingSnapshot reports that the replica is fetching the blobs of a snapshot.
-	HoldingSnapshot bool
 }
 
 var (

@@ -25,7 +25,8 @@ type request struct {
 
 type heldProposal struct {
 	hold
-	proposal *Proposal
+	proposal  *Proposal
+	startTick int
 }
 
 type requestState struct {
@@ -82,7 +83,7 @@ func (c *Core) holdProposal(proposal *Proposal) {
 		c.replyToOrigin(proposal, RemoteResult{Failure: fmt.Sprintf("replica %d is no longer the leader", c.config.ID)})
 		return
 	}
-	held := &heldProposal{proposal: proposal, hold: c.newHold(listFetches(proposal.Blobs, proposal.Origin, 0))}
+	held := &heldProposal{proposal: proposal, startTick: c.tickCount, hold: c.newHold(listFetches(proposal.Blobs, proposal.Origin, 0))}
 	c.requests.held = append(c.requests.held, held)
 }
 

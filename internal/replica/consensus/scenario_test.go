@@ -277,3 +277,24 @@ func TestRecoveryIgnoresPositionOfLearner(t *testing.T) {
 	}
 	s.requireCommit(t, leader)
 }
+
+func TestLeaderWithHungDiskHandsOver(t *testing.T) {
+	s := newSimulator(1, 3)
+	hung, followers := s.startCluster(t)
+	hung.diskLatency = time.Hour
+	require.True(t, s.retryRequest(2500*time.Millisecond, followers[0], s.submitCommand))
+}
+
+func TestStallOfSharedDiskCausesNoElection(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, _ := s.startCluster(t)
+	for range 2 * latencySampleCount {
+		s.requireCommit(t, leader)
+	}
+	term := s.getLastTerm()
+	for _, replica := range s.replicas {
+		replica.diskLatency = 6 * time.Second
+	}
+	s.requireCommit(t, leader)
+	require.Equal(t, term, s.getLastTerm())
+}

@@ -25,6 +25,7 @@ type batch struct {
 	content    snapshotContent // of write.Snapshot
 	responses  []*raftpb.Message
 	callbacks  []func()
+	startTick  int
 }
 
 // reference pins the blobs of a snapshot, or of log entries that end at index.
@@ -191,6 +192,7 @@ func (c *Core) startWrite() (completed bool) {
 		return len(started.responses)+len(started.callbacks) > 0
 	}
 	storage.stamp.Sequence++
+	started.startTick = c.tickCount
 	started.write.Stamp, started.write.Recovered = storage.stamp, c.recovery == nil
 	storage.current, c.output.Write = &started, &started.write
 	return false

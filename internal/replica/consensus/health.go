@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// healthTicks is the interval between Health messages.
+	healthTicks = 5
+	// impairedTicks is how long a replica counts as impaired after it failed to store or to repair a blob.
+	impairedTicks = 100
+
+	// A leader hands over if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
+	slowDiskFactor = 4
+	slowDiskMargin = 30 * time.Millisecond
+	// A proposal or a write that has waited for suspectDuration makes the replicas measure their disks.
+	suspectDuration = 250 * time.Millisecond
+	// hungDuration is the age from which one unfinished write counts as the leader's write latency.
+	hungDuration = 1500 * time.Millisecond
+)
+
+// Health is what every replica tells the others periodically.
+type Health struct {
+	// Eligible reports that the replica has caught up and can write to its disk.
+	Eligible bool
+	// Isolated reports that the replica hears no majority, so that it does not lead.
+	Isolated bool
+	// WriteLatency is the greater of the median and the last of the recent log writes.
+	WriteLatency time.Duration
+	// WriteAge is how long the log write in progress has taken so far.
+	WriteAge time.Duration
+	// HoldingSnapshot reports that the replica is fetching the blobs of a snapshot.
+	HoldingSnapshot bool
+}
+
+// getImpairment returns the reason why this replica should not lead, or nil.
+func (c *Core) getImpairment() error {
+	if c.storage.failure == nil && c.tickCount < c.election.blobFailureTick+impairedTicks {
+		return c.election.blobFailure
+	}
+	return c.storage.failure
+}
+
+func (c *Core) getDurationSince(tick int) time.Duration {
+	return time.Duration(c.tickCount-tick) * TickInterval
+}
+
+func (c *Core) getWriteAge() time.Duration {
+	if c.storage.current == nil {
+		return 0
+	}
+	return c.getDurationSince(c.storage.current.startTick)
+}
+
+// measureDisk starts an empty log write unless one is in progress.
+func (c *Core) measureDisk() {
+	c.storage.next.required = c.storage.next.required || c.storage.current == nil
+}
+
+func (c *Core) broadcastHealth() {
+	health := &Health{
+		Eligible: c.recovery == nil && c.getImpairment() == nil, Isolated: c.isIsolated(),
+		WriteAge: c.getWriteAge(), HoldingSnapshot: c.isHoldingSnapshot(),
+	}
+	if latencies := c.storage.latencies; len(latencies) > 0 {
+		health.WriteLatency = max(slices.Sorted(slices.Values(latencies))[len(latencies)/2], latencies[len(latencies)-1])
+	}
+	for _, id := range c.listPeers() {
+		c.send(id, Message{Health: health})
+	}
+}
+
+func (c *Core) receiveHealth(from uint64, health Health) {
+	c.election.health[from] = health
+	if transfer := c.holding.transfers[from]; transfer != nil && health.HoldingSnapshot {
+		transfer.deadlineTick = c.tickCount + snapshotTimeoutTicks
+	}
+	if from != c.leader {
+		return
+	}
+	if health.WriteAge >= suspectDuration {
+		c.measureDisk() // a stall of a disk that the replicas share must not look like the leader's own
+	}
+	if health.Isolated {
+		c.election.countdown = c.getCampaignStagger()
+		_ = c.node.ForgetLeader() // never fails
+	}
+}
+
+// checkLeaderDisk hands the leadership over if the leader's disk is full, hung or much slower than a
+// follower's, because every command waits for the leader's copy of its blobs.
+func (c *Core) checkLeaderDisk() {
+	if held := c.requests.held; len(held) > 0 && c.tickCount%healthTicks == 0 && c.getDurationSince(held[0].startTick) >= suspectDuration {
+		c.measureDisk()
+	}
+	var latency time.Duration
+	if len(c.storage.latencies) == latencySampleCount {
+		latency = slices.Min(c.storage.latencies)
+	}
+	if age := c.getWriteAge(); age >= hungDuration {
+		latency = max(latency, age)
+	}
+	impairment := c.getImpairment()
+	if impairment == nil && latency < slowDiskMargin {
+		return
+	}
+	successor := c.selectSuccessor()
+	if successor == raft.None || c.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	health := c.election.health[successor]
+	if impairment != nil || latency > slowDiskFactor*max(health.WriteLatency, health.WriteAge)+slowDiskMargin {
+		c.config.Logger.Warn("transferring the leadership because the disk is slow or failing",
+			"successor", successor, "write_latency", latency, "error", impairment)
+		c.storage.latencies = nil
+		c.node.TransferLeader(successor)
+	}
+}
+
+// selectSuccessor returns the eligible follower with the longest log, or raft.None.
+func (c *Core) selectSuccessor() (successor uint64) {
+	var bestMatch uint64
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if c.election.health[id].Eligible && slices.Contains(c.applied.membership.Voters, id) &&
+			c.tickCount-c.election.contactTicks[id] <= 2*healthTicks && progress.Match > bestMatch {
+			successor, bestMatch = id, progress.Match
+		}
+	})
+	return successor
+}
+
+// TransferLeadership starts to hand the leadership to the best follower, if this replica is the leader.
+func (c *Core) TransferLeadership() {
+	if c.role != raft.StateLeader || c.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	if successor := c.selectSuccessor(); successor != raft.None {
+		c.node.TransferLeader(successor)
+	}
+}
