@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +22,8 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/durable"
 )
+
+const collectionDelay = time.Second
 
 // AgentOptions configure RunAgent.
 type AgentOptions struct {
@@ -60,6 +64,9 @@ type agent struct {
 	downloadDuration, uploadDuration atomic.Int64 // of the latest transfers, as time.Duration
 	lastError                        atomic.Pointer[string]
 	warningLimiter                   rate.Sometimes
+	// collectionTimer returns the heap's garbage to the system after the last commit of a burst. An idle agent allocates
+	// too little to start a collection, and hundreds of agents may share one machine.
+	collectionTimer *time.Timer
 }
 
 // RunAgent serves the trainer of a member directory until ctx ends, the member is revoked or the state cannot be stored.
@@ -82,6 +89,11 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 		directory: directory, tensorDirectory: filepath.Join(directory, tensorDirectoryName), logger: options.Logger,
 		onStep: options.OnStep, stop: stop, warningLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}
+	a.collectionTimer = time.AfterFunc(collectionDelay, func() {
+		runtime.GC() // A sync.Pool releases its buffers only in the second collection.
+		debug.FreeOSMemory()
+	})
+	defer a.collectionTimer.Stop()
 	if a.onStep == nil {
 		a.onStep = func(string) {}
 	}
@@ -175,6 +187,7 @@ func (a *agent) commit(step string, next state, records ...LedgerRecord) error {
 		}
 	}
 	a.changes.notify()
+	a.collectionTimer.Reset(collectionDelay)
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (m *testMember) measureIdleCPUPercent() float64 {
 		return total
 	}
 	const interval = 2 * time.Second
-	time.Sleep(interval / 4) // Deleted files are still being freed.
+	time.Sleep(interval * 3 / 4) // Deleted files and garbage are still being freed.
 	initialTime := readCPUTime()
 	time.Sleep(interval)
 	return 100 * (readCPUTime() - initialTime).Seconds() / interval.Seconds()
@@ -75,8 +75,8 @@ func BenchmarkAgentProcess(b *testing.B) {
 				measure("task", getTask)
 			}
 			b.ReportMetric(m.readMemoryMegabytes("VmHWM"), "peak-MB")
-			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")
 			b.ReportMetric(m.measureIdleCPUPercent(), "idle-cpu-percent")
+			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")
 			for range 3 {
 				require.NoError(b, m.agent.Stop())
 				measure("listen", func() {

@@ -196,10 +196,11 @@ func TestManifestResolvesAnUpdateWhoseReceiptNeverArrives(t *testing.T) {
 	m := cluster.joinMember("firm", proxy.URL)
 	cluster.createRun(nil)
 	m.startAgent()
+	m.trainRounds(1)
 	proxy.dropsReceipts.Store(true)
 	m.trainRounds(1)
 	m.checkConservation()
 	receipts, err := member.ReadReceipts(m.directory)
 	require.NoError(t, err)
-	require.Empty(t, receipts)
+	require.Len(t, receipts, 1)
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,6 +69,7 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 	require.NoError(t, createDatabase(directory, initial))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, initial.Run.getSpecificationName()), nil, 0o600))
 	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), viewBytes(fixture.values), 0o600))
+	fixture.agent.collectionTimer = time.NewTimer(collectionDelay)
 	fixture.agent.state.Store(&initial)
 	fixture.agent.verifiedVersion.Store(held)
 	return fixture
