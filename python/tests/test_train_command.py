@@ -6,7 +6,9 @@ import shutil
 import signal
 import subprocess
 
+import huggingface_hub.utils
 import pytest
+import transformers.utils
 from consortium import TIMEOUT_SECONDS, wait_until
 from recording_proxy import RecordingProxy
 from tiny_models import create_model
@@ -93,3 +95,8 @@ def test_no_contract_text_or_file_name_leaves_the_member(consortium, adapter_dir
         assert secret.encode() not in sent
     files = [path for path in member_directory.rglob("*") if path.is_file()]
     assert [path for path in files if path.stat().st_mode & 0o077] == []
+
+
+def test_hugging_face_telemetry_is_off():
+    assert "telemetry/off" in transformers.utils.http_user_agent()
+    assert "torch" not in huggingface_hub.utils.build_hf_headers()["user-agent"]

@@ -24,7 +24,7 @@ from sparsemerge.simulation.shared_model import prepare_shared_model
 from sparsemerge.tensor_files import read_tensor, write_tensor
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
-CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 512, 8192
+CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 512, 2048
 WORKERS_PER_GPU = 4
 # Parameters of glibc's mallopt.
 M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
