@@ -69,15 +69,15 @@ var catalog = []kind{
 	}},
 	// Members still reach the replica, so it can be asked for stale reads and for acknowledgements that it must not give.
 	{name: "partition_from_peers", roles: replicaRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(slices.Concat(i.listPeerRules(true), i.listPeerRules(false))...))
+		return convertHeal(i.Network.AddRules(slices.Concat(i.ListOutboundRules(i.target), i.ListInboundRules(i.target))...))
 	}},
-	{name: "one_way_partition_outbound", roles: serverRoles, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(i.listPeerRules(true)...))
+	{name: "one_way_partition_outbound", roles: serverRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.AddRules(i.ListOutboundRules(i.target)...))
 	}},
-	{name: "one_way_partition_inbound", roles: serverRoles, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(i.listPeerRules(false)...))
+	{name: "one_way_partition_inbound", roles: serverRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return convertHeal(i.Network.AddRules(i.ListInboundRules(i.target)...))
 	}},
-	{name: "drop_replies", roles: processRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+	{name: "drop_replies", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		if i.target.Node == nil {
 			return convertHeal(i.Network.AddRules(Rule{Source: i.target.Name, Effect: DropReplies}))
 		}
@@ -134,18 +134,6 @@ var catalog = []kind{
 
 func convertHeal(heal func()) (func() error, error) {
 	return func() error { heal(); return nil }, nil
-}
-
-// listPeerRules returns the rules that hold the connections from, or else to, the target and every other server.
-func (i injection) listPeerRules(isOutbound bool) (rules []Rule) {
-	for _, peer := range slices.Concat(i.Coordinators, i.Aggregators) {
-		rule := Rule{Source: peer.Name, Destination: i.target.Name, Effect: HoldTraffic}
-		if isOutbound {
-			rule.Source, rule.Destination = rule.Destination, rule.Source
-		}
-		rules = append(rules, rule)
-	}
-	return rules
 }
 
 // shuffleCoordinators returns the leader and then the followers in random order.

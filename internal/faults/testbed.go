@@ -129,6 +129,19 @@ func (b *Testbed) ListReplicationRules() (rules []Rule) {
 	return rules
 }
 
+// ListOutboundRules returns the rules that hold the connections that target opens to any server.
+func (b *Testbed) ListOutboundRules(target *Target) []Rule {
+	return []Rule{{Source: target.Name, Effect: HoldTraffic}}
+}
+
+// ListInboundRules returns the rules that hold the connections that servers open to target. Members still reach it.
+func (b *Testbed) ListInboundRules(target *Target) (rules []Rule) {
+	for _, source := range slices.Concat(b.Coordinators, b.Aggregators) {
+		rules = append(rules, Rule{Source: source.Name, Destination: target.Name, Effect: HoldTraffic})
+	}
+	return rules
+}
+
 // Close kills every process, and releases the disks and the proxies.
 func (b *Testbed) Close() error {
 	err := b.Network.close()

@@ -38,7 +38,7 @@ func TestBenchReportsEveryFigureUnderFaults(t *testing.T) {
 	require.EqualValues(t, 0, report["violation_count"])
 	require.EqualValues(t, 3, report["rounds_published"])
 	require.LessOrEqual(t, report["upload_bytes_max"], 4000.0)
-	for _, key := range strings.Fields(`upload_bytes_max download_bytes_median turnaround_p99_seconds ack_p99_seconds
+	for key := range strings.FieldsSeq(`upload_bytes_max download_bytes_median turnaround_p99_seconds ack_p99_seconds
 		publish_median_seconds server_cpu_seconds_per_update server_peak_rss_bytes shard_imbalance failover_max_seconds`) {
 		require.Positive(t, report[key], key)
 	}

@@ -163,3 +163,22 @@ func TestReplicaWithLostDiskDoesNotFormMajority(t *testing.T) {
 		})
 	}
 }
+
+// A replica that members reach, but that has lost one direction to its peers, must send its uploads elsewhere. The
+// bound is far above the failover time, and below the 30 s after which a replica gives up on a commit in any case.
+func TestUploadsLeaveCutOffReplica(t *testing.T) {
+	const maximumPause = 20 * time.Second
+	f := startFixture(t, getOptions(40))
+	for _, listRules := range []func(*faults.Target) []faults.Rule{f.Testbed.ListInboundRules, f.Testbed.ListOutboundRules} {
+		for _, distanceFromLeader := range []int{1, 0} {
+			index := slices.Index(f.Testbed.Coordinators, f.findLeader()) + distanceFromLeader
+			round := f.startGatedRound()
+			heal := f.Testbed.Network.AddRules(listRules(f.Testbed.Coordinators[index%len(f.Testbed.Coordinators)])...)
+			round.releaseAll()
+			round.finish()
+			heal()
+			require.Less(t, f.Workload.TakeLongestPause(), maximumPause)
+		}
+	}
+	f.requireNoViolation()
+}
