@@ -128,13 +128,18 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 	for range benchmark.aggregatorCount {
 		processes = append(processes, startAggregatorProcess(b, getAddress(listener), benchmark.coreCount))
 	}
-	var result Result
+	waitForAggregators := func() {
+		require.Eventually(b, func() bool {
+			return len(pool.registry.listHealthyAddresses(2*heartbeatInterval)) == len(processes)
+		}, waitTimeout, 10*time.Millisecond)
+	}
+	waitForAggregators()
+	result, err := pool.Merge(b.Context(), job) // The first merge pays for the page faults of every buffer.
+	require.NoError(b, err)
 	for b.Loop() {
 		b.StopTimer()
 		job.ID += "."
-		require.Eventually(b, func() bool {
-			return len(pool.registry.listHealthyAddresses(heartbeatInterval)) == len(processes)
-		}, waitTimeout, 10*time.Millisecond)
+		waitForAggregators()
 		if benchmark.mode != "cold" {
 			prefetchAllButLast(pool, job)
 		}
@@ -142,7 +147,6 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 			require.NoError(b, processes[0].Signal(syscall.SIGSTOP))
 		}
 		b.StartTimer()
-		var err error
 		result, err = pool.Merge(b.Context(), job)
 		require.NoError(b, err)
 		if benchmark.mode == "paused" {

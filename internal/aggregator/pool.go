@@ -13,6 +13,7 @@ import (
 
 	"sparsemerge/internal/codec"
 	"sparsemerge/internal/digest"
+	"sparsemerge/internal/parallel"
 )
 
 // Job names the updates of one round.
@@ -122,6 +123,11 @@ func (p *Pool) Prefetch(job Job) {
 			p.config.Logger.Warn("prefetch failed", "job", job.ID, "error", err)
 			return
 		}
+		go func() {
+			p.mergeMutex.Lock()
+			defer p.mergeMutex.Unlock()
+			p.allocateSums(job.ParameterCount)
+		}()
 	}
 	p.prefetched.prefetchUpdates(slices.Clone(job.Updates))
 }
@@ -140,15 +146,23 @@ func (p *Pool) Merge(ctx context.Context, job Job) (Result, error) {
 	}
 	defer assignment.cancel()
 	defer context.AfterFunc(ctx, assignment.cancel)()
-	if len(p.flatSums) != job.ParameterCount {
-		p.flatSums = make([]int32, job.ParameterCount)
-	}
+	p.allocateSums(job.ParameterCount)
 	job.Updates = slices.Clone(job.Updates) // Abandoned sessions can outlive this call.
 	result, err := (&merge{assignment: assignment, job: job, flatSums: p.flatSums}).computeResult()
 	if err != nil {
 		return Result{}, fmt.Errorf("merge job %s: %w", job.ID, errors.Join(ctx.Err(), err))
 	}
 	return result, nil
+}
+
+// allocateSums sizes flatSums and touches its pages, so that a new leader takes the page faults
+// while the round is still open. The caller holds mergeMutex.
+func (p *Pool) allocateSums(parameterCount int) {
+	if len(p.flatSums) == parameterCount {
+		return
+	}
+	p.flatSums = make([]int32, parameterCount)
+	parallel.RunLoop(parameterCount/codec.StripeLength, func(stripe int) { p.flatSums[stripe*codec.StripeLength] = 0 })
 }
 
 // takeAssignment returns the prefetched assignment of job, or a new one.
