@@ -143,6 +143,9 @@ func (s *Schedule) runFault(ctx context.Context, next fault) (err error) {
 		return fmt.Errorf("heal: %w", err)
 	}
 	err = s.testbed.WaitForRecovery(context.WithoutCancel(ctx))
+	if err == nil && next.mayBlockRounds {
+		s.load.WaitForRound(ctx) // The clients' timeouts outlast the fault, and must not count towards the next one.
+	}
 	s.recordOutcome(next, input.target, s.load.TakeLongestPause().Seconds())
 	return err
 }

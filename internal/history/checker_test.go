@@ -249,6 +249,11 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 			version.Values[7] = math.Float32frombits(math.Float32bits(version.Values[7]) + 4)
 			h.publishVersion(version)
 		}},
+		{"full round scaled down without cause", WeightedSum, func(h *testHistory) {
+			version := h.buildVersion(h.save(1, 2, 3), nil)
+			version.Manifest.Scale = 1e-30
+			h.publishVersion(version)
+		}},
 		{"value is NaN", WeightedSum, func(h *testHistory) {
 			saved := h.save(1, 2, 3)
 			version := h.buildVersion(saved, saved)

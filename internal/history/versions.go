@@ -13,8 +13,12 @@ import (
 	"sparsemerge/internal/protocol"
 )
 
-// float32Epsilon is twice the largest relative error of one float32 operation.
-const float32Epsilon = 0x1p-23
+const (
+	// float32Epsilon is twice the largest relative error of one float32 operation.
+	float32Epsilon = 0x1p-23
+	// scaleTolerance is the relative error allowed in the norm from which the leader derives the scale.
+	scaleTolerance = 1e-5
+)
 
 // Version is a published version as a client downloaded it.
 type Version struct {
@@ -59,6 +63,7 @@ func (c *Checker) CheckVersion(version Version) error {
 		c.accumulateBatch(version, batch)
 	}
 	c.compareValues(manifest, version.Values)
+	c.checkScale(manifest)
 	copy(c.previousValues, version.Values)
 	return nil
 }
@@ -74,9 +79,6 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 	}
 	c.observeManifest(round, manifestDigest)
 	c.checkRoundClose(manifest)
-	if len(manifest.Updates) > 0 && (manifest.Scale <= 0 || manifest.Scale > 1) {
-		c.addViolation(WeightedSum, "version %d has scale %g, expected above 0 and at most 1", round, manifest.Scale)
-	}
 
 	record := c.getRound(round)
 	var updates []savedUpdate
@@ -167,6 +169,36 @@ func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) c
 			maximumLevel, squaredNorm, len(entries.Levels), len(update.content), levelLimit, squaredNormLimit, plan.EntryLimit, plan.ByteLimit)
 	}
 	return entries
+}
+
+// checkScale verifies the rule in docs/learning.md: the scale is 1 unless the round is short of its quorum or the mean
+// update exceeds the plan's delta bound.
+func (c *Checker) checkScale(manifest protocol.Manifest) {
+	if len(manifest.Updates) == 0 {
+		return
+	}
+	var squaredNorm float64
+	for _, sum := range c.sums {
+		squaredNorm += sum * sum
+	}
+	savedWeight, maximum := float64(manifest.GetSavedWeight()), 1.0
+	if bound := manifest.Plan.DeltaBound; bound > 0 {
+		maximum = min(1, bound*savedWeight/math.Sqrt(squaredNorm))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Suspensions change the roster, so its weight is known only to be at most that of all members.
+	var totalWeight float64
+	for _, member := range c.members {
+		totalWeight += float64(member.Weight)
+	}
+	minimum := min(maximum, savedWeight/totalWeight)
+	if descriptor := c.getRound(manifest.Version).descriptor; descriptor != nil && len(manifest.Updates) >= descriptor.QuorumCount {
+		minimum = maximum
+	}
+	if isValid := manifest.Scale >= minimum*(1-scaleTolerance) && manifest.Scale <= min(1, maximum*(1+scaleTolerance)); !isValid {
+		c.addViolation(WeightedSum, "version %d has scale %g, expected %g to %g", manifest.Version, manifest.Scale, minimum, maximum)
+	}
 }
 
 // compareValues compares values with the previous version plus the float64 weighted mean, within float32 rounding.

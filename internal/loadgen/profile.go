@@ -14,7 +14,7 @@ const (
 	columnSpread     = 0.2
 	coordinateSpread = 0.3
 	// signAgreement is the probability that an entry has the sign that the round prefers at its coordinate.
-	signAgreement = 0.8
+	signAgreement = 0.7
 
 	// Two layers, drawn anew in each round, are hot. In an ordinary round they hold ordinaryHotShare of the entries.
 	ordinaryHotShare = 0.12

@@ -30,8 +30,6 @@ const (
 
 	minimumContractCount, maximumContractCount = 50_000, 2_000_000
 	computeSpread                              = 4
-	// magnitudeSpread is the standard deviation of the logarithm of the members' median magnitudes.
-	magnitudeSpread = 0.15
 	// applierCount members, the one with the slowest link among them, hold the weights and apply each delta.
 	applierCount       = 3
 	invitationLifetime = 24 * time.Hour
@@ -136,8 +134,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	}
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
 	m := &member{
-		workload: w, index: index, key: key, random: random, magnitudeRatio: math.Exp(magnitudeSpread * random.NormFloat64()),
-		trainingTime: convertSeconds(w.config.TrainingSeconds),
+		workload: w, index: index, key: key, random: random, trainingTime: convertSeconds(w.config.TrainingSeconds),
 	}
 	if index > 0 { // Member 0 has both the slowest link and the longest training time.
 		m.trainingTime = convertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
@@ -155,7 +152,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if err != nil {
 		return nil, fmt.Errorf("enrol member %d: %w", index, err)
 	}
-	m.id = enrolment.Member
+	m.id, m.magnitudeRatio = enrolment.Member, drawMagnitudeRatio(w.contractCounts[enrolment.Name], random)
 	return m, nil
 }
 

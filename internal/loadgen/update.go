@@ -11,6 +11,10 @@ import (
 )
 
 const (
+	// magnitudeSpread is the standard deviation of the logarithm of the magnitudes of members of one size.
+	magnitudeSpread = 0.15
+	// A member's magnitude falls with its size to the power sizeExponent, which is fitted to the deltas of real training.
+	sizeExponent = 0.35
 	// tailScale is the mean excess of a selected entry over the top-k threshold, in units of that threshold.
 	tailScale = 0.25
 	// oversampling compensates for slots that share a coordinate.
@@ -18,6 +22,12 @@ const (
 	// trimMargin is how far below a limit an update that exceeded it is trimmed.
 	trimMargin = 0.998
 )
+
+// drawMagnitudeRatio returns a member's median magnitude over the roster's.
+func drawMagnitudeRatio(contractCount uint32, random *rand.Rand) float64 {
+	relativeSize := float64(contractCount) / math.Sqrt(minimumContractCount*maximumContractCount)
+	return math.Pow(relativeSize, -sizeExponent) * math.Exp(magnitudeSpread*random.NormFloat64())
+}
 
 // syntheticUpdate is an admissible update and the statistics for its header.
 type syntheticUpdate struct {

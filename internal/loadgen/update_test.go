@@ -29,7 +29,7 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, memberCount i
 		if rank%5%2 == 1 {
 			continue
 		}
-		magnitude := plan.EntryBound / settings.EntryBoundRatio * math.Exp(magnitudeSpread*random.NormFloat64())
+		magnitude := plan.EntryBound / settings.EntryBoundRatio * drawMagnitudeRatio(statistics.Weight, random)
 		update, err := generateUpdate(updateRequest{partitioning, shared, plan, statistics.Weight, magnitude}, random)
 		require.NoError(t, err)
 		_, err = protocol.CheckBounds(partitioning, plan, statistics.Weight, update.payload)
@@ -40,6 +40,22 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, memberCount i
 		}
 	}
 	return sums, entryCounts
+}
+
+// The expected values are from distilgpt2 with 240 unequal senders; see journal/load-generator.md.
+func TestDeltaIsAsLargeAsInRealTraining(t *testing.T) {
+	partitioning, err := codec.NewPartitioning(2_359_296)
+	require.NoError(t, err)
+	sums, _ := generateRound(t, partitioning, 400, 1)
+	frequencies, entropy := map[int32]float64{}, 0.0
+	for _, sum := range sums {
+		frequencies[sum] += 1 / float64(len(sums))
+	}
+	for _, frequency := range frequencies {
+		entropy -= frequency * math.Log2(frequency)
+	}
+	require.InDelta(t, 2.67, entropy, 0.15, "order-0 entropy in bits; real deltas have 2.58 to 2.76")
+	require.InDelta(t, 0.4, frequencies[0], 0.03)
 }
 
 func TestLayoutHasExactParameterCount(t *testing.T) {
