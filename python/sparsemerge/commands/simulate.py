@@ -24,7 +24,7 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def simulate() -> None:
+def run_simulator() -> None:
     """Runs the simulation that the command line describes."""
     arguments = vars(create_parser().parse_args())
     prints_json = arguments.pop("json")
@@ -35,4 +35,4 @@ def simulate() -> None:
 
 def main() -> None:
     """The console script."""
-    run_entry_point(simulate)
+    run_entry_point(run_simulator)

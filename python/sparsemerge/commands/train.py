@@ -52,7 +52,7 @@ def scan_contracts(corpus: Corpus, data_path: Path, problems_path: Path) -> None
         raise SparsemergeError(f"{data_path} has no contracts to train on; check --data and the messages above")
 
 
-def train() -> None:
+def run_trainer() -> None:
     """Runs the trainer that the command line describes."""
     arguments = create_parser().parse_args()
     os.umask(0o077)
@@ -68,4 +68,4 @@ def train() -> None:
 
 def main() -> None:
     """The console script."""
-    run_entry_point(train)
+    run_entry_point(run_trainer)
