@@ -29,10 +29,7 @@ func BenchmarkSubmit(b *testing.B) {
 			term := cluster.getNode(1).GetStatus().Term
 			var latencies, rooflines []time.Duration
 			for b.Loop() {
-				blobs := make([]Blob, workload.blobCount)
-				for index := range blobs {
-					blobs[index] = newRandomBlob(workload.blobSize)
-				}
+				blobs := newRandomBlobs(workload.blobCount, workload.blobSize)
 				rooflines = append(rooflines, measureRoofline(b, blobs))
 				latencies = append(latencies, measureBurst(cluster, blobs)...)
 			}
@@ -86,4 +83,33 @@ func measureRoofline(b *testing.B, blobs []Blob) time.Duration {
 func getQuantileMilliseconds(durations []time.Duration, quantile float64) float64 {
 	slices.Sort(durations)
 	return durations[int(quantile*float64(len(durations)))].Seconds() * 1000
+}
+
+// BenchmarkCatchUp measures a replica with an empty disk until it is ready, for a snapshot of 10,000 blobs of 50 kB.
+func BenchmarkCatchUp(b *testing.B) {
+	cluster := newTestCluster(b, 3)
+	for _, replica := range cluster.replicas {
+		replica.config.SnapshotEntryCount = 0
+	}
+	cluster.startAll()
+	for range 25 {
+		measureBurst(cluster, newRandomBlobs(400, 50_000))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		cluster.replicas[3].stop()
+		require.NoError(b, os.RemoveAll(cluster.replicas[3].config.DataDirectory))
+		b.StartTimer()
+		cluster.startReplica(3)
+		cluster.waitForStatus(3, func(status Status) bool { return status.Ready })
+	}
+	require.Len(b, cluster.replicas[3].machine.listNames(), 10_000)
+}
+
+func newRandomBlobs(blobCount, blobSize int) []Blob {
+	blobs := make([]Blob, blobCount)
+	for index := range blobs {
+		blobs[index] = newRandomBlob(blobSize)
+	}
+	return blobs
 }

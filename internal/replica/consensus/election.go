@@ -49,11 +49,15 @@ func (c *Core) getCampaignStagger() int {
 	return ticks
 }
 
+func (c *Core) isSilent(peer uint64) bool {
+	return c.tickCount-c.election.contactTicks[peer] > electionTicks
+}
+
 // isIsolated reports whether a majority of the voters has been silent for an election timeout.
 func (c *Core) isIsolated() bool {
 	voters, contactCount := c.applied.membership.Voters, 0
 	for _, id := range voters {
-		if id == c.config.ID || c.tickCount-c.election.contactTicks[id] <= electionTicks {
+		if id == c.config.ID || !c.isSilent(id) {
 			contactCount++
 		}
 	}

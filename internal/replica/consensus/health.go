@@ -29,6 +29,8 @@ type Health struct {
 	Eligible bool
 	// Isolated reports that the replica hears no majority, so that it does not lead.
 	Isolated bool
+	// ReceiverIsSilent reports that the replica has not heard the receiver for an election timeout.
+	ReceiverIsSilent bool
 	// WriteLatency is the greater of the median and the last of the recent log writes.
 	WriteLatency time.Duration
 	// WriteAge is how long the log write in progress has taken so far.
@@ -62,7 +64,7 @@ func (c *Core) measureDisk() {
 }
 
 func (c *Core) broadcastHealth() {
-	health := &Health{
+	health := Health{
 		Eligible: c.recovery == nil && c.getImpairment() == nil, Isolated: c.isIsolated(),
 		WriteAge: c.getWriteAge(), HoldingSnapshot: c.isHoldingSnapshot(),
 	}
@@ -70,7 +72,8 @@ func (c *Core) broadcastHealth() {
 		health.WriteLatency = max(slices.Sorted(slices.Values(latencies))[len(latencies)/2], latencies[len(latencies)-1])
 	}
 	for _, id := range c.listPeers() {
-		c.send(id, Message{Health: health})
+		health.ReceiverIsSilent = c.isSilent(id)
+		c.send(id, Message{Health: new(health)})
 	}
 }
 

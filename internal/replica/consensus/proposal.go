@@ -41,8 +41,8 @@ type requestState struct {
 // Propose submits a command or a replacement. proposal.RequestID must be unique, also across restarts.
 // The driver stores the blobs locally and pushes them to the peers in the meantime.
 func (c *Core) Propose(proposal *Proposal) {
-	if c.isUnavailable() {
-		c.output.Results = append(c.output.Results, newFailure(proposal.RequestID, c.explainMissingLeader()))
+	if cause := c.explainUnavailability(); cause != "" {
+		c.output.Results = append(c.output.Results, newFailure(proposal.RequestID, cause))
 		return
 	}
 	proposal.Origin = c.config.ID
@@ -51,16 +51,18 @@ func (c *Core) Propose(proposal *Proposal) {
 	c.requests.unsent = append(c.requests.unsent, pending)
 }
 
-// isUnavailable reports that no leader is expected soon, so that requests fail at once and their clients move on.
-func (c *Core) isUnavailable() bool {
-	return c.leader == raft.None && (c.requests.leaderlessTicks >= leaderWaitTicks || c.isIsolated())
-}
-
-func (c *Core) explainMissingLeader() string {
-	if c.recovery != nil {
+// explainUnavailability returns why requests must fail at once, so that their clients move on, or "".
+func (c *Core) explainUnavailability() string {
+	switch {
+	case c.election.health[c.leader].ReceiverIsSilent:
+		return "its messages do not reach the leader"
+	case c.leader != raft.None, c.requests.leaderlessTicks < leaderWaitTicks && !c.isIsolated():
+		return ""
+	case c.recovery != nil:
 		return "it is recovering"
+	default:
+		return "it knows no leader"
 	}
-	return "it knows no leader"
 }
 
 func (c *Core) dispatchRequests() {
@@ -160,8 +162,8 @@ func (c *Core) tickRequests() {
 	if c.leader == raft.None {
 		c.requests.leaderlessTicks++
 	}
-	if c.isUnavailable() {
-		c.failRequests(c.explainMissingLeader(), func(*request) bool { return true })
+	if cause := c.explainUnavailability(); cause != "" {
+		c.failRequests(cause, func(*request) bool { return true })
 	}
 	if c.storage.failure != nil {
 		c.rejectHeldProposals(c.storage.failure.Error(), func(*heldProposal) bool { return true })

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -36,8 +37,8 @@ type readState struct {
 // Read requests a linearizable barrier: its Result follows once the state machine has applied every command
 // that was committed before this call.
 func (c *Core) Read(requestID uint64) {
-	if c.isUnavailable() {
-		c.output.Results = append(c.output.Results, newFailure(requestID, c.explainMissingLeader()))
+	if cause := c.explainUnavailability(); cause != "" {
+		c.output.Results = append(c.output.Results, newFailure(requestID, cause))
 		return
 	}
 	c.reads.waiting = append(c.reads.waiting, requestID)
@@ -107,20 +108,19 @@ func (c *Core) retryReads() {
 }
 
 func (c *Core) tickReads() {
-	isLeaderless := c.isUnavailable()
-	cause := "it did not catch up with the leader in time"
+	cause := c.explainUnavailability()
 	var failedIDs []uint64
-	if isLeaderless {
-		cause, failedIDs, c.reads.waiting = c.explainMissingLeader(), c.reads.waiting, nil
+	if cause != "" {
+		failedIDs, c.reads.waiting = c.reads.waiting, nil
 	}
 	c.reads.batches = slices.DeleteFunc(c.reads.batches, func(batch *readBatch) bool {
-		if !isLeaderless && c.tickCount < batch.deadlineTick {
+		if cause == "" && c.tickCount < batch.deadlineTick {
 			return false
 		}
 		failedIDs = append(failedIDs, batch.requestIDs...)
 		return true
 	})
 	for _, requestID := range failedIDs {
-		c.output.Results = append(c.output.Results, newFailure(requestID, cause))
+		c.output.Results = append(c.output.Results, newFailure(requestID, cmp.Or(cause, "it did not catch up with the leader in time")))
 	}
 }

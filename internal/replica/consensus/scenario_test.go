@@ -298,3 +298,22 @@ func TestStallOfSharedDiskCausesNoElection(t *testing.T) {
 	s.requireCommit(t, leader)
 	require.Equal(t, term, s.getLastTerm())
 }
+
+// Heartbeats keep such a follower from campaigning, so its requests must fail for its clients to move on.
+func TestFollowerThatLeaderCannotHearFailsRequests(t *testing.T) {
+	s := newSimulator(1, 3)
+	_, followers := s.startCluster(t)
+	s.isDropped = func(message Message) bool { return message.From == followers[0].id }
+	var results []error
+	recordResult := func(err error) { results = append(results, err) }
+	s.submitCommand(followers[0], recordResult)
+	s.submitRead(followers[0], recordResult)
+	s.runFor(1500 * time.Millisecond)
+	s.submitCommand(followers[0], recordResult)
+	require.Len(t, results, 3)
+	for _, err := range results {
+		require.ErrorIs(t, err, ErrUnavailable)
+	}
+	s.isDropped = nil
+	s.requireCommit(t, followers[0])
+}

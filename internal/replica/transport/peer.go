@@ -60,8 +60,8 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 	t.peers[id] = created
 	for index := range consensus.LaneCount {
 		created.lanes[index].messages = make(chan consensus.Message, messageQueueLength)
-		t.workers.Go(func() { t.runStreamReader(created, index) })
 	}
+	t.workers.Go(func() { t.runStreamReaders(created) })
 	for range pushConnectionCount {
 		t.workers.Go(func() { t.runPusher(created) })
 	}

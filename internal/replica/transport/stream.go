@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/replica/consensus"
 )
@@ -102,18 +105,22 @@ func (t *Transport) writeStream(ctx context.Context, writer http.ResponseWriter,
 	}
 }
 
-// runStreamReader reads one connection at a time, which keeps a lane's messages in order.
-func (t *Transport) runStreamReader(source *peer, lane consensus.Lane) {
+// runStreamReaders reads one connection per lane at a time, which keeps the lane's messages in order.
+// The lanes end together, so that heartbeats never vouch for a peer whose proposals cannot arrive.
+func (t *Transport) runStreamReaders(source *peer) {
 	for {
-		wasConnected, err := t.readStream(source, lane)
-		t.config.Logger.Debug("incoming stream ended", "peer", source.id, "lane", int(lane), "error", err)
+		var wasConnected atomic.Bool
+		readers, ctx := errgroup.WithContext(source.lifetime)
+		for lane := range consensus.LaneCount {
+			readers.Go(func() error { return t.readStream(ctx, source, lane, &wasConnected) })
+		}
+		err := readers.Wait()
+		t.config.Logger.Debug("incoming streams ended", "peer", source.id, "error", err)
 		if errors.Is(err, errStalled) {
 			t.config.Client.CloseIdleConnections() // whatever broke this connection silently has broken those too
 		}
-		if wasConnected {
-			if lane == consensus.LaneControl {
-				t.markUnreachable(source, err)
-			}
+		if wasConnected.Load() {
+			t.markUnreachable(source, err)
 			t.config.Receiver.ReportDisconnect(source.id)
 		}
 		if !sleepUntilCanceled(source.lifetime, reconnectInterval) {
@@ -122,22 +129,24 @@ func (t *Transport) runStreamReader(source *peer, lane consensus.Lane) {
 	}
 }
 
-func (t *Transport) readStream(source *peer, lane consensus.Lane) (wasConnected bool, err error) {
-	ctx, watchdog, stop := startWatchdog(source.lifetime, streamTimeout)
+// readStream returns only with an error.
+func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus.Lane, wasConnected *atomic.Bool) error {
+	ctx, watchdog, stop := startWatchdog(ctx, streamTimeout)
 	defer stop()
 	t.mutex.Lock()
 	query := url.Values{"lane": {strconv.Itoa(int(lane))}, "address": {t.addresses[t.config.ID]}}
 	t.mutex.Unlock()
 	response, err := t.callPeer(ctx, source, http.MethodGet, streamPath, query, nil)
 	if err != nil {
-		return false, errors.Join(err, context.Cause(ctx))
+		return errors.Join(err, context.Cause(ctx))
 	}
 	defer response.Body.Close()
+	wasConnected.Store(true)
 	decoder := gob.NewDecoder(watchdog.observeReader(response.Body))
 	for {
 		var message consensus.Message
 		if err := decoder.Decode(&message); err != nil {
-			return true, errors.Join(err, context.Cause(ctx))
+			return errors.Join(err, context.Cause(ctx))
 		}
 		t.markReachable(source)
 		if message.From == source.id {
