@@ -15,10 +15,10 @@ const (
 
 	// referenceGain is the best gain for referenceMemberCount members at referenceDensity and referenceDecay.
 	// minimumLossRate keeps the gain at decay 1 at a third of that. See journal/learning-defaults.md.
-	referenceGain, referenceMemberCount, referenceDensity, referenceDecay = 18, 200, 0.012, 0.85
+	referenceGain, referenceMemberCount, referenceDensity, referenceDecay = 21, 200, 0.012, 0.85
 	minimumLossRate                                                       = 0.02
-	// maximumGainMemberCount is the largest member count at which a higher gain was measured to be stable.
-	maximumGainMemberCount = 400
+	// maximumGainMemberCount ends the growth of the gain: beyond it, curvature and not noise limits the step.
+	maximumGainMemberCount = 300
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
@@ -109,12 +109,12 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	return plan
 }
 
-// computeGain grows with the member count, which averages noise away. It also grows as the density and the decay
-// factor fall, because less of each delta is then ever sent.
+// computeGain keeps the norm of the merged delta about constant. That norm is mostly noise, which falls with the square
+// root of the member count and grows with the square roots of the density and of the residual's lifetime.
 func computeGain(memberCount int, density, decay float64) float64 {
 	relativeCount := float64(min(memberCount, maximumGainMemberCount)) / referenceMemberCount
 	relativeLoss := (minimumLossRate + 1 - decay) / (minimumLossRate + 1 - referenceDecay)
-	return max(1, referenceGain*math.Cbrt(relativeCount)*math.Sqrt(relativeLoss*referenceDensity/density))
+	return max(1, referenceGain*math.Sqrt(relativeCount*relativeLoss*referenceDensity/density))
 }
 
 // computeLearningRate follows the size of the initial adapter, which falls with the width of the base model.

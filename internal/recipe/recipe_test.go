@@ -42,7 +42,7 @@ func TestDerivedValuesYieldToSettings(t *testing.T) {
 func TestAnnealingShrinksTheGainAndTheDeltaBound(t *testing.T) {
 	input := createInput(20, 0.1)
 	first := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
-	for trainedRoundCount, expected := range map[int]float64{0: 1, 36: 1, 48: 0.5, 59: 1.0 / 24} {
+	for trainedRoundCount, expected := range map[int]float64{0: 1, 24: 1, 42: 0.5, 59: 1.0 / 36} {
 		input.TrainedRoundCount = trainedRoundCount
 		plan := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
 		require.InEpsilon(t, expected, plan.Anneal, 1e-9)

@@ -41,8 +41,8 @@ type Settings struct {
 // GetDefaultSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultSettings() Settings {
 	return Settings{
-		Decay: referenceDecay, StepAhead: 0.6, AnnealFraction: 0.4,
-		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.7, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
+		Decay: referenceDecay, StepAhead: 0.6, AnnealFraction: 0.6,
+		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
 

@@ -14,18 +14,20 @@ const (
 
 	// A member is suspended when its suspicion, the running sum of its evidence that never falls below 0, passes
 	// suspicionLimit. One round adds at most maximumEvidence, so no single round suspends a member.
-	suspicionLimit, maximumEvidence = 5.5, 4
+	suspicionLimit, maximumEvidence = 3.5, 3
 	// evidenceAllowance is subtracted in every round, in standard deviations, so that sampling noise does not add up.
 	evidenceAllowance = 0.5
 	// oppositionTolerance is the negative agreement that is no evidence, as a fraction of the median agreement.
 	oppositionTolerance = 0.25
+	// minimumSignal is the median agreement, in standard errors, below which a round has no direction to oppose.
+	minimumSignal = 2
 
 	// An update is empty if it has less than emptyFraction of the entries that are typical of its weight, and those
 	// are at least minimumExpectedEntries. It is a copy if its agreement exceeds copyAgreement and copyRatio times the median.
 	emptyFraction, minimumExpectedEntries = 0.02, 10
 	copyAgreement, copyRatio              = 0.6, 5
 	// patternEvidence is the evidence of an empty or copied update: the third in a row suspends the member.
-	patternEvidence = 2
+	patternEvidence = 1.5
 )
 
 // State is the replicated memory of the screening. The zero value starts a run. No function modifies a State.
@@ -55,9 +57,10 @@ func Judge(state State, scores []Score) (next State, suspensions []Suspension) {
 		return state, nil
 	}
 	typical := medians{
-		agreement:  computeMedian(scores, Score.getAgreement),
-		entryCount: computeMedian(scores, func(score Score) float64 { return float64(score.EntryCount) }),
-		weight:     computeMedian(scores, func(score Score) float64 { return float64(score.Weight) }),
+		updateCount: float64(len(scores)),
+		agreement:   computeMedian(scores, Score.getAgreement),
+		entryCount:  computeMedian(scores, func(score Score) float64 { return float64(score.EntryCount) }),
+		weight:      computeMedian(scores, func(score Score) float64 { return float64(score.Weight) }),
 	}
 	next.Suspicions = map[uint32]float64{}
 	maps.Copy(next.Suspicions, state.Suspicions)
@@ -79,7 +82,7 @@ func Judge(state State, scores []Score) (next State, suspensions []Suspension) {
 }
 
 // medians describes the typical update of a round.
-type medians struct{ agreement, entryCount, weight float64 }
+type medians struct{ agreement, entryCount, weight, updateCount float64 }
 
 // computeEvidence returns what score adds to its member's suspicion, and what a positive amount means.
 func (m medians) computeEvidence(score Score) (evidence float64, description string) {
@@ -93,11 +96,11 @@ func (m medians) computeEvidence(score Score) (evidence float64, description str
 		return patternEvidence, "updates repeated those of other members"
 	}
 	// The agreement of independent signs has a standard deviation of at most 1/sqrt(entryCount).
-	deviations := -(agreement + oppositionTolerance*math.Abs(m.agreement)) * math.Sqrt(entryCount)
-	if m.agreement < 0 {
-		deviations += m.agreement * math.Sqrt(entryCount) // Near convergence, honest updates cancel each other.
+	evidence = -(agreement+oppositionTolerance*m.agreement)*math.Sqrt(entryCount) - evidenceAllowance
+	if m.agreement*math.Sqrt(m.entryCount*m.updateCount) < minimumSignal {
+		evidence = min(evidence, 0)
 	}
-	return min(deviations-evidenceAllowance, maximumEvidence), "updates opposed those of the other members"
+	return min(evidence, maximumEvidence), "updates opposed those of the other members"
 }
 
 // getAgreement is 1 if every entry has the sign of the other members' majority, and -1 if every entry opposes it.

@@ -117,6 +117,19 @@ func TestRoundsWithoutEvidenceSuspendNobody(t *testing.T) {
 	}
 }
 
+func TestLongRunWithoutCommonSignalSuspendsNobody(t *testing.T) {
+	random, state := rand.New(rand.NewPCG(3, 4)), State{}
+	for range 1000 {
+		scores := make([]Score, 240)
+		for member := range scores {
+			scores[member] = Score{Member: uint32(member), Weight: 1, EntryCount: 10_000, Margin: int(85 * random.NormFloat64())}
+		}
+		var suspensions []Suspension
+		state, suspensions = Judge(state, scores)
+		require.Empty(t, suspensions)
+	}
+}
+
 func TestStateIsNotModified(t *testing.T) {
 	state := State{Suspicions: map[uint32]float64{0: 5, 1: 5}}
 	require.Equal(t, map[uint32]float64{1: 5}, state.ForgetMember(0).Suspicions)
