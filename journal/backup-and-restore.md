@@ -18,4 +18,8 @@ job would then overwrite the only good backup with the empty state of a cluster 
 backup of 20,400 members and a 40M-parameter run with two retained rounds was 335 MB and took 1.4 s, and its restore 5.5 s
 (busy machine, in memory), so there was little to save.
 
+**Bug: the backup borrowed the replicas' blob store.** When that store gained subdirectories, the backup's layout changed
+without a new format version, which a test noticed. The state itself had no digest either, so a damaged byte could have
+been restored. The backup now owns its layout and stores the state under its digest, like any blob.
+
 **Not solved:** revocations after the backup are lost with everything else. The command prints a reminder.

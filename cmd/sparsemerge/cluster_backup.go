@@ -22,7 +22,7 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(command, summary, "Wrote %d files (%s) to %s.", summary.BlobCount, formatBytes(summary.ByteCount), arguments[0])
+		return printMessage(command, summary, "Wrote a backup of %s to %s.", formatBytes(summary.ByteCount), arguments[0])
 	})
 	return command
 }

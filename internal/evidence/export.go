@@ -79,7 +79,7 @@ func (e *exporter) exportManifests(ctx context.Context) error {
 		return err
 	}
 	e.manifests = make([]protocol.Manifest, e.Version+1)
-	return runConcurrently(ctx, len(e.manifests), downloadConcurrency, func(ctx context.Context, index int) error {
+	return runDownloads(ctx, len(e.manifests), func(ctx context.Context, index int) error {
 		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, uint32(index))
 		if err != nil {
 			return err
@@ -93,7 +93,7 @@ func (e *exporter) exportManifests(ctx context.Context) error {
 func (e *exporter) exportUpdates(ctx context.Context, start uint32) (round uint32, err error) {
 	for round = e.Version; e.IncludesUpdates && round > start; round-- {
 		updates := e.manifests[round].Updates
-		err := runConcurrently(ctx, len(updates), downloadConcurrency, func(ctx context.Context, index int) error {
+		err := runDownloads(ctx, len(updates), func(ctx context.Context, index int) error {
 			name := updates[index].Update
 			return saveDownload(e.getUpdatePath(name), func() (io.ReadCloser, error) { return e.client.OpenBlob(ctx, name) })
 		})
@@ -118,7 +118,7 @@ func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, er
 		return 0, fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, start)
 	}
 	manifests := e.manifests[plan.BaseVersion:]
-	return plan.BaseVersion, runConcurrently(ctx, len(manifests), downloadConcurrency, func(ctx context.Context, index int) error {
+	return plan.BaseVersion, runDownloads(ctx, len(manifests), func(ctx context.Context, index int) error {
 		switch manifest := manifests[index]; {
 		case index == 0:
 			return saveDownload(e.getPath(checkpointFile), func() (io.ReadCloser, error) { return e.client.OpenCheckpoint(ctx, e.Run, plan) })
@@ -142,10 +142,10 @@ func saveDownload(path string, open func() (io.ReadCloser, error)) error {
 	})
 }
 
-// runConcurrently calls task for each index below count, at most limit at a time, until one fails or ctx ends.
-func runConcurrently(ctx context.Context, count, limit int, task func(ctx context.Context, index int) error) error {
+// runDownloads calls task for each index below count, several at a time, until one fails or ctx ends.
+func runDownloads(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(limit)
+	group.SetLimit(downloadConcurrency)
 	for index := range count {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {

@@ -3,11 +3,11 @@ package evidence
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
 	"sparsemerge/internal/codec"
+	"sparsemerge/internal/parallel"
 	"sparsemerge/internal/protocol"
 )
 
@@ -38,18 +38,17 @@ func (v *verifier) verifySums(ctx context.Context, manifests []protocol.Manifest
 // computeSums overwrites sums with the sum of the manifest's updates. It adds one partition at a time, in cache.
 func (v *verifier) computeSums(ctx context.Context, partitioning *codec.Partitioning, manifest protocol.Manifest, sums []int32) error {
 	updates := make([]*codec.Update, len(manifest.Updates))
-	err := runConcurrently(ctx, len(updates), runtime.GOMAXPROCS(0), func(_ context.Context, index int) (err error) {
+	err := parallel.RunTasks(len(updates), func(_ *struct{}, index int) (err error) {
 		saved := manifest.Updates[index]
 		if updates[index], err = v.readUpdate(partitioning, manifest, saved); err != nil {
 			return fmt.Errorf("update of member %d: %w", saved.Member, err)
 		}
-		return nil
+		return ctx.Err()
 	})
 	if err != nil {
 		return err
 	}
-	return runConcurrently(ctx, partitioning.PartitionCount(), runtime.GOMAXPROCS(0), func(_ context.Context, partition int) error {
-		var decoder codec.SegmentDecoder
+	return parallel.RunTasks(partitioning.PartitionCount(), func(decoder *codec.SegmentDecoder, partition int) error {
 		local := make([]int32, partitioning.GetPartitionLength(partition))
 		for _, update := range updates {
 			if _, err := decoder.AddSegment(local, update, partition); err != nil {

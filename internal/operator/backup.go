@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,12 +10,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/blob"
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/digest"
 	"sparsemerge/internal/durable"
 	"sparsemerge/internal/protocol"
 	"sparsemerge/internal/wallclock"
@@ -23,22 +25,27 @@ import (
 const (
 	backupFormatVersion = 1
 	// backupIndexFile is written last, so a directory that has it holds a complete backup.
-	backupIndexFile     = "backup.json"
+	backupIndexFile = "backup.json"
+	// backupBlobDirectory holds the state and each blob under its digest.
 	backupBlobDirectory = "blobs"
 	downloadConcurrency = 8
 )
 
 type backupIndex struct {
-	FormatVersion int       `json:"format_version"`
-	Time          time.Time `json:"time"`
-	protocol.Backup
+	FormatVersion int `json:"format_version"`
+	BackupSummary
+	State digest.Digest   `json:"state"`
+	Blobs []digest.Digest `json:"blobs"`
 }
 
 // BackupSummary describes a backup.
 type BackupSummary struct {
 	Time      time.Time `json:"time"`
-	BlobCount int       `json:"blob_count"`
 	ByteCount int64     `json:"byte_count"`
+}
+
+func getBackupBlobPath(directory string, name digest.Digest) string {
+	return filepath.Join(directory, backupBlobDirectory, name.String())
 }
 
 // CreateBackup copies the replicated state and its blobs to directory. It never replaces a complete backup.
@@ -47,38 +54,50 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	if _, err := os.Stat(indexPath); err == nil {
 		return BackupSummary{}, fmt.Errorf("%q already holds a backup; choose a new directory", directory)
 	}
-	store, err := blob.Open(filepath.Join(directory, backupBlobDirectory))
+	if err := durable.MakeDirectory(filepath.Join(directory, backupBlobDirectory)); err != nil {
+		return BackupSummary{}, err
+	}
+	summary := BackupSummary{Time: wallclock.Now()}
+	backup, err := o.Client.GetBackup(ctx)
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	index := backupIndex{FormatVersion: backupFormatVersion, Time: wallclock.Now()}
-	if index.Backup, err = o.Client.GetBackup(ctx); err != nil {
+	if summary.ByteCount, err = o.downloadBlobs(ctx, directory, backup.Blobs); err != nil {
+		return BackupSummary{}, fmt.Errorf("the backup in %q is incomplete; repeat the command: %w", directory, err)
+	}
+	summary.ByteCount += int64(len(backup.State))
+	index := backupIndex{FormatVersion: backupFormatVersion, BackupSummary: summary, State: digest.Compute(backup.State), Blobs: backup.Blobs}
+	if err := durable.WriteFile(getBackupBlobPath(directory, index.State), backup.State); err != nil {
 		return BackupSummary{}, err
 	}
+	content, err := json.Marshal(index)
+	if err != nil {
+		return BackupSummary{}, fmt.Errorf("encode %s: %w", indexPath, err)
+	}
+	return summary, durable.WriteFile(indexPath, content)
+}
+
+// downloadBlobs returns the total size of the blobs.
+func (o *Operator) downloadBlobs(ctx context.Context, directory string, names []digest.Digest) (int64, error) {
+	var byteCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(downloadConcurrency)
-	for _, name := range index.Blobs {
+	for _, name := range names {
 		group.Go(func() error {
 			content, err := o.Client.OpenBlob(ctx, name)
 			if err != nil {
 				return err
 			}
 			defer content.Close()
-			_, _, _, err = store.PutStream(func(writer io.Writer) error {
-				_, err := io.Copy(writer, content)
+			return durable.WriteStream(getBackupBlobPath(directory, name), func(writer io.Writer) error {
+				size, err := io.Copy(writer, content)
+				byteCount.Add(size)
 				return err
 			})
-			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return BackupSummary{}, fmt.Errorf("the backup in %q is incomplete; repeat the command: %w", directory, err)
-	}
-	content, err := json.Marshal(index)
-	if err != nil {
-		return BackupSummary{}, fmt.Errorf("encode %s: %w", indexPath, err)
-	}
-	return index.summarize(store), durable.WriteFile(indexPath, content)
+	err := group.Wait()
+	return byteCount.Load(), err
 }
 
 // RestoreBackup verifies the backup in directory and loads it into an empty cluster.
@@ -87,20 +106,20 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	store, err := blob.Open(filepath.Join(directory, backupBlobDirectory))
+	var blobs []client.StagedBlob
+	for _, name := range append([]digest.Digest{index.State}, index.Blobs...) {
+		file := blobFile(getBackupBlobPath(directory, name))
+		size, err := file.verifyDigest(name)
+		if err != nil {
+			return BackupSummary{}, fmt.Errorf("the backup is damaged, so nothing was restored: %w", err)
+		}
+		blobs = append(blobs, client.StagedBlob{BlobReference: protocol.BlobReference{Digest: name, Size: size}, Content: file})
+	}
+	state, err := os.ReadFile(getBackupBlobPath(directory, index.State))
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	blobs := make([]client.StagedBlob, 0, len(index.Blobs))
-	for _, name := range index.Blobs {
-		file, err := store.OpenFile(name)
-		if err != nil {
-			return BackupSummary{}, fmt.Errorf("the backup in %q is damaged, so nothing was restored: %w", directory, err)
-		}
-		defer file.Close()
-		blobs = append(blobs, client.StagedBlob{BlobReference: protocol.BlobReference{Digest: name, Size: store.GetSize(name)}, Content: file})
-	}
-	return index.summarize(store), o.Client.Restore(ctx, index.Backup, blobs...)
+	return index.BackupSummary, o.Client.Restore(ctx, protocol.Backup{State: state, Blobs: index.Blobs}, blobs[1:]...)
 }
 
 func readBackupIndex(path string) (index backupIndex, err error) {
@@ -120,8 +139,31 @@ func readBackupIndex(path string) (index backupIndex, err error) {
 	return index, nil
 }
 
-func (i backupIndex) summarize(store *blob.Store) BackupSummary {
-	summary := BackupSummary{Time: i.Time}
-	summary.BlobCount, summary.ByteCount = store.GetUsage()
-	return summary
+// blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a
+// process may have open files.
+type blobFile string
+
+// ReadAt implements io.ReaderAt.
+func (f blobFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := os.Open(string(f))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(buffer, offset)
+}
+
+// verifyDigest returns the size of the file if it has the expected digest.
+func (f blobFile) verifyDigest(expected digest.Digest) (int64, error) {
+	file, err := os.Open(string(f))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	size, err := io.Copy(hash, file)
+	if actual := digest.Digest(hash.Sum(nil)); err == nil && actual != expected {
+		return 0, fmt.Errorf("%s has digest %s", f, actual)
+	}
+	return size, err
 }

@@ -171,11 +171,16 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 		c.eraseNode(node)
 	}
 	clustertest.StartNodes(t, c.cluster)
-	require.NoError(t, os.CopyFS(c.getPath("damaged"), os.DirFS(c.getPath("backup"))))
-	blobs, err := filepath.Glob(c.getPath("damaged", "blobs", "*"))
+	blobs, err := filepath.Glob(c.getPath("backup", "blobs", "*"))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(blobs[0], []byte("changed"), 0o600))
-	c.expectError(1, "nothing was restored", "cluster", "restore", "damaged")
+	require.NotEmpty(t, blobs)
+	for _, path := range blobs {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, content[1:], 0o600))
+		c.expectError(1, "nothing was restored", "cluster", "restore", "backup")
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
 
 	c.runCommand("cluster", "restore", "backup")
 	restored := c.getRun()
