@@ -17,6 +17,9 @@ import (
 // it starts another session much sooner.
 const requestTimeout = time.Minute
 
+// progressSize is the number of response bytes that count as progress.
+const progressSize = 256 << 10
+
 // localMerger merges a shard in this process.
 type localMerger struct {
 	accumulator *accumulator
@@ -55,7 +58,8 @@ func (m *remoteMerger) mergeBatch(ctx context.Context, payloads [][]byte) error 
 }
 
 func (m *remoteMerger) finishSums(ctx context.Context) ([]byte, error) {
-	return m.sendRequest(ctx, SumsPath, nil, m.partitioning.GetMaximumEncodedSize())
+	partitionSize := m.partitioning.GetMaximumEncodedSize() / int64(m.partitioning.PartitionCount())
+	return m.sendRequest(ctx, SumsPath, nil, partitionSize*int64(m.query.shard.countPartitions()))
 }
 
 // sendRequest returns the response body, which must declare a size of at most maximumSize.
@@ -81,6 +85,3 @@ func (m *remoteMerger) sendRequest(ctx context.Context, path string, body net.Bu
 		}
 	}
 }
-
-// progressSize is the number of response bytes that count as progress.
-const progressSize = 256 << 10

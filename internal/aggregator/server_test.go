@@ -2,11 +2,15 @@ package aggregator
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,6 +91,40 @@ func TestServerHoldsAtMostOneAdapter(t *testing.T) {
 	for id, expectedStatus := range map[string]int{"a": http.StatusConflict, "b": http.StatusOK, "d": http.StatusOK} {
 		require.Equal(t, expectedStatus, postToHandler(handler, formatTarget(SumsPath, id, shard{0, 1}, 1), nil).Code, id)
 	}
+}
+
+// handlerTransport serves requests without a socket, so that it works under a fake clock.
+type handlerTransport struct{ http.HandlerFunc }
+
+func (t handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	t.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heartbeatCount atomic.Int64
+		server := newTestServer()
+		server.config.Coordinators = []string{"coordinator:1"}
+		server.config.Client = &http.Client{Transport: handlerTransport{func(writer http.ResponseWriter, _ *http.Request) {
+			heartbeatCount.Add(1)
+			_, _ = io.WriteString(writer, "{}")
+		}}}
+		defer runServer(t, server)()
+		countHeartbeats := func() int64 {
+			time.Sleep(busyHeartbeatInterval / 2)
+			heartbeatCount.Store(0)
+			time.Sleep(10 * heartbeatInterval)
+			return heartbeatCount.Load()
+		}
+		require.EqualValues(t, 10, countHeartbeats())
+		body, bodyWriter := io.Pipe()
+		go server.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, formatTarget(UpdatesPath, "a", shard{0, 1}, 0), body))
+		require.GreaterOrEqual(t, countHeartbeats(), int64(10*heartbeatInterval/busyHeartbeatInterval))
+		require.NoError(t, bodyWriter.Close())
+		require.EqualValues(t, 10, countHeartbeats())
+	})
 }
 
 func TestPoolRefusesInvalidHeartbeats(t *testing.T) {

@@ -124,7 +124,7 @@ func FuzzCheckpoint(f *testing.F) {
 	})
 }
 
-// BenchmarkVersion is meant to run with -cpu 2 (agent) and -cpu 4 (coordinator).
+// BenchmarkVersion is meant to run with GOMAXPROCS=2 (agent) and GOMAXPROCS=4 (coordinator).
 func BenchmarkVersion(b *testing.B) {
 	shapes := codectest.ListLoRAShapes(153, 32, 4096)
 	sums := codectest.GenerateSums(shapes, 1.5, 1)
