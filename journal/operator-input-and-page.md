@@ -31,4 +31,6 @@ Found in Chromium and in its screenshots:
 - The chart's ticks became NaN while a full-page screenshot was taken: the tick count was the width over 90, with no
   minimum. The test fails on any console error, which is how it showed.
 - Without a quorum the page still showed a green "running", and advised `replace-coordinator`, which needs a quorum.
+- (Found by a test under load.) For some milliseconds after `run create` or `run resume`, a run is `waiting` for the
+  leader, not for members. The commands printed that state, and the page warned about it. Both now tell the two apart.
 - "Suspended" had one colour in the grid and another in the table.

@@ -63,7 +63,9 @@ func newRunCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		run, err := cluster.FindRun(ctx, id.String())
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		run, err := cluster.WaitForRun(ctx, id)
 		if err != nil {
 			return err
 		}

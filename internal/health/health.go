@@ -108,11 +108,8 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 }
 
 func (r *Report) checkMembers() {
-	var activeCount, expiredCount int
+	expiredCount := 0
 	for _, member := range r.Members {
-		if member.State == protocol.MemberActive {
-			activeCount++
-		}
 		if member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time) {
 			expiredCount++
 		}
@@ -120,13 +117,27 @@ func (r *Report) checkMembers() {
 	if expiredCount > 0 {
 		r.addWarning("invitation_expired", SeverityWarning, "unused invitations have expired (%d); run `sparsemerge member invite NAME --reinvite`", expiredCount)
 	}
-	if len(r.Runs) == 0 {
-		return
+	if count := CountMissingMembers(r.Status); count > 0 {
+		r.addWarning("run_waiting", SeverityWarning, "the run waits for more active members (%d); see `sparsemerge member list`", count)
 	}
-	if run := r.Runs[len(r.Runs)-1]; run.State == protocol.RunWaiting {
-		r.addWarning("run_waiting", SeverityWarning, "run %q has %d active members and waits for minimum_members = %d; invite more with `sparsemerge member invite`",
-			run.Name, activeCount, run.Settings.MinimumMembers)
+}
+
+// CountMissingMembers returns how many more active members the newest run waits for. It is 0 in the short time for
+// which a run with enough members waits for the leader to open a round.
+func CountMissingMembers(status protocol.Status) int {
+	if len(status.Runs) == 0 || status.Runs[len(status.Runs)-1].State != protocol.RunWaiting {
+		return 0
 	}
+	count := 1
+	if run := status.Runs[len(status.Runs)-1]; run.Version == 0 {
+		count = run.Settings.MinimumMembers
+	}
+	for _, member := range status.Members {
+		if member.State == protocol.MemberActive {
+			count--
+		}
+	}
+	return max(0, count)
 }
 
 func (r *Report) addWarning(code string, severity Severity, format string, arguments ...any) {

@@ -22,14 +22,14 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 		"critical certificate_expiring":  func(s *protocol.Status) { s.Replicas[0].CertificateExpiry = now.AddDate(0, 0, 1) },
 		"warning aggregator_unhealthy":   func(s *protocol.Status) { s.Aggregators[0].Healthy = false },
 		"warning invitation_expired":     func(s *protocol.Status) { s.Members[0].InvitationExpiry = now.Add(-time.Second) },
-		"warning run_waiting":            func(s *protocol.Status) { s.Runs[0].State = protocol.RunWaiting },
+		"warning run_waiting":            func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
 	} {
 		replica := protocol.ReplicaStatus{CommitIndex: 9000, AppliedIndex: 8990, CertificateExpiry: now.AddDate(0, 0, 31)}
 		status := protocol.Status{
 			Replicas:    []protocol.ReplicaStatus{replica, replica},
 			Aggregators: []protocol.AggregatorStatus{{Healthy: true}},
-			Members:     []protocol.MemberStatus{{State: protocol.MemberInvited, InvitationExpiry: now.Add(time.Hour)}},
-			Runs:        []protocol.RunStatus{{State: protocol.RunRunning}},
+			Members:     []protocol.MemberStatus{{State: protocol.MemberInvited, InvitationExpiry: now.Add(time.Hour)}, {State: protocol.MemberActive}},
+			Runs:        []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.RunSettings{MinimumMembers: 1}}},
 		}
 		change(&status)
 		var actual string

@@ -12,6 +12,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/config"
 	"sparsemerge/internal/digest"
+	"sparsemerge/internal/health"
 	"sparsemerge/internal/protocol"
 	"sparsemerge/internal/weights"
 )
@@ -84,21 +85,34 @@ func (o *Operator) FindRun(ctx context.Context, selector string) (protocol.RunSt
 	return protocol.RunStatus{}, protocol.Refuse(protocol.CodeNotFound, "no run has the name or id %q; see `sparsemerge run list`", selector)
 }
 
-// ControlRun applies action to the newest run and returns the run's status afterwards.
-// After ActionStop, it waits for the last version to be published.
-func (o *Operator) ControlRun(ctx context.Context, action protocol.RunAction) (run protocol.RunStatus, err error) {
-	if run, err = o.FindRun(ctx, ""); err != nil {
+// ControlRun applies action to the newest run and returns the run's status once the action has had its effect.
+func (o *Operator) ControlRun(ctx context.Context, action protocol.RunAction) (protocol.RunStatus, error) {
+	run, err := o.FindRun(ctx, "")
+	if err != nil {
 		return run, err
 	}
-	id := run.ID
-	if err := o.Client.ControlRun(ctx, id, action); err != nil {
+	if err := o.Client.ControlRun(ctx, run.ID, action); err != nil {
 		return run, err
 	}
-	err = waitUntilSuccess(ctx, func() (err error) {
-		if run, err = o.FindRun(ctx, id.String()); err == nil && run.State == protocol.RunStopping {
-			return errors.New("the last round is not published yet")
+	return o.WaitForRun(ctx, run.ID)
+}
+
+// WaitForRun returns the status of a run once the leader has opened its pending round, or published its last one.
+func (o *Operator) WaitForRun(ctx context.Context, id protocol.RunID) (run protocol.RunStatus, err error) {
+	err = waitUntilSuccess(ctx, func() error {
+		status, err := o.Client.GetStatus(ctx)
+		if err != nil {
+			return err
 		}
-		return err
+		index := slices.IndexFunc(status.Runs, func(candidate protocol.RunStatus) bool { return candidate.ID == id })
+		if index < 0 {
+			return fmt.Errorf("run %s does not exist", id)
+		}
+		run = status.Runs[index]
+		if run.State == protocol.RunStopping || (run.State == protocol.RunWaiting && health.CountMissingMembers(status) == 0) {
+			return fmt.Errorf("run %q is still %s", run.Name, run.State)
+		}
+		return nil
 	})
 	return run, err
 }
