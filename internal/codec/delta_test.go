@@ -2,8 +2,12 @@ package codec_test
 
 import (
 	"bytes"
+	"encoding/binary"
+	"flag"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -205,6 +209,31 @@ func BenchmarkDelta(b *testing.B) {
 				operation.run()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*operation.sumCount), "ns/sum")
+		})
+	}
+}
+
+var recordedSums = flag.String("recorded", "", "glob of int16 sum files of the distilgpt2 rank-32 adapter, for BenchmarkRecordedSums")
+
+// BenchmarkRecordedSums reports the size of the sums that the research simulation writes to its delta_directory.
+func BenchmarkRecordedSums(b *testing.B) {
+	shapes := slices.Repeat([][]int{{32, 768}, {2304, 32}, {32, 768}, {768, 32}, {32, 768}, {3072, 32}, {32, 3072}, {768, 32}}, 6)
+	paths, err := filepath.Glob(*recordedSums)
+	require.NoError(b, err)
+	for _, path := range paths {
+		b.Run(filepath.Base(path), func(b *testing.B) {
+			content, err := os.ReadFile(path)
+			require.NoError(b, err)
+			sums := make([]int32, len(content)/2)
+			for index := range sums {
+				sums[index] = int32(int16(binary.LittleEndian.Uint16(content[2*index:])))
+			}
+			var delta []byte
+			for b.Loop() {
+				delta = encodeDelta(b, sums, shapes...)
+			}
+			b.ReportMetric(8*float64(len(delta))/float64(len(sums)), "bits/sum")
+			b.ReportMetric(computeEntropy(sums), "entropy/sum")
 		})
 	}
 }
