@@ -34,3 +34,8 @@ puts them in the entry. The state machine only sorts, adds and divides.
 - A restored backup never continues its run. It could publish a second, different version under a number that members
   have seen, and call a saved update stale. The run is hidden from members and remains for export.
 - A late update is validated against its own round, so a late update above the bound is refused, not stale.
+
+**Bug: a round's remaining time rose from 1.28 s to 4.68 s** (five replicas, majority killed). The survivors counted
+through the outage and told members so, but only the leader committed time, and the new leader was a restarted replica
+that knew only the last committed tick. Now any replica commits its count when the log falls two seconds behind it, and
+a view never reports more than one second beyond the committed count.

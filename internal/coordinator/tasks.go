@@ -37,7 +37,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts},
 		{name: "follow versions", step: c.followVersions, followsProgress: true},
-		{name: "commit elapsed time", isLeaderOnly: true, step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
+		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
 		{name: "screen members", isLeaderOnly: true, step: c.screenMembers, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
@@ -96,6 +96,8 @@ func (c *coordinator) probeQuorum(ctx context.Context) error {
 }
 
 // planTick returns the open round's next tick and the time until it is due: once per tickInterval, and at the deadline.
+// A follower's tick is due one interval later. It is needed only if the follower has counted an outage that a restarted
+// leader has not.
 func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
 	delay = tickInterval
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
@@ -104,6 +106,9 @@ func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
 			delay = min(run.Round.Elapsed+tickInterval, run.GetDeadline()) - elapsed
 		}
 	})
+	if !c.node.IsLeader() {
+		delay += tickInterval
+	}
 	return tick, delay
 }
 

@@ -46,6 +46,10 @@ func (c *coordinator) readView(exchange *exchange) (view protocol.View, descript
 				return
 			}
 		}
+		// Time that only this replica has counted may be lost with it, and the remaining time would then rise again.
+		if run := state.GetLastRun(); run != nil && run.Round != nil {
+			elapsed = min(elapsed, run.Round.Elapsed+tickInterval)
+		}
 		view, descriptor = state.GetView(member, elapsed)
 	})
 	return view, descriptor, err
