@@ -2,9 +2,9 @@ package sparsify
 
 import (
 	"math"
-	"sync/atomic"
-
-	"sparsemerge/internal/parallel"
+	"runtime"
+	"slices"
+	"sync"
 )
 
 // The bits of a finite float32 without its sign, called its key here, are ordered like its absolute value.
@@ -15,7 +15,6 @@ const (
 
 	lowKeyBits = 15
 
-	partLength  = 1 << 18
 	sampleCount = 1 << 16
 	// sampleMultiplier is 2^64 divided by the golden ratio. Its multiples cover the index space evenly,
 	// and no row length of a tensor aliases with them.
@@ -28,10 +27,6 @@ func getKey(value float32) uint32 { return math.Float32bits(value) &^ signMask }
 type selection struct {
 	indices []uint32
 	values  []float32
-}
-
-func newSelection(capacity int) selection {
-	return selection{indices: make([]uint32, 0, capacity), values: make([]float32, 0, capacity)}
 }
 
 // selectLargest returns the count non-zero entries of largest magnitude, or all of them if there are fewer.
@@ -70,51 +65,36 @@ func collectCandidates(values []float32, count int) (candidates selection, compl
 	rank := min(sampleCount, int(expectedRank+4*math.Sqrt(expectedRank))+8)
 	threshold, _ := findThreshold(sample, rank)
 	threshold = max(threshold, 1)
-	expectedCount := rank * (len(values)/sampleCount + 1)
-	candidateLimit := 2 * expectedCount
+	candidateLimit := 2 * rank * (len(values)/sampleCount + 1)
 
-	parts := make([]selection, (len(values)+partLength-1)/partLength)
-	var candidateCount atomic.Int64
-	parallel.RunLoop(len(parts), func(part int) {
-		if candidateCount.Load() <= int64(candidateLimit) {
-			start := part * partLength
-			parts[part] = findAtOrAbove(values[start:min(start+partLength, len(values))], start, threshold, expectedCount/len(parts)*9/8)
-			candidateCount.Add(int64(len(parts[part].indices)))
-		}
-	})
-	total := int(candidateCount.Load())
-	if total > candidateLimit || (total < count && threshold > 1) {
+	parts := make([][]uint32, runtime.GOMAXPROCS(0))
+	partLength := (len(values) + len(parts) - 1) / len(parts)
+	var group sync.WaitGroup
+	for part := range parts {
+		group.Go(func() {
+			start := min(part*partLength, len(values))
+			parts[part] = findAtOrAbove(values[start:min(start+partLength, len(values))], start, threshold, candidateLimit)
+		})
+	}
+	group.Wait()
+	indices := slices.Concat(parts...)
+	if len(indices) > candidateLimit || (len(indices) < count && threshold > 1) {
 		return selection{}, false
 	}
-	candidates = newSelection(total)
-	for _, part := range parts {
-		candidates.indices, candidates.values = append(candidates.indices, part.indices...), append(candidates.values, part.values...)
-	}
-	return candidates, true
+	return selection{indices: indices, values: gather(values, indices)}, true
 }
 
-// findAtOrAbove returns the entries whose key is at least threshold. values begins at flat index start.
-func findAtOrAbove(values []float32, start int, threshold uint32, expectedCount int) selection {
-	found := newSelection(expectedCount)
-	for index := findNext(values, 0, threshold); index < len(values); index = findNext(values, index+1, threshold) {
-		found.indices, found.values = append(found.indices, uint32(start+index)), append(found.values, values[index])
-	}
-	return found
-}
-
-// findNext returns the first index from index on whose key is at least threshold, or len(values).
-func findNext(values []float32, index int, threshold uint32) int {
-	// threshold-1-key wraps around exactly if key >= threshold, so one branch tests four values.
-	for limit := threshold - 1; index+4 <= len(values); index += 4 {
-		group := values[index : index+4 : index+4]
-		if ((limit-getKey(group[0]))|(limit-getKey(group[1]))|(limit-getKey(group[2]))|(limit-getKey(group[3])))&signMask != 0 {
-			break
+// findAtOrAbove returns start+i for each values[i] whose key is at least threshold. It stops after limit+1 of them.
+func findAtOrAbove(values []float32, start int, threshold uint32, limit int) []uint32 {
+	var indices []uint32
+	for index, value := range values {
+		if getKey(value) >= threshold {
+			if indices = append(indices, uint32(start+index)); len(indices) > limit {
+				break
+			}
 		}
 	}
-	for index < len(values) && getKey(values[index]) < threshold {
-		index++
-	}
-	return index
+	return indices
 }
 
 // findLargest returns the ascending positions of the count non-zero values of largest magnitude.
