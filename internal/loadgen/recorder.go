@@ -248,7 +248,10 @@ func (r *recorder) recordManifest(manifest protocol.Manifest, members []*member)
 			r.missedStreaks[m.id] = 0
 		} else {
 			r.missedStreaks[m.id]++
-			r.longestMissedStreak = max(r.longestMissedStreak, r.missedStreaks[m.id])
+			if r.missedStreaks[m.id] > r.longestMissedStreak {
+				r.longestMissedStreak++
+				slog.Debug("longest missed streak rose", "member", m.id, "version", manifest.Version, "round_count", r.longestMissedStreak)
+			}
 		}
 	}
 	// Every version up to 10, and then every 100th.

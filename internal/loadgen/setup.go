@@ -143,10 +143,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	m.http = client.NewHTTPClient(tlsConfig, options)
 	m.client = client.New(client.Config{
 		HTTP: m.http, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,
-		OnFailure: func(address string, err error) {
-			w.recorder.addCount(countRetries)
-			slog.Debug("attempt failed", "member", index, "address", address, "error", err)
-		},
+		OnFailure: func(string, error) { w.recorder.addCount(countRetries) },
 	})
 	enrolment, err := m.client.Enrol(ctx, invitation.Token)
 	if err != nil {

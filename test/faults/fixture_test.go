@@ -4,6 +4,9 @@ package faults_test
 
 import (
 	"context"
+	"flag"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -22,7 +25,13 @@ const (
 	pollPeriod       = 10 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { clustertest.RunTests(m) }
+// TestMain runs four tests at a time even on two cores, because they mostly wait for timeouts.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
+	clustertest.RunTests(m)
+}
 
 // getOptions returns a small workload in lockstep whose rounds never reach their deadline.
 func getOptions(memberCount int) bench.Options {

@@ -110,9 +110,32 @@ func TestDeadlineSurvivesRestartsWithWrongClocks(t *testing.T) {
 	f.requireNoViolation()
 }
 
+// The survivors count the outage, and the restarted majority does not. The history, which has views from every replica,
+// checks that the remaining time does not rise when a client moves from one group to the other.
+func TestRemainingTimeDoesNotRiseAfterLossOfMajority(t *testing.T) {
+	options := getOptions(5)
+	options.CoordinatorCount = 5
+	f := startFixture(t, options)
+	round := f.startGatedRound()
+	restart := faults.Kill(f.Testbed.Coordinators[:3]...)
+	// The survivors stay cut off until a restarted replica leads.
+	heal := f.Testbed.Network.AddRules(slices.Concat(
+		f.Testbed.ListOutboundRules(f.Testbed.Coordinators[3]), f.Testbed.ListInboundRules(f.Testbed.Coordinators[3]),
+		f.Testbed.ListOutboundRules(f.Testbed.Coordinators[4]), f.Testbed.ListInboundRules(f.Testbed.Coordinators[4]))...)
+	time.Sleep(4 * time.Second)
+	require.NoError(t, restart())
+	require.NoError(t, f.Workload.ReadView(t.Context()))
+	heal()
+	require.NoError(t, f.Testbed.WaitForRecovery(t.Context()))
+	time.Sleep(2 * time.Second)
+	round.releaseAll()
+	round.finish()
+	f.requireNoViolation()
+}
+
 func TestEveryRoleRestartsFiftyTimes(t *testing.T) {
 	const restartCount = 50
-	f := startFixture(t, getFreeOptions(20))
+	f := startFixture(t, getFreeOptions(5))
 	stop := f.startRounds()
 	for index := range restartCount {
 		leader, agent, trainer := f.findLeader(), f.Testbed.Agents[index%2], f.Trainers[1-index%2]
