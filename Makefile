@@ -9,6 +9,8 @@ LINTER := bin/golangci-lint
 # Each package's tests start several server processes, so one package runs per four cores.
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
 
+# A static binary; the same setting lets the build, the linter and the tests share compiled packages.
+export CGO_ENABLED := 0
 export SPARSEMERGE_BINARY := $(CURDIR)/$(BINARY)
 export SPARSEMERGE_TEST_BINARY := $(CURDIR)/$(BINARY)
 
@@ -18,7 +20,7 @@ unexport PYTHONDONTWRITEBYTECODE
 .PHONY: build setup demo test test-go test-python lint lint-go lint-python format clean
 
 build:
-	CGO_ENABLED=0 go build -o $(BINARY) ./cmd/sparsemerge
+	go build -o $(BINARY) ./cmd/sparsemerge
 
 setup: build $(VENV)/installed
 
@@ -56,4 +58,4 @@ $(VENV)/installed: pyproject.toml
 	touch $@
 
 $(LINTER):
-	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	GOBIN=$(CURDIR)/bin go install -ldflags="-s -w" github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
