@@ -45,11 +45,12 @@ is silent, 1.5 s for one that is alive. Fast heartbeats cost idle coordinators m
 only while it handles a request.
 
 - One of four aggregators stopped with SIGSTOP at the close: 0.92 to 0.99 s.
-- The leader and 16 aggregators on 2 cores of a loaded machine, without prefetching: 5.0 s, and no range moved.
+- The leader and 16 aggregators on 2 cores of a loaded machine, without prefetching: the merge finished in 5.0 s.
 - In a run of 238 rounds and 70 faults with 5 coordinators (`bench --faults --seed 77`, 60 members, 1M parameters), killed,
   paused, partitioned and wrong aggregators gave a longest merge of 0.91 s. An earlier run of that command, on a heavily
   loaded machine, paused publication for 5.9 s while one aggregator was unreachable. The repeat took 0.61 s at that fault,
-  and the cause of the 5.9 s was not found.
+  and the cause of the 5.9 s was not established. The fault just before it in the schedule drops all replies to members and
+  pauses them for 5 s, so the figure may have been the tail of that one.
 
 ## Finding the faulty aggregator
 
