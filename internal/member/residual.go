@@ -13,13 +13,14 @@ import (
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/protocol"
 	"sparsemerge/internal/sparsify"
+	"sparsemerge/internal/weights"
 )
 
 // errResidualCorrupt reports permanent damage. Other read errors may be transient, and never discard the residual.
 var errResidualCorrupt = errors.New("the stored residual is missing or corrupt")
 
 func computeChecksum(values []float32) uint32 {
-	return crc32.Checksum(viewBytes(values), crc32.MakeTable(crc32.Castagnoli))
+	return crc32.Checksum(weights.ViewBytes(values), crc32.MakeTable(crc32.Castagnoli))
 }
 
 // residualReader reads the residual: the residual file minus the update that was taken from it.

@@ -2,10 +2,10 @@ package member
 
 import (
 	"os"
-	"unsafe"
 
 	"sparsemerge/internal/durable"
 	"sparsemerge/internal/parallel"
+	"sparsemerge/internal/weights"
 )
 
 const (
@@ -32,12 +32,12 @@ func processChunks(length int, process func(start int, first, second []float32) 
 }
 
 func readValues(file *os.File, values []float32, start int) error {
-	_, err := file.ReadAt(viewBytes(values), 4*int64(start))
+	_, err := file.ReadAt(weights.ViewBytes(values), 4*int64(start))
 	return err
 }
 
 func writeValues(file *os.File, values []float32, start int) error {
-	_, err := file.WriteAt(viewBytes(values), 4*int64(start))
+	_, err := file.WriteAt(weights.ViewBytes(values), 4*int64(start))
 	return err
 }
 
@@ -73,9 +73,4 @@ func removeFile(path string) {
 	}
 	_ = os.Remove(path) // The next start removes what remains.
 	go func() { _ = file.Close() }()
-}
-
-// viewBytes returns the memory of values. Package weights builds only for little-endian architectures.
-func viewBytes(values []float32) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values))
 }

@@ -68,7 +68,7 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 	initial := state{Run: runState{ID: protocol.NewRunID(), ParameterCount: parameterCount, Version: held}}
 	require.NoError(t, createDatabase(directory, initial))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, initial.Run.getSpecificationName()), nil, 0o600))
-	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), viewBytes(fixture.values), 0o600))
+	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), weights.ViewBytes(fixture.values), 0o600))
 	fixture.agent.collectionTimer = time.NewTimer(collectionDelay)
 	fixture.agent.state.Store(&initial)
 	fixture.agent.verifiedVersion.Store(held)
@@ -107,7 +107,7 @@ func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 	require.Equal(t, &heldVersion{Number: 1, Manifest: view.Manifest, Weights: original.Weights}, stored.Run.Version)
 	content, err := os.ReadFile(fixture.agent.getPath(&stored.Run, kindVersion, 1))
 	require.NoError(t, err)
-	require.Equal(t, viewBytes(fixture.values), content)
+	require.Equal(t, weights.ViewBytes(fixture.values), content)
 }
 
 // BenchmarkSynchronizeVersion times everything between a delta in memory and the committed, verified version file.

@@ -4,8 +4,8 @@ package weights
 
 import "unsafe"
 
-// viewBytes returns the memory of values, without a copy. The build constraint admits only
+// ViewBytes returns the memory of values, without a copy. The build constraint admits only
 // little-endian architectures, so the bytes are in the order that the formats specify.
-func viewBytes(values []float32) []byte {
+func ViewBytes(values []float32) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values))
 }

@@ -21,7 +21,7 @@ func GetCheckpointSize(parameterCount int) int64 {
 
 // WriteCheckpoint writes a header and values as little-endian float32.
 func WriteCheckpoint(writer io.Writer, values []float32) error {
-	for _, part := range [][]byte{buildCheckpointHeader(len(values)), viewBytes(values)} {
+	for _, part := range [][]byte{buildCheckpointHeader(len(values)), ViewBytes(values)} {
 		if _, err := writer.Write(part); err != nil {
 			return fmt.Errorf("write checkpoint: %w", err)
 		}
@@ -39,7 +39,7 @@ func ReadCheckpoint(reader io.Reader, values []float32) error {
 	if expected := buildCheckpointHeader(len(values)); !bytes.Equal(header, expected) {
 		return fmt.Errorf("checkpoint header is %x, expected %x (format %d, %d parameters)", header, expected, checkpointFormatVersion, len(values))
 	}
-	if _, err := io.ReadFull(reader, viewBytes(values)); err != nil {
+	if _, err := io.ReadFull(reader, ViewBytes(values)); err != nil {
 		return fmt.Errorf("read %d checkpoint values: %w", len(values), err)
 	}
 	switch _, err := io.ReadFull(reader, header[:1]); {

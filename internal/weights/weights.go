@@ -36,7 +36,7 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 			chunk, count := getChunk(destination, index), min(len(sums), chunkLength-start%chunkLength)
 			addScaledSums(destination[start:], source[start:], sums[:count], factor)
 			if int(writtenCounts[index].Add(int32(count))) == len(chunk) {
-				chunkDigests[index] = digest.Compute(viewBytes(chunk))
+				chunkDigests[index] = digest.Compute(ViewBytes(chunk))
 			}
 			start, sums = start+count, sums[count:]
 		}
@@ -51,7 +51,7 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(values)))
 	parallel.RunLoop(len(chunkDigests), func(index int) {
-		chunkDigests[index] = digest.Compute(viewBytes(getChunk(values, index)))
+		chunkDigests[index] = digest.Compute(ViewBytes(getChunk(values, index)))
 	})
 	return combineDigests(p, chunkDigests)
 }

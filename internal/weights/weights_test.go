@@ -55,7 +55,7 @@ func TestApplyRoundsTheProductAndTheSumSeparately(t *testing.T) {
 		for _, destination := range [][]float32{make([]float32, parameterCount), version.source} {
 			actual, err := Apply(version.partitioning, destination, version.source, iotest.HalfReader(bytes.NewReader(version.delta)), factor)
 			require.NoError(t, err)
-			require.True(t, bytes.Equal(viewBytes(expected), viewBytes(destination)))
+			require.True(t, bytes.Equal(ViewBytes(expected), ViewBytes(destination)))
 			require.Equal(t, ComputeDigest(version.partitioning, expected), actual)
 		}
 	}
@@ -75,7 +75,7 @@ func TestVectorAndPortableSumsHaveIdenticalBits(t *testing.T) {
 		expected, actual := make([]float32, length), make([]float32, length)
 		addScaledPortable(expected, source, sums, factor)
 		addScaledSums(actual, source, sums, factor)
-		require.Equal(t, viewBytes(expected), viewBytes(actual))
+		require.Equal(t, ViewBytes(expected), ViewBytes(actual))
 	}
 }
 
