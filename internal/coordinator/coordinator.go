@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -46,7 +47,7 @@ type coordinator struct {
 	machine    *machine
 	node       *replica.Node
 	pool       *aggregator.Pool
-	httpClient *http.Client
+	peerClient *http.Client
 
 	requestDurations *prometheus.HistogramVec
 
@@ -99,7 +100,7 @@ func Run(ctx context.Context, settings Config) error {
 func open(settings Config) (c *coordinator, err error) {
 	c = &coordinator{
 		Config: settings, machine: newMachine(), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
-		httpClient: client.NewHTTPClient(settings.Credentials.GetClientTLS(), client.TransportOptions{Proxy: settings.Node.Proxy}),
+		peerClient: settings.newHTTPClient(identity.RoleCoordinator),
 	}
 	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
 		return nil, err
@@ -107,16 +108,29 @@ func open(settings Config) (c *coordinator, err error) {
 	c.node, err = replica.Open(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join,
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
-		Client: c.httpClient, StateMachine: c.machine, Logger: c.Logger,
+		Client: c.peerClient, StateMachine: c.machine, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)
 	}
 	c.pool = aggregator.NewPool(aggregator.PoolConfig{
-		Client: c.httpClient, SelfAddress: c.Node.Address, Logger: c.Logger,
+		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators,
 	})
 	return c, nil
+}
+
+// newHTTPClient returns a client that accepts only servers with the given role. The host name does not establish it,
+// because coordinators and aggregators can share one.
+func (c Config) newHTTPClient(role identity.Role) *http.Client {
+	tlsConfig := c.Credentials.GetClientTLS()
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		if actual := c.Credentials.IdentifyPeer(&state).Role; actual != role {
+			return fmt.Errorf("the server's role is %q, expected %q; check the addresses in the cluster file", actual, role)
+		}
+		return nil
+	}
+	return client.NewHTTPClient(tlsConfig, client.TransportOptions{Proxy: c.Node.Proxy})
 }
 
 // readPayload returns the codec payload of a saved update.

@@ -119,6 +119,13 @@ func (c *coordinator) getTickDelay() time.Duration {
 
 func (c *coordinator) commitElapsedTime(ctx context.Context) error {
 	tick, delay := c.planTick()
+	if delay <= 0 && !c.node.IsLeader() {
+		// On a follower that is behind, the tick stays due however often it is committed.
+		if err := c.waitForBarrier(ctx); err != nil {
+			return err
+		}
+		tick, delay = c.planTick()
+	}
 	if delay > 0 {
 		return nil
 	}
