@@ -16,31 +16,38 @@ import (
 const (
 	// headerTimeout also bounds the TLS handshake.
 	headerTimeout = 20 * time.Second
+	// readTimeout bounds a request body unless its handler sets another deadline. It does not bound the handler.
+	readTimeout = time.Minute
 	// idleTimeout exceeds the clients' idle timeout, so that the client closes an idle connection first.
 	idleTimeout       = 2 * time.Minute
 	maximumHeaderSize = 16 << 10
 )
 
 // Serve serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
-// Handlers bound their own bodies, because no single read or write timeout suits uploads, streams and long polls.
+// Handlers bound their own responses, because no single write timeout suits downloads, streams and long polls.
 func Serve(ctx context.Context, address string, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}
-	server := &http.Server{
-		Handler: logPanics(handler, logger), TLSConfig: tlsConfig, Protocols: new(http.Protocols),
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maximumHeaderSize,
-		// Anybody can cause a handshake error, so these messages must not fill the log by default.
-		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		BaseContext: func(net.Listener) context.Context { return ctx },
-	}
-	server.Protocols.SetHTTP1(true)
+	server := newServer(ctx, tlsConfig, handler, logger)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve on %s: %w", address, err)
 	}
 	return nil
+}
+
+func newServer(ctx context.Context, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
+	server := &http.Server{
+		Handler: logPanics(handler, logger), TLSConfig: tlsConfig, Protocols: new(http.Protocols),
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maximumHeaderSize,
+		// Anybody can cause a handshake error, so these messages must not fill the log by default.
+		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+	server.Protocols.SetHTTP1(true)
+	return server
 }
 
 // logPanics reports a handler's panic as an error, because net/http reports it only to ErrorLog.
