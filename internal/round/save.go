@@ -46,6 +46,8 @@ func (c *Save) decide(s *State, _ *Command) (decision, error) {
 	switch weight := round.Roster[c.Member]; {
 	case s.GetMember(c.Member).State == protocol.MemberRevoked:
 		return decision{}, protocol.Refuse(protocol.CodeRevoked, "member %d is revoked", c.Member)
+	case s.GetMember(c.Member).State == protocol.MemberInvited:
+		return decision{}, protocol.Refuse(protocol.CodeUnauthenticated, "the key of member %d was replaced by a new invitation", c.Member)
 	case weight == 0:
 		return decision{}, protocol.Refuse(protocol.CodeNotInRoster, "member %d is not in the roster of round %d", c.Member, c.Round)
 	case c.Weight != weight:
