@@ -29,6 +29,7 @@ class AdapterLayout:
             if expected_shapes.keys() - saved.keys():  # save_pretrained can include the base model's embeddings.
                 saved = get_peft_model_state_dict(model, state, model.active_adapters[0], save_embedding_layers=True)
             _check_shapes({name: list(tensor.shape) for name, tensor in saved.items()}, expected_shapes)
+        _check_no_shared_memory(saved)
 
         model_names = {id(tensor): name for name, tensor in state.items()}
         self.tensors: list[torch.Tensor] = [saved[name] for name in sorted(saved)]
@@ -62,6 +63,17 @@ class AdapterLayout:
                 part.copy_(part.to(tensor.dtype))
             torch.sub(tensor.cpu(), part, out=part)
         return start
+
+
+def _check_no_shared_memory(tensors: dict[str, torch.Tensor]) -> None:
+    """Two names of one tensor would be merged separately, and their difference would be reported as learning."""
+    names: dict[int, str] = {}
+    for name, tensor in tensors.items():
+        if tensor.requires_grad and tensor.data_ptr() and names.setdefault(tensor.data_ptr(), name) != name:
+            raise SparsemergeError(
+                f"the trainable tensors {names[tensor.data_ptr()]} and {name} are tied, which is not supported; "
+                "create the adapter with ensure_weight_tying=False"
+            )
 
 
 def _check_shapes(shapes: dict[str, list[int]], expected_shapes: dict[str, list[int]]) -> None:

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 import torch
-from peft import PeftModel, get_peft_model
+from peft import LoraConfig, PeftModel, get_peft_model
 from tiny_models import VOCABULARY_SIZE, create_model, save_base_model
-from transformers import AutoModelForCausalLM, AutoTokenizer, Trainer, TrainingArguments
+from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM, Trainer, TrainingArguments
 
 import sparsemerge
 from sparsemerge.layout import AdapterLayout
@@ -129,3 +129,14 @@ def test_rounding_of_the_start_point_is_not_a_delta(base_directory, dtype):
     start = torch.randn(layout.parameter_count)
     layout.load_values(start)
     assert layout.convert_to_delta(start).count_nonzero() == 0
+
+
+@pytest.mark.parametrize("options", [{"modules_to_save": ["embed_tokens"]}, {"target_modules": ["embed_tokens"]}])
+def test_tied_trainable_tensors_are_refused(options):
+    config = LlamaConfig(
+        vocab_size=32, hidden_size=8, num_hidden_layers=1, num_attention_heads=1, tie_word_embeddings=True
+    )
+    options = {"target_modules": ["q_proj"], **options}
+    AdapterLayout(get_peft_model(LlamaForCausalLM(config), LoraConfig(**options)))
+    with pytest.raises(sparsemerge.SparsemergeError, match="ensure_weight_tying"):
+        AdapterLayout(get_peft_model(LlamaForCausalLM(config), LoraConfig(**options, ensure_weight_tying=True)))
