@@ -151,7 +151,7 @@ func (c *Core) Tick() {
 	if c.node != nil {
 		c.tickElection()
 		c.tickSnapshotTransfers()
-		c.promoteLearner()
+		c.tickMembership()
 	}
 }
 
@@ -166,6 +166,7 @@ func (c *Core) Receive(message Message) {
 	case message.Probe != nil:
 		c.answerProbe(message.From, *message.Probe)
 	case message.Report != nil:
+		c.learnCommittedChange(message.From, message.Report)
 		c.receiveReport(message.From, message.Report)
 	case message.Health != nil:
 		c.receiveHealth(message.From, *message.Health)

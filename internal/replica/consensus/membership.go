@@ -20,9 +20,9 @@ type Replacement struct {
 
 // Membership is the replicated set of replicas. Its maps and slices are never modified in place.
 type Membership struct {
-	// Index is the log index of the change that produced it.
-	Index  uint64
-	Voters []uint64
+	// Index and Term identify the log entry of the change that produced it.
+	Index, Term uint64
+	Voters      []uint64
 	// OutgoingVoters are the previous voters during a joint consensus.
 	OutgoingVoters []uint64
 	Addresses      map[uint64]string
@@ -67,6 +67,33 @@ func (c *Core) isCommittedVoter() bool {
 		}
 	}
 	return isVoter
+}
+
+// tickMembership asks the peers for their membership while a configuration change is pending without a leader.
+func (c *Core) tickMembership() {
+	c.promoteLearner()
+	if c.applied.lastChangeIndex > c.applied.position.Index && c.leader == raft.None && c.tickCount%electionTicks == 0 {
+		for _, id := range c.listPeers() {
+			c.send(id, Message{Probe: &Probe{}})
+		}
+	}
+}
+
+// learnCommittedChange commits a configuration change that the reporting peer has applied. A leader that removes
+// itself may step down before anybody else knows of the commit; the others would then wait for its vote.
+func (c *Core) learnCommittedChange(from uint64, report *Report) {
+	if c.node == nil {
+		return
+	}
+	c.drainReady()
+	index, isLogDurable := report.Membership.Index, c.storage.current == nil && !c.storage.next.required
+	term, err := c.config.Disk.Log.Term(index)
+	if c.leader != raft.None || !isLogDurable || index <= c.storage.hardState.GetCommit() || err != nil || term != report.Membership.Term {
+		return
+	}
+	// A heartbeat is Raft's only input for a commit index. Its term shuts out leaders from before the commit.
+	c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: new(max(c.term, report.Term)), Commit: &index})
+	_ = c.node.ForgetLeader() // never fails
 }
 
 // canChangeMembership reports whether Raft would accept a configuration change now.
@@ -129,7 +156,7 @@ func (c *Core) applyChange(entry *raftpb.Entry) *Proposal {
 	}
 	previous, confState := c.applied.membership, c.node.ApplyConfChange(change)
 	next := Membership{
-		Index: entry.GetIndex(), Voters: confState.GetVoters(), OutgoingVoters: confState.GetVotersOutgoing(),
+		Index: entry.GetIndex(), Term: entry.GetTerm(), Voters: confState.GetVoters(), OutgoingVoters: confState.GetVotersOutgoing(),
 		Addresses: maps.Clone(previous.Addresses), Replacement: previous.Replacement, RetiredIDs: slices.Clone(previous.RetiredIDs),
 	}
 	if proposal != nil {

@@ -24,6 +24,9 @@ type readBatch struct {
 	retryTick    int
 	deadlineTick int
 	index        uint64 // 0 until the leader has confirmed it
+	// term is that of the confirmation. Raft confirms a single voter's read before it has committed an entry of its
+	// term, when its commit index can still be too low after a restart. So the read also waits for such an entry.
+	term uint64
 }
 
 type readState struct {
@@ -77,7 +80,7 @@ func (c *Core) receiveReadStates(states []raft.ReadState) {
 	for _, state := range states {
 		for _, batch := range c.reads.batches {
 			if batch.index == 0 && bytes.Equal(batch.context, state.RequestCtx) {
-				batch.index = state.Index
+				batch.index, batch.term = state.Index, c.term
 			}
 		}
 	}
@@ -89,7 +92,7 @@ func (c *Core) completeReads() {
 		return
 	}
 	c.reads.batches = slices.DeleteFunc(c.reads.batches, func(batch *readBatch) bool {
-		if batch.index == 0 || batch.index > c.applied.position.Index {
+		if batch.index == 0 || batch.index > c.applied.position.Index || batch.term > c.applied.position.Term {
 			return false
 		}
 		c.reads.ready = true

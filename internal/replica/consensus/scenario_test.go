@@ -317,3 +317,16 @@ func TestFollowerThatLeaderCannotHearFailsRequests(t *testing.T) {
 	s.isDropped = nil
 	s.requireCommit(t, followers[0])
 }
+
+// Raft answers a single voter's ReadIndex with its commit index at once, before an entry of the new term is committed.
+// After a restart that index is too low, because a change of the commit index alone is not written.
+func TestSingleVoterReadsAcknowledgedCommandsAfterRestart(t *testing.T) {
+	s := newSimulator(1, 1)
+	voter, _ := s.startCluster(t)
+	found := catchViolation(func() {
+		voter.crash(false)
+		voter.start()
+		require.True(t, s.retryRequest(scenarioTimeout, voter, s.submitRead))
+	})
+	require.Nil(t, found)
+}

@@ -224,7 +224,7 @@ func runSchedules(voterCount int, weakened weakening) (violations map[uint64]vio
 
 // Promise: no fault loses an acknowledged command or its blob, or makes a read stale.
 func TestRandomFaultSchedules(t *testing.T) {
-	for _, voterCount := range []int{3, 5} {
+	for _, voterCount := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
 			violations, acknowledgedCount := runSchedules(voterCount, weakening(*disabledStep))
 			lossCount := 0
