@@ -14,7 +14,9 @@ import (
 const (
 	// barrierTimeout outlasts one leader election.
 	barrierTimeout = 2 * time.Second
-	commitTimeout  = 30 * time.Second
+	// disconnectedBarrierTimeout sends clients on to another replica quickly once a probe has timed out.
+	disconnectedBarrierTimeout = 300 * time.Millisecond
+	commitTimeout              = 30 * time.Second
 	// commitBytesPerSecond is the slowest replication that the commit timeout allows for.
 	commitBytesPerSecond = 1 << 20
 	// stagedCommitTimeout allows for a checkpoint of any supported size.
@@ -23,7 +25,14 @@ const (
 
 // waitForBarrier returns once the local state includes every command that was committed before the call.
 func (c *coordinator) waitForBarrier(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	if !c.isConnected.Load() {
+		return c.waitForReadIndex(ctx, disconnectedBarrierTimeout)
+	}
+	return c.waitForReadIndex(ctx, barrierTimeout)
+}
+
+func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := c.node.WaitForReadIndex(ctx); err != nil {
 		return fmt.Errorf("replica %d has no quorum or is catching up: %w", c.Node.ID, err)

@@ -86,7 +86,7 @@ func (c *coordinator) runTask(ctx context.Context, work task) {
 // probeQuorum maintains isConnected. It releases the waiting members of a replica that has lost its quorum, and starts
 // the tasks of a new leader: an election outlasts the probe interval, so a probe is pending when one ends.
 func (c *coordinator) probeQuorum(ctx context.Context) error {
-	err := c.waitForBarrier(ctx)
+	err := c.waitForReadIndex(ctx, barrierTimeout)
 	isConnected, isLeader := err == nil, c.node.IsLeader()
 	wasConnected, wasLeader := c.isConnected.Swap(isConnected), c.wasLeader.Swap(isLeader)
 	if isConnected != wasConnected || isLeader != wasLeader {
