@@ -18,6 +18,10 @@ published version. Every simulated schedule had 3 or 5 voters.
 | Hold reads on a leader that has applied nothing in its term | misses the reads that a learner forwards |
 | **A read also waits for an applied entry of the term that confirmed it** | chosen: 0 of 15; no cost with several voters, where the index implies it |
 
+Test: the random schedules now include one voter. That work found a second fault, which the reading had missed: with
+`StepDownOnRemoval`, a leader that removed itself could step down before its successor learned of the commit.
+`learnCommittedChange` passes that commit on.
+
 **2. A follower that could not apply entries flooded the log:** about 550 entries per second instead of 1, without end
 (real processes, busy machine, the follower's blob directory removed). `Submit` returns the leader's result before the
 local state machine has applied the command. The follower's round tick therefore stayed due, and was proposed again at
