@@ -70,6 +70,9 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 		if err := errors.Join(options.Validate(), extent.Validate()); err != nil {
 			return withExitCode(exitUsage, err)
 		}
+		if extent.HasFaults && options.CoordinatorCount < 3 {
+			return withExitCode(exitUsage, fmt.Errorf("--coordinators is %d, but --faults needs at least 3", options.CoordinatorCount))
+		}
 		if options.Directory, err = os.MkdirTemp(options.Directory, "sparsemerge-bench-"); err != nil {
 			return fmt.Errorf("create a directory in --work-directory: %w", err)
 		}

@@ -70,7 +70,7 @@ func (d *loopDisk) discardUnsyncedWrites() error {
 }
 
 // fill takes all free space, and all that is freed later, until the returned function is called.
-func (d *loopDisk) fill() (release func() error, err error) {
+func (d *loopDisk) fill() (func() error, error) {
 	filler, err := os.Create(filepath.Join(d.mountPath, fillerName))
 	if err != nil {
 		return nil, err

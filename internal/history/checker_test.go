@@ -23,7 +23,7 @@ const (
 	testDeadline       = 10 * time.Second
 )
 
-var testPlan = recipe.Plan{Step: 0.5, NormBound: 1, EntryBound: 0.5, Gain: 2, Anneal: 0.5, Decay: 0.9, EntryLimit: 10, ByteLimit: 4096}
+var testPlan = recipe.Plan{Step: 0.1, NormBound: 1, EntryBound: 0.1, Gain: 2, Anneal: 0.5, Decay: 0.9, EntryLimit: 10, ByteLimit: 4096}
 
 type testUpdate struct {
 	*Submission
@@ -71,7 +71,7 @@ func (h *testHistory) readView(remaining time.Duration) {
 }
 
 func (h *testHistory) sendLevel(member uint32, level int32, expectedRefusals ...protocol.Code) testUpdate {
-	entries := codec.Entries{Indices: []uint32{0, 100 * member, testParameterCount - 1}, Levels: []int32{1, level, -2}}
+	entries := codec.Entries{Indices: []uint32{0, 100, testParameterCount - 1}, Levels: []int32{1, level, -2}}
 	payload, err := codec.EncodeUpdate(h.config.Partitioning, entries)
 	require.NoError(h.t, err)
 	header := protocol.UpdateHeader{
@@ -164,6 +164,16 @@ func TestCheckerAcceptsCorrectHistory(t *testing.T) {
 		protocol.AuditRecord{Event: protocol.EventPublished, Round: 2},
 		protocol.AuditRecord{Event: protocol.EventPublished, Round: 3},
 	)
+	violations, _ := h.GetViolations()
+	require.Empty(t, violations)
+}
+
+// In float64, 3*0.1 - 0.1 - 2*0.1 is not 0, and the tolerance of a zero weight leaves no room for that error.
+func TestCheckerAcceptsLevelsThatCancelAtZeroWeight(t *testing.T) {
+	h := newTestHistory(t)
+	clear(h.version.Values)
+	require.NoError(t, h.CheckVersion(h.version))
+	h.publish(h.sendLevel(1, 3), h.sendLevel(2, -1), h.sendLevel(3, -2))
 	violations, _ := h.GetViolations()
 	require.Empty(t, violations)
 }
@@ -324,7 +334,7 @@ func TestLedgerDetectsLostAndDuplicatedMass(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ledger := NewLedger(2)
 			ledger.AddDelta(testPlan, []float32{1, -2})
-			ledger.SubtractUpdate(testPlan, 10, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
+			ledger.SubtractUpdate(testPlan, 2, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
 			ledger.AddDelta(testPlan, []float32{0.5, 0.5})
 			require.Equal(t, test.isConserved, ledger.CompareResidual(test.residual) == nil)
 		})

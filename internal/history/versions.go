@@ -111,7 +111,8 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 	return updates
 }
 
-// accumulateBatch adds weight * update of each element of batch to c.sums.
+// accumulateBatch adds the levels of batch to c.sums, which is exact. An entry of an update is level * step / weight, so
+// the weighted sum is c.sums times the step.
 func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) {
 	manifest, decoded := version.Manifest, make([]codec.Entries, len(batch))
 	var group sync.WaitGroup
@@ -127,8 +128,7 @@ func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) {
 		for _, entries := range decoded {
 			position, _ := slices.BinarySearch(entries.Indices, uint32(start))
 			for ; position < len(entries.Indices) && int(entries.Indices[position]) < end; position++ {
-				// An entry of the update is level * step / weight, so the weight cancels.
-				c.sums[entries.Indices[position]] += float64(entries.Levels[position]) * manifest.Plan.Step
+				c.sums[entries.Indices[position]] += float64(entries.Levels[position])
 			}
 		}
 	})
@@ -183,7 +183,7 @@ func (c *Checker) checkScale(manifest protocol.Manifest) {
 	}
 	savedWeight, maximum := float64(manifest.GetSavedWeight()), 1.0
 	if bound := manifest.Plan.DeltaBound; bound > 0 {
-		maximum = min(1, bound*savedWeight/math.Sqrt(squaredNorm))
+		maximum = min(1, bound*savedWeight/(manifest.Plan.Step*math.Sqrt(squaredNorm)))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -207,7 +207,7 @@ func (c *Checker) compareValues(manifest protocol.Manifest, values []float32) {
 	for _, update := range manifest.Updates {
 		totalWeight += float64(update.Weight)
 	}
-	factor := manifest.Scale / max(totalWeight, 1)
+	factor := manifest.Scale * manifest.Plan.Step / max(totalWeight, 1)
 	var once sync.Once
 	runOnRanges(len(values), func(start, end int) {
 		for index := start; index < end; index++ {
