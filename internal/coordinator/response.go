@@ -14,6 +14,8 @@ const (
 	minimumBytesPerSecond = 16 << 10
 	// writeTimeout drops a client that accepts none of the response for this long.
 	writeTimeout = time.Minute
+	// readHeartbeatPeriod ends the heartbeats of a GET request, so that a hung disk does not hold its client for ever.
+	readHeartbeatPeriod = viewTimeout + 10*time.Second
 )
 
 // response is an http.ResponseWriter that bounds slow clients and, on request, sends heartbeats until the handler
@@ -24,6 +26,8 @@ type response struct {
 
 	mutex     sync.Mutex
 	heartbeat *time.Timer // nil once stopped
+	// heartbeatEnd is zero if the heartbeats continue until the response.
+	heartbeatEnd time.Time
 }
 
 func newResponse(writer http.ResponseWriter, request *http.Request) *response {
@@ -37,6 +41,9 @@ func newResponse(writer http.ResponseWriter, request *http.Request) *response {
 	if request.Header.Get(protocol.HeaderHeartbeat) != "" && request.Header.Get("Expect") == "" {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		if request.Method == http.MethodGet {
+			r.heartbeatEnd = time.Now().Add(readHeartbeatPeriod)
+		}
 		r.heartbeat = time.AfterFunc(protocol.HeartbeatInterval, r.sendHeartbeat)
 	}
 	return r
@@ -45,7 +52,7 @@ func newResponse(writer http.ResponseWriter, request *http.Request) *response {
 func (r *response) sendHeartbeat() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.heartbeat != nil {
+	if r.heartbeat != nil && (r.heartbeatEnd.IsZero() || time.Now().Before(r.heartbeatEnd)) {
 		r.extendWriteDeadline()
 		r.writer.WriteHeader(http.StatusProcessing)
 		r.heartbeat.Reset(protocol.HeartbeatInterval)
