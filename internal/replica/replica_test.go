@@ -181,8 +181,9 @@ func TestCorruptBlobIsRepairedFromPeer(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
 	names := cluster.submitBlobs(1, 2)
-	cluster.requireReplicated(2, names)
-	cluster.requireReplicated(3, names)
+	for id := range cluster.replicas {
+		cluster.requireReplicated(id, names) // Submit can return before the origin's own copy is durable
+	}
 	for _, id := range []uint64{1, 2} {
 		directory := filepath.Join(cluster.replicas[id].config.DataDirectory, "blobs")
 		require.NoError(t, os.WriteFile(filepath.Join(directory, names[0].String()[:1], names[0].String()), make([]byte, 1000), 0o600))
