@@ -64,3 +64,13 @@ election. `TestRemainingTimeDoesNotRiseAfterLossOfMajority` keeps the survivors 
 ever. The simulated link blocked every write, including the alert that TLS sends when a client abandons a request, whereas a
 real socket buffers it. The link now has a send buffer. The stall detector had not fired because the other members kept
 rounds going; it now also watches the oldest unanswered upload.
+
+**In the checker: a false violation** with 10,000 members: "0 at index 32993133, expected -9.28e-20". The reference added
+`level * step` per update, which leaves a rounding error where the levels cancel, and a weight of exactly 0 has no tolerance
+for it. It now adds the integer levels, which is exact, and multiplies once. The tolerance did not change.
+
+**Not explained: no progress on a starved machine.** With four tests at once on two cores that were shared with a load average
+of 150, `TestLeaderDiesAfterCommitBeforeReply` committed fewer than 60 updates in two minutes. While replies are dropped, 400
+members start a new TLS handshake after each timeout, and the logs show that the replicas' own streams timed out meanwhile.
+The probable cause is that handshakes and Raft compete for the same cores without priority. The tests with 400 members now run
+one at a time, with the same workload and limits; the product is unchanged.

@@ -55,7 +55,9 @@ type fixture struct {
 
 func startFixture(t *testing.T, options bench.Options) fixture {
 	t.Helper()
-	t.Parallel()
+	if options.MemberCount < fullMemberCount { // A full roster keeps two cores busy by itself.
+		t.Parallel()
+	}
 	options.Directory, options.Binary = t.TempDir(), clustertest.GetBinary(t)
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
