@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sparsemerge/internal/wait"
 )
 
 const heartbeatTimeout = 5 * time.Second
@@ -66,7 +68,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 		}
 		select {
 		case <-ticker.C:
-		case <-*s.heartbeatSignal.Load():
+		case <-s.heartbeatSignal.Subscribe():
 		case <-ctx.Done():
 			return
 		}
@@ -92,12 +94,7 @@ func (s *Server) sendHeartbeat(ctx context.Context, address string, message []by
 
 // sendBusyHeartbeats makes every sender send a heartbeat each busyHeartbeatInterval until ctx ends.
 func (s *Server) sendBusyHeartbeats(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(busyHeartbeatInterval):
-			close(*s.heartbeatSignal.Swap(new(make(chan struct{}))))
-		case <-ctx.Done():
-			return
-		}
+	for wait.Sleep(ctx, busyHeartbeatInterval) {
+		s.heartbeatSignal.Notify()
 	}
 }

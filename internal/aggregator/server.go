@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 
 	"sparsemerge/internal/codec"
+	"sparsemerge/internal/wait"
 )
 
 // ServerConfig configures one aggregator process.
@@ -28,8 +28,8 @@ type ServerConfig struct {
 // Server merges the shards that coordinators send to it.
 type Server struct {
 	config ServerConfig
-	// heartbeatSignal is closed and replaced to request a heartbeat at once.
-	heartbeatSignal atomic.Pointer[chan struct{}]
+	// heartbeatSignal requests a heartbeat at once.
+	heartbeatSignal wait.Broadcaster
 
 	mutex sync.Mutex
 	// sessions holds the idle sessions, least recently used first. A request takes its session out.
@@ -43,9 +43,7 @@ type serverSession struct {
 
 // NewServer returns a server. The caller serves Handler and calls Run.
 func NewServer(config ServerConfig) *Server {
-	server := &Server{config: config}
-	server.heartbeatSignal.Store(new(make(chan struct{})))
-	return server
+	return &Server{config: config}
 }
 
 // Handler serves UpdatesPath and SumsPath. The caller admits only coordinators.

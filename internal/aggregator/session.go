@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/digest"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -65,9 +66,7 @@ func (s *session) prefetchUpdates(ctx context.Context, updates []digest.Digest, 
 				reportError(err)
 				delay = prefetchRetryDelay
 			}
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, delay) {
 				return
 			}
 			s.prefetching.Store(false)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -128,9 +129,7 @@ func (c *Client) retry(ctx context.Context, attempt func(address string, stallTi
 		if attemptCount > fastAttemptCount {
 			interval = slowRetryInterval
 		}
-		select {
-		case <-time.After(interval/2 + rand.N(interval)):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval/2+rand.N(interval)) {
 			if lastError == nil {
 				return fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}

@@ -9,6 +9,7 @@ import (
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/protocol"
 	"sparsemerge/internal/round"
+	"sparsemerge/internal/wait"
 )
 
 // machine adapts round.State to replica.StateMachine, and shares it with concurrent readers.
@@ -16,15 +17,15 @@ type machine struct {
 	mutex sync.RWMutex
 	state *round.State
 	clock roundClock
-	// progress is closed and replaced when any member's view may have changed.
-	progress    chan struct{}
+	// progress notifies when any member's view may have changed.
+	progress    wait.Broadcaster
 	progressTag string
 	// admissions signals that an update was saved or a member enrolled.
 	admissions chan struct{}
 }
 
 func newMachine() *machine {
-	return &machine{state: round.NewState(), progress: make(chan struct{}), admissions: make(chan struct{}, 1)}
+	return &machine{state: round.NewState(), admissions: make(chan struct{}, 1)}
 }
 
 // Apply implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
@@ -75,8 +76,8 @@ func (m *machine) Restore(content []byte) error {
 func (m *machine) observeChange(membersChanged bool) {
 	m.clock.observe(m.state.GetLastRun(), time.Now())
 	if tag := m.state.GetProgressTag(); membersChanged || tag != m.progressTag {
-		close(m.progress)
-		m.progress, m.progressTag = make(chan struct{}), tag
+		m.progressTag = tag
+		m.progress.Notify()
 	}
 }
 
@@ -90,7 +91,7 @@ func (m *machine) wakeWatchers() {
 func (m *machine) watchProgress() <-chan struct{} {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.progress
+	return m.progress.Subscribe()
 }
 
 // read passes the state to visit, which must not block, change it or keep references to its mutable parts.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/round"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -20,8 +21,8 @@ const (
 type quorumGate struct {
 	mutex         sync.Mutex
 	inFlightCount int
-	// released is closed and replaced when an update leaves the gate.
-	released chan struct{}
+	// released notifies when an update leaves the gate.
+	released wait.Broadcaster
 }
 
 // tryEnter takes a position if fewer than limit are taken, and otherwise returns a channel to wait on.
@@ -32,20 +33,14 @@ func (g *quorumGate) tryEnter(limit int) <-chan struct{} {
 		g.inFlightCount++
 		return nil
 	}
-	if g.released == nil {
-		g.released = make(chan struct{})
-	}
-	return g.released
+	return g.released.Subscribe()
 }
 
 func (g *quorumGate) leave() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.inFlightCount--
-	if g.released != nil {
-		close(g.released)
-		g.released = nil
-	}
+	g.released.Notify()
 }
 
 // enterGate returns once the update may be replicated or its round has closed.

@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/blob"
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/replica/consensus"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -129,12 +130,7 @@ func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) err
 }
 
 func (n *Node) runCollector(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(collectionInterval):
-		}
+	for wait.Sleep(ctx, collectionInterval) {
 		gracePeriod := collectionGracePeriod
 		if status := n.status.Load(); status.Recovering && status.DiskError == "" {
 			gracePeriod = recoveryGracePeriod

@@ -7,11 +7,11 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"sparsemerge/internal/blob"
 	"sparsemerge/internal/digest"
 	"sparsemerge/internal/replica/consensus"
+	"sparsemerge/internal/wait"
 )
 
 // Blob is content that a command refers to.
@@ -105,10 +105,8 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 		if err := n.postEvent(ctx, n.core.TransferLeadership); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, consensus.TickInterval/5) {
 			return fmt.Errorf("transfer the leadership: %w", ctx.Err())
-		case <-time.After(consensus.TickInterval / 5):
 		}
 	}
 	return nil

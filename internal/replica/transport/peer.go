@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/replica/consensus"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -71,7 +72,7 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 
 // runMonitor counts intervals instead of reading the clock, so that a pause of this process does not count.
 func (t *Transport) runMonitor(target *peer) {
-	for sleepUntilCanceled(target.lifetime, monitorInterval) {
+	for wait.Sleep(target.lifetime, monitorInterval) {
 		target.mutex.Lock()
 		target.silentIntervalCount++
 		silentIntervalCount := target.silentIntervalCount
@@ -117,14 +118,4 @@ func (p *peer) getSession() context.Context {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.session
-}
-
-// sleepUntilCanceled sleeps for duration and reports whether ctx is still live.
-func sleepUntilCanceled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

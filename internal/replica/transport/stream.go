@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/replica/consensus"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -123,7 +124,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 			t.markUnreachable(source, err)
 			t.config.Receiver.ReportDisconnect(source.id)
 		}
-		if !sleepUntilCanceled(source.lifetime, reconnectInterval) {
+		if !wait.Sleep(source.lifetime, reconnectInterval) {
 			return
 		}
 	}
