@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/protocol"
 	"sparsemerge/internal/recipe"
 )
 
@@ -19,7 +20,7 @@ type Hold struct {
 // delays ever fewer rounds while a returning one is still noticed.
 func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.Duration) Hold {
 	getCycle := func(participant Participant) time.Duration {
-		return convertSeconds(min(float64(participant.Statistics.CycleSeconds), r.Settings.DeadlineSeconds))
+		return protocol.ConvertSeconds(min(float64(participant.Statistics.CycleSeconds), r.Settings.DeadlineSeconds))
 	}
 	var cycles []time.Duration
 	for member := range roster {
@@ -59,7 +60,7 @@ func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.
 func (r *Run) getSlowestCycle(plan recipe.Plan) time.Duration {
 	const bytesPerMegabit = 125_000
 	transferSeconds := float64(r.Retained.Deltas[r.GetVersion()].Size+int64(plan.ByteLimit)) / bytesPerMegabit / r.Settings.SlowestLinkMbit
-	return convertSeconds(r.Settings.TrainingSeconds) + convertSeconds(transferSeconds)
+	return protocol.ConvertSeconds(r.Settings.TrainingSeconds) + protocol.ConvertSeconds(transferSeconds)
 }
 
 // IsHeld reports whether member should wait, until Hold.Until at the latest, before it uploads.

@@ -76,11 +76,7 @@ func (r *Run) GetState() protocol.RunState {
 
 // GetDeadline returns the longest duration of a round.
 func (r *Run) GetDeadline() time.Duration {
-	return convertSeconds(r.Settings.DeadlineSeconds)
-}
-
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
+	return protocol.ConvertSeconds(r.Settings.DeadlineSeconds)
 }
 
 func (r *Run) finish(log auditor) {
