@@ -116,30 +116,3 @@ func (m *machine) readRun(id protocol.RunID, visit func(run *round.Run) error) (
 	})
 	return err
 }
-
-// roundClock counts the monotonic time of the current round on every replica, so that a new leader continues it.
-// A replica applies a tick only after the leader measured it, so the clock never runs ahead and never shortens a round.
-type roundClock struct {
-	phase roundPhase
-	start time.Time
-}
-
-type roundPhase struct {
-	run      protocol.RunID
-	round    uint32
-	isClosed bool
-}
-
-func (c *roundClock) observe(run *round.Run, now time.Time) {
-	if run == nil || run.Round == nil {
-		return
-	}
-	phase := roundPhase{run: run.ID, round: run.Round.Descriptor.Round, isClosed: run.Round.Closed}
-	start := now
-	if !phase.isClosed {
-		start = now.Add(-run.Round.Elapsed)
-	}
-	if phase != c.phase || start.Before(c.start) {
-		c.phase, c.start = phase, start
-	}
-}

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"time"
+
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/round"
+)
+
+// roundClock counts the monotonic time of the current round on every replica, so that a new leader continues it.
+// A replica applies a tick only after the leader measured it, so the clock never runs ahead and never shortens a round.
+type roundClock struct {
+	phase roundPhase
+	start time.Time
+}
+
+type roundPhase struct {
+	run      protocol.RunID
+	round    uint32
+	isClosed bool
+}
+
+func (c *roundClock) observe(run *round.Run, now time.Time) {
+	if run == nil || run.Round == nil {
+		return
+	}
+	phase := roundPhase{run: run.ID, round: run.Round.Descriptor.Round, isClosed: run.Round.Closed}
+	start := now
+	if !phase.isClosed {
+		start = now.Add(-run.Round.Elapsed)
+	}
+	if phase != c.phase || start.Before(c.start) {
+		c.phase, c.start = phase, start
+	}
+}
