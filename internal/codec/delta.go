@@ -43,15 +43,6 @@ func EncodeDelta(p *Partitioning, sums []int32, tensorShapes ...[]int) ([]byte, 
 	return bytes.Join(slices.Insert(blocks, 0, appendHeader(nil, deltaFormatVersion, p)), nil), nil
 }
 
-// DecodeDelta returns the sums of delta in flat order.
-func DecodeDelta(p *Partitioning, delta []byte) ([]int32, error) {
-	sums := make([]int32, p.parameterCount)
-	if err := ReadDelta(p, bytes.NewReader(delta), func(start int, part []int32) { copy(sums[start:], part) }); err != nil {
-		return nil, err
-	}
-	return sums, nil
-}
-
 // ReadDelta reads delta to its end and decodes its blocks on all cores while later ones arrive. It
 // calls visit concurrently with disjoint parts that cover the sums, each with its first flat index;
 // visit must not retain a part. An error can follow calls of visit, and no call follows the return.

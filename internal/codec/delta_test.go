@@ -31,7 +31,7 @@ func requireDeltaRoundTrip(t require.TestingT, sums []int32, shapes ...[]int) {
 	p, expectedDelta := newPartitioning(t, len(sums)), encodeDelta(t, sums, shapes...)
 	require.LessOrEqual(t, int64(len(expectedDelta)), p.GetMaximumEncodedSize())
 	check := func() {
-		decoded, err := codec.DecodeDelta(p, expectedDelta)
+		decoded, err := codectest.DecodeDelta(p, expectedDelta)
 		require.NoError(t, err)
 		require.True(t, slices.Equal(sums, decoded), "sums differ")
 	}
@@ -151,14 +151,14 @@ func checkDecoder(t require.TestingT, decode func() ([]int32, error)) {
 func TestDamagedDeltasAreRefusedOrDecodedIdentically(t *testing.T) {
 	p := newPartitioning(t, fuzzParameterCount)
 	for _, delta := range listSeedDeltas(t) {
-		_, err := codec.DecodeDelta(p, append(slices.Clone(delta), 0))
+		_, err := codectest.DecodeDelta(p, append(slices.Clone(delta), 0))
 		require.ErrorContains(t, err, "bytes after its last block")
 		for position := range delta {
-			_, err := codec.DecodeDelta(p, delta[:position])
+			_, err := codectest.DecodeDelta(p, delta[:position])
 			require.ErrorIs(t, err, codec.ErrMalformed)
 			damaged := slices.Clone(delta)
 			damaged[position] ^= 1 << (position % 8)
-			checkDecoder(t, func() ([]int32, error) { return codec.DecodeDelta(p, damaged) })
+			checkDecoder(t, func() ([]int32, error) { return codectest.DecodeDelta(p, damaged) })
 		}
 	}
 }
@@ -169,7 +169,7 @@ func FuzzDelta(f *testing.F) {
 	}
 	p := newPartitioning(f, fuzzParameterCount)
 	f.Fuzz(func(t *testing.T, delta []byte) {
-		checkDecoder(t, func() ([]int32, error) { return codec.DecodeDelta(p, delta) })
+		checkDecoder(t, func() ([]int32, error) { return codectest.DecodeDelta(p, delta) })
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/codec"
+	"sparsemerge/internal/codec/codectest"
 	"sparsemerge/internal/digest"
 )
 
@@ -81,7 +82,7 @@ func TestPublishedVectors(t *testing.T) {
 		require.NoError(t, err)
 		delta, err := hex.DecodeString(vectors.Delta.Bytes)
 		require.NoError(t, err)
-		sums, err := codec.DecodeDelta(p, delta)
+		sums, err := codectest.DecodeDelta(p, delta)
 		require.NoError(t, err)
 		require.Equal(t, vectors.Delta.FirstSums, sums[:len(vectors.Delta.FirstSums)])
 		sumBytes, err := binary.Append(nil, binary.LittleEndian, sums)
