@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -71,11 +70,11 @@ func (r *record) verifyFile(name digest.Digest, file *os.File) error {
 	if time.Since(r.verifiedAt) < verificationLifetime && info.ModTime().Equal(r.modifiedAt) && info.Size() == r.size {
 		return nil
 	}
-	hash := sha256.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(file, 0, info.Size())); err != nil {
+	actual, _, err := digest.ComputeStream(io.NewSectionReader(file, 0, info.Size()))
+	if err != nil {
 		return err
 	}
-	if digest.Digest(hash.Sum(nil)) != name {
+	if actual != name {
 		return errDigestMismatch
 	}
 	r.verifiedAt, r.modifiedAt = time.Now(), info.ModTime()

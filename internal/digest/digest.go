@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io"
 )
 
 // Digest is a SHA-256 hash. Its text form is lowercase hexadecimal.
@@ -13,6 +14,13 @@ type Digest [sha256.Size]byte
 // Compute returns the digest of content.
 func Compute(content []byte) Digest {
 	return sha256.Sum256(content)
+}
+
+// ComputeStream reads reader to its end, and returns the digest and the size of its content.
+func ComputeStream(reader io.Reader) (Digest, int64, error) {
+	hash := sha256.New()
+	size, err := io.Copy(hash, reader)
+	return Digest(hash.Sum(nil)), size, err
 }
 
 // Parse decodes the text form of a digest.
