@@ -23,7 +23,7 @@ command that the preview equals the result and that a snapshot round trip change
 hardware could disagree about a step or a scale. The leader computes the plan, the scale and the screening verdicts and
 puts them in the entry. The state machine only sorts, adds and divides.
 
-**Choices where the design is silent.**
+**Choices at the edges of a round.**
 
 - A pause lets the open round finish. Freezing the clock and refusing uploads would waste the members' training and add
   a state to every path.
