@@ -25,6 +25,7 @@ from sparsemerge.tensor_files import read_tensor, write_tensor
 logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL_SECONDS = 1.0
+RUN_REPLACED_MESSAGE = "the operator has replaced the run with a new one; restart the trainer"
 
 
 class Round:
@@ -125,13 +126,13 @@ class Member:
         while True:
             if task.state == "train":
                 current_round = Round(task, self._client, time.monotonic())
-                layout.load_values(read_tensor(Path(task.start_path), values))
+                layout.load_values(self._read_task_tensor(task, task.start_path, values))
                 yield current_round
                 write_tensor(Path(task.result_path), layout.convert_to_delta(values))
                 self._submit_delta(task, current_round.step_count)
             # Evaluating after the hand-over overlaps it with the upload and with the wait for the quorum.
             if evaluate or task.state == "finished":
-                layout.load_values(read_tensor(Path(task.version_path), values))
+                layout.load_values(self._read_task_tensor(task, task.version_path, values))
             if evaluate:
                 base_loss = _evaluate_base_model(model, evaluate) if base_loss is None else base_loss
                 self._report_evaluation(task, float(evaluate()), base_loss)
@@ -140,7 +141,7 @@ class Member:
                 return
             task = self._wait_for_task(task)
             if task.run_id != run_id:
-                raise SparsemergeError("the operator has replaced the run with a new one; restart the trainer")
+                raise SparsemergeError(RUN_REPLACED_MESSAGE)
 
     def _wait_for_task(self, previous: Task | None) -> Task:
         while not (task := self._connection.repeat_request(lambda: self._client.get_task(previous))):
@@ -150,6 +151,14 @@ class Member:
                 *(status["run_state"] or "unknown", status["member_state"] or "unknown", status["last_error"]),
             )
         return task
+
+    def _read_task_tensor(self, task: Task, path: str, destination: torch.Tensor) -> torch.Tensor:
+        try:
+            return read_tensor(Path(path), destination)
+        except FileNotFoundError:
+            if self.get_status()["run_id"] != task.run_id:  # The agent deletes a run's files when it leaves the run.
+                raise SparsemergeError(RUN_REPLACED_MESSAGE) from None
+            raise
 
     def _submit_delta(self, task: Task, step_count: int) -> None:
         try:

@@ -1,6 +1,7 @@
 """The plain-loop API and the Trainer integration, against a real agent and a real cluster."""
 
 import shutil
+import time
 
 import pytest
 import torch
@@ -105,6 +106,24 @@ def test_preflight_names_each_mismatch(consortium, base_directory, tmp_path):
             model = get_peft_model(base_model, member.get_adapter_config())
             assert next(member.iterate_rounds(model, tokenizer)).number == 1
         assert member.get_status()["accepted_sequence"] == 0
+
+
+def test_run_that_is_replaced_during_a_round_names_the_restart(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory)
+    with sparsemerge.Member(member_directory) as member:
+        rounds = member.iterate_rounds(model, evaluate=lambda: compute_loss(model))
+        next(rounds)
+        old_files = list((member_directory / "tensors").glob("*-version-*"))
+        assert old_files
+        consortium.run_command("run", "stop")
+        consortium.create_run(consortium.directory / "initial")
+        deadline = time.monotonic() + 60
+        while any(path.exists() for path in old_files):
+            assert time.monotonic() < deadline, "the agent did not leave the old run"
+            time.sleep(0.05)
+        with pytest.raises(sparsemerge.SparsemergeError, match="replaced the run"):
+            next(rounds)
 
 
 def test_directory_admits_one_trainer_and_a_copy_has_its_own_agent(consortium, tmp_path):
