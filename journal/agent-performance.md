@@ -38,5 +38,7 @@ memory would save reading it, about 30 ms of a turnaround of many seconds, for 3
 quantization and encoding use one core (about 40 ms). Assembly could save under 0.1 s of a round, and was not written.
 
 **At 400M parameters** applying a version took 1.38 s on the idle machine (9.5 times) and the peak was 1.9 GB (9.1 times).
-The commit was timed only on an overloaded machine with tmpfs: 5.0 and 7.9 s against 0.33 and 0.42 s at 40M, which is 15 to 19
-times. Every step of it is linear, and the cause of the excess was not found; first-touch page faults of the virtual machine are a guess.
+On ext4 the whole benchmark did not finish within its 110 s timeout, so the commit was timed on tmpfs. On the idle machine (one run)
+it took 10.0 s against 0.93 s at 40M, 10.8 times; a task took 1.70 s against 0.16 s. On an overloaded machine the commit's ratio was
+15 and 19. Every step is linear. Why tmpfs was five times slower than ext4 at 40M was not found; the first touch of a fresh
+virtual machine's memory, in 4 kB pages, is a guess.
