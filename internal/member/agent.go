@@ -21,6 +21,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/durable"
+	"sparsemerge/internal/wait"
 )
 
 const collectionDelay = time.Second
@@ -58,7 +59,7 @@ type agent struct {
 	view atomic.Pointer[timedView]
 	// verifiedVersion is the held version once this process has verified its file.
 	verifiedVersion atomic.Pointer[heldVersion]
-	changes         broadcaster
+	changes         wait.Broadcaster
 
 	bytesSent, bytesReceived         atomic.Int64
 	downloadDuration, uploadDuration atomic.Int64 // of the latest transfers, as time.Duration
@@ -186,7 +187,7 @@ func (a *agent) commit(step string, next state, records ...LedgerRecord) error {
 			removeFile(filepath.Join(a.tensorDirectory, name))
 		}
 	}
-	a.changes.notify()
+	a.changes.Notify()
 	a.collectionTimer.Reset(collectionDelay)
 	return nil
 }
@@ -209,29 +210,4 @@ func (a *agent) reportError(err error) {
 	message := explainError(err).Error()
 	a.lastError.Store(&message)
 	a.warningLimiter.Do(func() { a.logger.Warn("retrying after a failure", "error", message) })
-}
-
-// broadcaster wakes every goroutine that subscribed before a change.
-type broadcaster struct {
-	mutex   sync.Mutex
-	channel chan struct{}
-}
-
-// subscribe returns a channel that the next notify closes. Call it before reading what may change.
-func (b *broadcaster) subscribe() <-chan struct{} {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.channel == nil {
-		b.channel = make(chan struct{})
-	}
-	return b.channel
-}
-
-func (b *broadcaster) notify() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.channel != nil {
-		close(b.channel)
-		b.channel = nil
-	}
 }

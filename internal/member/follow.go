@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/durable"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ type timedView struct {
 
 // getRemainder returns what is left of one of the view's durations.
 func (v *timedView) getRemainder(seconds float64) time.Duration {
-	return max(0, time.Duration(seconds*float64(time.Second))-time.Since(v.arrival))
+	return max(0, protocol.ConvertSeconds(seconds)-time.Since(v.arrival))
 }
 
 // watchView keeps a.view current until ctx ends or the member is revoked.
@@ -46,10 +47,7 @@ func (a *agent) watchView(ctx context.Context) {
 		}
 		a.reportError(err)
 		tag = ""
-		select {
-		case <-time.After(viewRetryInterval):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, viewRetryInterval)
 	}
 }
 
@@ -58,7 +56,7 @@ func (a *agent) publishView(view client.View) error {
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
-	a.changes.notify()
+	a.changes.Notify()
 	if len(view.Coordinators) == 0 || slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
 		return nil
 	}
@@ -75,7 +73,7 @@ func (a *agent) publishView(view client.View) error {
 func (a *agent) followCluster(ctx context.Context) {
 	retryInterval := initialRetryInterval
 	for {
-		changed := a.changes.subscribe()
+		changed := a.changes.Subscribe()
 		var wakeUp <-chan time.Time
 		if view := a.view.Load(); view != nil {
 			hold := view.getRemainder(view.Member.HoldSeconds)

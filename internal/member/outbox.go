@@ -51,7 +51,7 @@ func (a *agent) cancelAfterPublication(ctx context.Context, cancel context.Cance
 	defer cancel()
 	var timeout <-chan time.Time
 	for {
-		changed := a.changes.subscribe()
+		changed := a.changes.Subscribe()
 		if view := a.view.Load(); timeout == nil && (view.Run != run || view.Version >= round) {
 			if view.Run != run || view.Member.LastSavedRound != round {
 				return

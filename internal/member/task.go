@@ -48,7 +48,7 @@ func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
 // waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
 func (a *agent) waitForTask(ctx context.Context, previousID string) (*Task, error) {
 	for {
-		changed := a.changes.subscribe()
+		changed := a.changes.Subscribe()
 		if task, err := a.issueTask(previousID); task != nil || err != nil {
 			return task, err
 		}

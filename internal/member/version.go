@@ -84,7 +84,7 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.Source, vie
 
 func (a *agent) setVerifiedVersion(held *heldVersion) {
 	a.verifiedVersion.Store(held)
-	a.changes.notify()
+	a.changes.Notify()
 }
 
 // loadHeldVersion reads the held version's file, and hashes it unless this process has already verified it.
