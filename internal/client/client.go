@@ -112,7 +112,7 @@ func (c *Client) retry(ctx context.Context, attempt func(address string, stallTi
 	for attemptCount := 1; ; attemptCount++ {
 		address := c.getAddress()
 		err := attempt(address, stallTimeout)
-		if code := protocol.GetCode(err); err == nil || (code != "" && !code.IsRetryable()) {
+		if protocol.IsConclusive(err) {
 			return err
 		}
 		if ctx.Err() == nil {

@@ -117,14 +117,19 @@ func MakeDirectory(path string) error {
 
 // SyncDirectory makes the creations, renames and deletions in the directory at path durable.
 func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
+	if err := SyncFile(path); err != nil {
 		return fmt.Errorf("sync directory %q: %w", path, err)
 	}
 	return nil
+}
+
+// SyncFile makes the content of the file at path durable, whichever process wrote it.
+func SyncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // LockDirectory takes the exclusive lock of the existing directory at path, or returns ErrLocked.

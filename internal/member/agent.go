@@ -139,7 +139,7 @@ func (a *agent) open() (err error) {
 		return fmt.Errorf("%w; if the file is damaged, move it away, and the agent declares the residual lost and continues", err)
 	}
 	// A process that was killed inside a commit leaves a state that is readable but not yet durable.
-	if err := syncFile(filepath.Join(a.directory, databaseFileName)); err != nil {
+	if err := durable.SyncFile(filepath.Join(a.directory, databaseFileName)); err != nil {
 		return err
 	}
 	a.state.Store(current)
@@ -152,14 +152,6 @@ func (a *agent) open() (err error) {
 		}
 	}
 	return err
-}
-
-func syncFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // commit makes next the durable state, then deletes the files that only the previous state refers to.

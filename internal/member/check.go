@@ -61,10 +61,10 @@ func Check(ctx context.Context, directory string) []Finding {
 		})
 	}
 	group.Wait()
-	answerIndex := slices.IndexFunc(failures, isAnswer)
+	answerIndex := slices.IndexFunc(failures, protocol.IsConclusive)
 	for index, address := range loaded.Coordinators {
 		finding := Finding{Check: "coordinator " + address, Severity: SeverityOK, Detail: "reachable, with a certificate of the pinned cluster"}
-		if err := failures[index]; !isAnswer(err) {
+		if err := failures[index]; !protocol.IsConclusive(err) {
 			finding.Severity, finding.Detail, finding.Fix = SeverityWarning, err.Error(), suggestFix(err)
 			if answerIndex < 0 {
 				finding.Severity = SeverityFailure
@@ -88,12 +88,6 @@ func Check(ctx context.Context, directory string) []Finding {
 		findings = append(findings, finding)
 	}
 	return append(findings, checkState(directory, view), checkDisk(directory, parameterCount))
-}
-
-// isAnswer reports whether a coordinator completed a request, if only with a conclusive refusal.
-func isAnswer(err error) bool {
-	code := protocol.GetCode(err)
-	return err == nil || (code != "" && !code.IsRetryable())
 }
 
 func checkMembership(view client.View, err error) Finding {
@@ -162,10 +156,4 @@ func checkDisk(directory string, parameterCount int) Finding {
 		finding.Fix = fmt.Sprintf("free %d MB, or stop the agent and move %s to a larger disk", (requiredBytes-freeBytes)/1e6+1, directory)
 	}
 	return finding
-}
-
-func isSameFile(firstPath, secondPath string) bool {
-	first, firstError := os.Stat(firstPath)
-	second, secondError := os.Stat(secondPath)
-	return firstError == nil && secondError == nil && os.SameFile(first, second)
 }

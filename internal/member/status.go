@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -130,4 +131,10 @@ func (c *countedConnection) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
 	c.sent.Add(int64(count))
 	return count, err
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstError := os.Stat(firstPath)
+	second, secondError := os.Stat(secondPath)
+	return firstError == nil && secondError == nil && os.SameFile(first, second)
 }

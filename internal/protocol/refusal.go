@@ -51,6 +51,12 @@ func GetCode(err error) Code {
 	return ""
 }
 
+// IsConclusive reports whether err is nil or a refusal that no retry and no other replica changes.
+func IsConclusive(err error) bool {
+	code := GetCode(err)
+	return err == nil || (code != "" && !code.IsRetryable())
+}
+
 func (r *Refusal) Error() string {
 	return fmt.Sprintf("%s (%s)", r.Message, r.Code)
 }
