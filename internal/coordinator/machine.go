@@ -52,8 +52,8 @@ func (m *machine) Apply(content []byte) []byte {
 	return encoded
 }
 
-// Snapshot implements replica.StateMachine.
-func (m *machine) Snapshot() ([]byte, []digest.Digest, error) {
+// TakeSnapshot implements replica.StateMachine.
+func (m *machine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	content, err := m.state.Encode()

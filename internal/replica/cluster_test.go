@@ -43,7 +43,7 @@ func (m *listMachine) Apply(command []byte) []byte {
 	return command
 }
 
-func (m *listMachine) Snapshot() ([]byte, []digest.Digest, error) {
+func (m *listMachine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	names := m.listNames()
 	data, err := json.Marshal(names)
 	return data, names[max(0, len(names)-m.retainedCount):], err

@@ -59,8 +59,8 @@ func (s *scenario) getSeconds(name string) time.Duration {
 	return time.Duration(s.getNumber(name, 0)) * time.Second
 }
 
-// forEachMember applies the command of each listed member, one output line each.
-func (s *scenario) forEachMember(build func(member uint32) round.Command) string {
+// applyForEachMember applies the command of each listed member, one output line each.
+func (s *scenario) applyForEachMember(build func(member uint32) round.Command) string {
 	var members []int
 	s.step.ScanArgs(s.t, "members", &members)
 	var lines []string
@@ -174,7 +174,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 	case "open":
 		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number}})
 	case "save":
-		return s.forEachMember(func(member uint32) round.Command {
+		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{Save: &round.Save{
 				Run: run.ID, Round: number, Member: member, Weight: s.getNumber("weight", 100),
 				PreviousRound: s.getNumber("previous", run.Participants[member].LastSavedRound),
@@ -195,21 +195,21 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 		return s.applyCommand(round.Command{AddCheckpoint: &round.AddCheckpoint{Run: run.ID, Version: run.GetVersion(), Checkpoint: reference}})
 	case "evaluate":
 		evaluation := protocol.Evaluation{Version: s.getNumber("version", run.GetVersion()), Loss: s.getFloat("loss", 0), BaseLoss: s.getFloat("base-loss", 4)}
-		return s.forEachMember(func(member uint32) round.Command {
+		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{Evaluate: &round.Evaluate{Run: run.ID, Member: member, Evaluation: evaluation}}
 		})
 	case "screen":
 		suspensions := []screening.Suspension{{Member: s.getNumber("suspend", 0), Reason: "opposes the others"}}
 		return s.applyCommand(round.Command{Screen: &round.Screen{Run: run.ID, Revision: uint64(s.getNumber("revision", 0)), Suspensions: suspensions}})
 	case "log-refusal":
-		return s.forEachMember(func(member uint32) round.Command {
+		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{LogRefusal: &round.LogRefusal{Run: run.ID, Round: number, Member: member, Refusal: protocol.Refusal{Code: protocol.CodeNormBound}}}
 		})
 	case "count-refusals":
 		counts := map[protocol.Code]uint64{protocol.CodeNormBound: uint64(s.getNumber("count", 0))}
 		return s.applyCommand(round.Command{CountRefusals: &round.CountRefusals{Counts: counts}})
 	case "log-state-loss":
-		return s.forEachMember(func(member uint32) round.Command {
+		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{LogStateLoss: &round.LogStateLoss{Run: run.ID, Member: member, Loss: protocol.StateLoss{ClusterSavedRound: 1}}}
 		})
 	case "archive-audit":

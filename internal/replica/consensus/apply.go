@@ -12,8 +12,8 @@ import (
 type StateMachine interface {
 	// Apply executes a committed command. It must be deterministic.
 	Apply(command []byte) (result []byte)
-	// Snapshot returns the state and every blob that it refers to.
-	Snapshot() (data []byte, blobs []digest.Digest, err error)
+	// TakeSnapshot returns the state and every blob that it refers to.
+	TakeSnapshot() (data []byte, blobs []digest.Digest, err error)
 	// Restore replaces the state by that of a snapshot.
 	Restore(data []byte) error
 }
@@ -35,7 +35,7 @@ type Task struct {
 func (t *Task) Run(machine StateMachine) (err error) {
 	switch {
 	case t.snapshot:
-		if t.state, t.blobs, err = machine.Snapshot(); err != nil {
+		if t.state, t.blobs, err = machine.TakeSnapshot(); err != nil {
 			return fmt.Errorf("take a snapshot: %w", err)
 		}
 	case t.restore != nil && t.restore.Index > bootstrapIndex:

@@ -173,14 +173,14 @@ func (c *Core) Receive(message Message) {
 	case message.Proposal != nil:
 		c.holdProposal(message.Proposal)
 	case message.Result != nil:
-		c.completeRequest(message.Result.toResult())
+		c.completeRequest(message.Result.convertToResult())
 	case message.Raft != nil && c.node != nil:
 		c.receiveRaft(message.Raft)
 	}
 }
 
 func (c *Core) receiveRaft(message *raftpb.Message) {
-	if c.recovery != nil && c.recovery.forbids(message) {
+	if c.recovery != nil && c.recovery.isForbidden(message) {
 		return
 	}
 	c.observeElectionMessage(message)

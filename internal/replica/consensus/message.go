@@ -61,7 +61,7 @@ type RemoteResult struct {
 	Invalid bool
 }
 
-func (r *RemoteResult) toResult() Result {
+func (r *RemoteResult) convertToResult() Result {
 	switch {
 	case r.Invalid:
 		return Result{RequestID: r.RequestID, Err: fmt.Errorf("%w: %s", ErrInvalidReplacement, r.Failure)}

@@ -131,7 +131,7 @@ func (c *Core) rejectHeldProposals(cause string, isSelected func(*heldProposal) 
 func (c *Core) replyToOrigin(proposal *Proposal, result RemoteResult) {
 	result.RequestID = proposal.RequestID
 	if proposal.Origin == c.config.ID {
-		c.completeRequest(result.toResult())
+		c.completeRequest(result.convertToResult())
 	} else {
 		c.send(proposal.Origin, Message{Result: &result})
 	}

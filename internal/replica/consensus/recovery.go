@@ -68,8 +68,8 @@ type survey struct {
 	floor floor
 }
 
-// forbids reports whether message could elect a leader that lacks an entry which this replica once acknowledged.
-func (r *recoveryState) forbids(message *raftpb.Message) bool {
+// isForbidden reports whether message could elect a leader that lacks an entry which this replica once acknowledged.
+func (r *recoveryState) isForbidden(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return Position{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBehind(r.floor.position)

@@ -67,7 +67,7 @@ func (s *schedule) injectFault() {
 	}
 	faults := []func(*simulatedReplica, time.Duration){
 		s.killProcess, s.killProcess, s.cutPower, s.damageDisk, s.damageDisk, s.isolateReplica, s.blockLink, s.delayLink,
-		s.slowDisk, s.fillDisk, s.replaceVoter, s.damageDiskOfMajority, (*simulatedReplica).pause,
+		s.slowDownDisk, s.fillDisk, s.replaceVoter, s.damageDiskOfMajority, (*simulatedReplica).pause,
 	}
 	faults[s.random.IntN(len(faults))](target, duration)
 }
@@ -146,7 +146,7 @@ func (s *schedule) delayLink(target *simulatedReplica, duration time.Duration) {
 	s.scheduleEvent(duration, func() { delete(s.linkDelays, route) })
 }
 
-func (s *schedule) slowDisk(target *simulatedReplica, duration time.Duration) {
+func (s *schedule) slowDownDisk(target *simulatedReplica, duration time.Duration) {
 	target.diskLatency = s.drawDuration(time.Second)
 	s.scheduleEvent(duration, func() { target.diskLatency = 4 * time.Millisecond })
 }

@@ -38,7 +38,7 @@ func (m *historyMachine) Apply(command []byte) []byte {
 	return encodeNumber(uint64(position))
 }
 
-func (m *historyMachine) Snapshot() (data []byte, blobs []digest.Digest, err error) {
+func (m *historyMachine) TakeSnapshot() (data []byte, blobs []digest.Digest, err error) {
 	for _, command := range m.commands[max(0, len(m.commands)-retainedBlobCount):] {
 		blobs = append(blobs, getCommandBlob(command))
 	}
