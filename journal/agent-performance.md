@@ -7,7 +7,7 @@ version, and 600 MB. A simulation also runs 400 agents on one machine.
 0.8 s, so only one fits. The version is verified against its manifest, the start is derived, and an unacknowledged delta is
 trained again; only the residual is fsynced ([agent-state.md](agent-state.md)). Selection needs one pass over memory.
 
-**A wrong guess: the disk.** The design assumed 200 MB/s. Four `dd` runs in a row gave 196 MB/s, 568 MB/s, 1.9 GB/s and
+**A wrong guess: the disk.** The roofline above assumed 200 MB/s. Four `dd` runs in a row gave 196 MB/s, 568 MB/s, 1.9 GB/s and
 2.1 GB/s; the virtual disk seems to be slow only on blocks that it has never written. Most runs below therefore saw a fast disk, on
 which the measures aimed at a slow one show nothing. The one run on a fresh disk took 0.86 s for the commit.
 

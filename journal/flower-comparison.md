@@ -3,7 +3,7 @@
 ## Problem
 
 The target of 50 times less server CPU than Flower rested on one measurement of Flower 1.29 on a busy machine. This entry
-measures Flower 1.42.0 from PyPI and commit `6782722` alternately, on the same adapter and machine.
+measures Flower 1.42.0 and commit `6782722` alternately, on the same adapter and machine.
 
 ## Method
 
