@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -41,12 +43,12 @@ type Network struct {
 
 	mutex   sync.RWMutex
 	rules   []*Rule
-	changed chan struct{}
+	changed wait.Broadcaster
 	proxies []*http.Server
 }
 
 func newNetwork(namesByAddress map[string]string) *Network {
-	return &Network{names: namesByAddress, changed: make(chan struct{})}
+	return &Network{names: namesByAddress}
 }
 
 // AddRules applies rules until the returned function is called.
@@ -62,8 +64,7 @@ func (n *Network) AddRules(rules ...Rule) (remove func()) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.rules = slices.DeleteFunc(n.rules, func(rule *Rule) bool { return slices.Contains(added, rule) })
-		close(n.changed)
-		n.changed = make(chan struct{})
+		n.changed.Notify()
 	}
 }
 
@@ -78,7 +79,7 @@ func (n *Network) hasEffect(link Rule, effect Effect) (bool, <-chan struct{}) {
 	defer n.mutex.RUnlock()
 	return slices.ContainsFunc(n.rules, func(rule *Rule) bool {
 		return rule.Effect == effect && (rule.Source == "" || rule.Source == link.Source) && (rule.Destination == "" || rule.Destination == link.Destination)
-	}), n.changed
+	}), n.changed.Subscribe()
 }
 
 // waitForLink reports whether the link carries traffic before canceled closes.

@@ -136,7 +136,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", round, savedCount, descriptor.QuorumCount)
 	}
 	// The period runs from the close of the previous round to the close of this one.
-	deadline := time.Duration(descriptor.DeadlineSeconds * float64(time.Second))
+	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)
 	isCutShort := savedCount < descriptor.QuorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
 	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
 		c.addViolation(RoundClose, "round %d closed with %d of %d updates after at most %s, before its deadline of %s",

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -21,7 +23,7 @@ type timedView struct {
 }
 
 func (v timedView) startHoldTimer() <-chan time.Time {
-	return time.After(time.Until(v.arrival.Add(convertSeconds(v.Member.HoldSeconds))))
+	return time.After(time.Until(v.arrival.Add(protocol.ConvertSeconds(v.Member.HoldSeconds))))
 }
 
 // runFreely runs every member on its own and checks the versions concurrently.
@@ -86,7 +88,7 @@ func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err err
 		case view.Version > m.version:
 			err = m.downloadVersion(ctx, view.Version)
 		case view.Version > m.workload.checkedVersion.Load()+maximumCheckLag:
-			sleep(ctx, checkPollPeriod)
+			wait.Sleep(ctx, checkPollPeriod)
 			err = ctx.Err()
 		case canContribute(view.View) && view.Round.Round > attemptedRound:
 			attemptedRound = view.Round.Round

@@ -15,6 +15,7 @@ import (
 	"sparsemerge/internal/codec"
 	"sparsemerge/internal/history"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -105,7 +106,7 @@ func (d draft) signLevels(level int32, count int) (content []byte, err error) {
 
 // sendInvalidInput sends every defect in turn, slow-drip uploads, and two different updates for one round.
 func (m *member) sendInvalidInput(ctx context.Context) error {
-	for turn := 0; sleep(ctx, invalidInputInterval); turn++ {
+	for turn := 0; wait.Sleep(ctx, invalidInputInterval); turn++ {
 		view, err := m.workload.waitForView(ctx, m.client, canContribute)
 		if err != nil {
 			return err
@@ -171,7 +172,7 @@ func (m *member) sendSlowly(ctx context.Context, d draft) error {
 	defer cancel()
 	remainder := content[protocol.UpdateOverhead : len(content)-1]
 	body := io.MultiReader(bytes.NewReader(content[:protocol.UpdateOverhead]), readerFunc(func(buffer []byte) (int, error) {
-		if len(remainder) == 0 || !sleep(dripContext, slowDripInterval) {
+		if len(remainder) == 0 || !wait.Sleep(dripContext, slowDripInterval) {
 			return 0, io.ErrUnexpectedEOF
 		}
 		count := copy(buffer, remainder[:1])

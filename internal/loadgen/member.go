@@ -18,6 +18,7 @@ import (
 	"sparsemerge/internal/history"
 	"sparsemerge/internal/model"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -188,7 +189,7 @@ func (w *Workload) retryDownload(ctx context.Context, version uint32, download f
 		if attemptCount == maximumDownloadAttempts {
 			return fmt.Errorf("download version %d, attempt %d: %w", version, attemptCount, err)
 		}
-		sleep(ctx, downloadRetryInterval)
+		wait.Sleep(ctx, downloadRetryInterval)
 	}
 }
 

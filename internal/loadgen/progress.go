@@ -3,6 +3,8 @@ package loadgen
 import (
 	"context"
 	"time"
+
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -40,7 +42,7 @@ func (w *Workload) GetRoundCount() int {
 // WaitForProgress reports whether condition held before ctx ended.
 func (w *Workload) WaitForProgress(ctx context.Context, condition func(Progress) bool) bool {
 	for !condition(w.GetProgress()) {
-		if !sleep(ctx, progressPollPeriod) {
+		if !wait.Sleep(ctx, progressPollPeriod) {
 			return false
 		}
 	}

@@ -268,7 +268,7 @@ func (r *recorder) recordStatus(status protocol.Status) {
 		return
 	}
 	r.statusVersion = run.Version
-	r.addSample(stageMerge, convertSeconds(run.LastPublication.MergeSeconds))
+	r.addSample(stageMerge, protocol.ConvertSeconds(run.LastPublication.MergeSeconds))
 	var largest, total int64
 	for _, count := range run.LastPublication.EntryCounts {
 		largest, total = max(largest, count), total+count

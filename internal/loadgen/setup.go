@@ -134,10 +134,10 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	}
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
 	m := &member{
-		workload: w, index: index, key: key, random: random, trainingTime: convertSeconds(w.config.TrainingSeconds),
+		workload: w, index: index, key: key, random: random, trainingTime: protocol.ConvertSeconds(w.config.TrainingSeconds),
 	}
 	if index > 0 { // Member 0 has both the slowest link and the longest training time.
-		m.trainingTime = convertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
+		m.trainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
 	}
 	options := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
 	m.http = client.NewHTTPClient(tlsConfig, options)
@@ -166,7 +166,7 @@ func (w *Workload) CreateRun(ctx context.Context) (err error) {
 	}
 	w.Checker = history.NewChecker(history.Config{
 		Run: w.Run, Partitioning: w.partitioning, QuorumPercent: settings.QuorumPercent, StartTime: startTime,
-		MaximumOverrun: convertSeconds(w.config.MaximumOverrunSeconds),
+		MaximumOverrun: protocol.ConvertSeconds(w.config.MaximumOverrunSeconds),
 		OnViolation:    func(v history.Violation) { slog.Error("violation", "guarantee", v.Guarantee, "detail", v.Detail) },
 	})
 	if err := errors.Join(w.registerRoster(ctx), w.checkVersion(ctx, 0, false)); err != nil {

@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/history"
 	agent "sparsemerge/internal/member"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 	"sparsemerge/internal/weights"
 )
 
@@ -82,7 +83,7 @@ func (t *Trainer) start() {
 			var err error
 			if previousID, err = t.runTask(ctx, previousID); err != nil {
 				slog.Debug("trainer step failed", "member", t.member, "error", err)
-				sleep(ctx, trainerRetryInterval)
+				wait.Sleep(ctx, trainerRetryInterval)
 			}
 		}
 	})
@@ -121,7 +122,7 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 			return "", err
 		}
 	}
-	sleep(ctx, convertSeconds(task.TrainingSeconds/computeSpread))
+	wait.Sleep(ctx, protocol.ConvertSeconds(task.TrainingSeconds/computeSpread))
 	content, err := binary.Append(nil, binary.LittleEndian, t.generateDelta(task))
 	t.pauseMutex.Lock()
 	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.
@@ -167,7 +168,7 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 		}
 	}
 	for w.checkedVersion.Load() < task.Version {
-		if !sleep(ctx, checkPollPeriod) {
+		if !wait.Sleep(ctx, checkPollPeriod) {
 			return ctx.Err()
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/history"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 )
 
 const (
@@ -108,7 +109,7 @@ func (w *Workload) runObserved(ctx context.Context, foreground func(context.Cont
 
 // probeReplica records the views that one replica returns. A replica may refuse to answer, but must not answer wrongly.
 func (w *Workload) probeReplica(ctx context.Context, address string) error {
-	for replica := w.operator.Client.SelectReplica(address, 1); sleep(ctx, probePeriod); {
+	for replica := w.operator.Client.SelectReplica(address, 1); wait.Sleep(ctx, probePeriod); {
 		read := w.Checker.BeginRead()
 		if view, err := replica.GetView(ctx, ""); err == nil {
 			w.Checker.RecordView(read, view.View, view.Round)
@@ -138,12 +139,12 @@ func runWithBackground(ctx context.Context, foreground func(context.Context) err
 }
 
 func (w *Workload) detectStall(ctx context.Context) error {
-	for sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, time.Second) {
 		if w.recorder.hasUploadBefore(time.Now().Add(-stallTimeout)) {
 			return fmt.Errorf("an upload has had no reply for %s", stallTimeout)
 		}
 		pause, sincePublication := w.recorder.getStall()
-		if pause > stallTimeout || sincePublication > stallTimeout+convertSeconds(w.config.DeadlineSeconds) {
+		if pause > stallTimeout || sincePublication > stallTimeout+protocol.ConvertSeconds(w.config.DeadlineSeconds) {
 			return fmt.Errorf("the cluster stalled: last publication %s ago, and pending work without progress for %s", sincePublication, pause)
 		}
 	}
@@ -196,18 +197,4 @@ func (w *Workload) CheckEnd(ctx context.Context) (auditRecordCount uint64, err e
 		}
 	}
 	return summary.RecordCount, nil
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
 }
