@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -212,26 +211,7 @@ func (n *Network) StartProxy(dial func(ctx context.Context, network, address str
 	if err != nil {
 		return "", err
 	}
-	server := &http.Server{ReadHeaderTimeout: proxyHeaderTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		upstream, err := dial(request.Context(), "tcp", request.Host)
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadGateway)
-			return
-		}
-		defer upstream.Close()
-		downstream, _, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			return
-		}
-		defer downstream.Close()
-		// A failed copy ends the tunnel, which both ends see as a disconnection.
-		_, _ = io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			_, _ = io.Copy(upstream, downstream)
-			_ = upstream.Close()
-		}()
-		_, _ = io.Copy(downstream, upstream)
-	})}
+	server := &http.Server{ReadHeaderTimeout: proxyHeaderTimeout, Handler: NewProxyHandler(dial)}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.proxies = append(n.proxies, server)
