@@ -21,6 +21,8 @@ const (
 	oppositionTolerance = 0.25
 	// minimumSignal is the median agreement, in standard errors, below which a round has no direction to oppose.
 	minimumSignal = 2
+	// noiseQuartileRange is the interquartile range of the z-scores of independent updates.
+	noiseQuartileRange = 1.2
 
 	// An update is empty if it has less than emptyFraction of the entries that are typical of its weight, and those
 	// are at least minimumExpectedEntries. It is a copy if its agreement exceeds copyAgreement and copyRatio times the median.
@@ -56,12 +58,7 @@ func Judge(state State, scores []Score) (next State, suspensions []Suspension) {
 	if len(scores) < minimumUpdateCount {
 		return state, nil
 	}
-	typical := medians{
-		updateCount: float64(len(scores)),
-		agreement:   computeMedian(scores, Score.getAgreement),
-		entryCount:  computeMedian(scores, func(score Score) float64 { return float64(score.EntryCount) }),
-		weight:      computeMedian(scores, func(score Score) float64 { return float64(score.Weight) }),
-	}
+	typical := describeRound(scores)
 	next.Suspicions = map[uint32]float64{}
 	maps.Copy(next.Suspicions, state.Suspicions)
 	for _, score := range scores {
@@ -81,11 +78,32 @@ func Judge(state State, scores []Score) (next State, suspensions []Suspension) {
 	return next, suspensions
 }
 
-// medians describes the typical update of a round.
-type medians struct{ agreement, entryCount, weight, updateCount float64 }
+// roundSummary describes the typical update of a round.
+type roundSummary struct {
+	// agreement, entryCount and weight are medians.
+	agreement, entryCount, weight float64
+	// hasSignal is false if the updates have no common direction that a member could oppose.
+	hasSignal bool
+	// spread and conflict widen the tolerance when honest members differ by more than sampling noise, as they do with
+	// skewed labels. spread is at least 1, and conflict at least 0.
+	spread, conflict float64
+}
+
+func describeRound(scores []Score) roundSummary {
+	summary := roundSummary{
+		agreement:  computeQuantile(scores, 0.5, Score.getAgreement),
+		entryCount: computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.EntryCount) }),
+		weight:     computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.Weight) }),
+	}
+	summary.hasSignal = summary.agreement*math.Sqrt(summary.entryCount*float64(len(scores))) >= minimumSignal
+	quartileRange := computeQuantile(scores, 0.75, Score.getZScore) - computeQuantile(scores, 0.25, Score.getZScore)
+	summary.spread = max(1, quartileRange/2)
+	summary.conflict = max(0, quartileRange-computeQuantile(scores, 0.5, Score.getZScore)-noiseQuartileRange)
+	return summary
+}
 
 // computeEvidence returns what score adds to its member's suspicion, and what a positive amount means.
-func (m medians) computeEvidence(score Score) (evidence float64, description string) {
+func (m roundSummary) computeEvidence(score Score) (evidence float64, description string) {
 	entryCount, agreement := float64(score.EntryCount), score.getAgreement()
 	// Stochastic rounding thins a light member's update in proportion to its weight.
 	expectedEntries := m.entryCount * min(1, float64(score.Weight)/m.weight)
@@ -95,9 +113,9 @@ func (m medians) computeEvidence(score Score) (evidence float64, description str
 	if entryCount >= minimumExpectedEntries && agreement > max(copyAgreement, copyRatio*m.agreement) {
 		return patternEvidence, "updates repeated those of other members"
 	}
-	// The agreement of independent signs has a standard deviation of at most 1/sqrt(entryCount).
-	evidence = -(agreement+oppositionTolerance*m.agreement)*math.Sqrt(entryCount) - evidenceAllowance
-	if m.agreement*math.Sqrt(m.entryCount*m.updateCount) < minimumSignal {
+	opposition := -score.getZScore() - oppositionTolerance*m.agreement*math.Sqrt(entryCount)
+	evidence = opposition/m.spread - evidenceAllowance - m.conflict
+	if !m.hasSignal {
 		evidence = min(evidence, 0)
 	}
 	return min(evidence, maximumEvidence), "updates opposed those of the other members"
@@ -106,11 +124,17 @@ func (m medians) computeEvidence(score Score) (evidence float64, description str
 // getAgreement is 1 if every entry has the sign of the other members' majority, and -1 if every entry opposes it.
 func (s Score) getAgreement() float64 { return float64(s.Margin) / float64(max(1, s.EntryCount)) }
 
-func computeMedian(scores []Score, getValue func(Score) float64) float64 {
+// getZScore is the agreement in units of its standard deviation under independent signs, which is at most 1/sqrt(EntryCount).
+func (s Score) getZScore() float64 { return s.getAgreement() * math.Sqrt(float64(s.EntryCount)) }
+
+// computeQuantile interpolates linearly between the two nearest values.
+func computeQuantile(scores []Score, fraction float64, getValue func(Score) float64) float64 {
 	values := make([]float64, len(scores))
 	for index, score := range scores {
 		values[index] = getValue(score)
 	}
 	slices.Sort(values)
-	return values[len(values)/2]
+	index, remainder := math.Modf(fraction * float64(len(values)-1))
+	lower, upper := values[int(index)], values[min(int(index)+1, len(values)-1)]
+	return lower + remainder*(upper-lower)
 }

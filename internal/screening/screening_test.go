@@ -130,6 +130,17 @@ func TestLongRunWithoutCommonSignalSuspendsNobody(t *testing.T) {
 	}
 }
 
+// The z-scores follow the quantiles of one round of clause classification, in which every member was honest.
+func TestHonestConflictFromSkewedLabelsSuspendsNobody(t *testing.T) {
+	var scores []Score
+	for member, zScore := range []int{-37, -8, -1, 0, 2, 4, 6, 9, 13, 20, 38} {
+		scores = append(scores, Score{Member: uint32(member), Weight: 1, EntryCount: 40_000, Margin: 200 * zScore})
+	}
+	state, suspensions := Judge(State{}, scores)
+	require.Empty(t, suspensions)
+	require.Empty(t, state.Suspicions)
+}
+
 func TestStateIsNotModified(t *testing.T) {
 	state := State{Suspicions: map[uint32]float64{0: 5, 1: 5}}
 	require.Equal(t, map[uint32]float64{1: 5}, state.ForgetMember(0).Suspicions)
