@@ -21,6 +21,9 @@ digest. A test appends the real authority to a foreign chain.
 empty for an IP address. A member therefore checks DNS names only. This loses nothing, since any coordinator of the
 pinned cluster is as good as another, and `member check` compares IP addresses itself to name a mismatch.
 
+**Bug, found in review: the operator's client checked only the issuer and the host name.** An aggregator on a
+coordinator's machine could have answered in its place. Clients that call only coordinators now require that role.
+
 **One file holds the certificate and its key.** With two files, a renewal has a moment in which they do not match.
 A node reads the file at most once a second, during a handshake, and keeps its old certificate if the new one is
 truncated, expired, from another cluster or for another role. A signal would have needed one more step on each machine.

@@ -78,4 +78,3 @@ By reading, unless a run is named.
   meta page was written. A restart could then declare the residual lost.
 - A replica whose disk hangs in a read keeps sending `102 Processing`, so a download that has passed its barrier waits for
   that disk.
-- The operator's client checks the server's issuer and host name, but not its role.

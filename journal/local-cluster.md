@@ -22,6 +22,10 @@ locks the cluster directory.
 **Bug: `cluster wait` could return during a replacement.** A learner that has caught up answers reads before it votes.
 The check now also compares each replica's peers with the cluster file.
 
+**Bug: `status` advised restarting a removed aggregator** for the ten minutes that coordinators remember it. The test had
+passed only by checking before the heartbeat timed out; it now waits for that. `status` drops a silent aggregator that the
+cluster file does not list. The status page has no cluster file and still shows it for that time.
+
 **The restart marker is never inside the node's directory.** A default of `DIRECTORY/runtime` would be simplest, but an
 operator who restores the whole directory would restore a marker that vouches for the old log. It lives in systemd's
 runtime directory, or in the temporary directory.

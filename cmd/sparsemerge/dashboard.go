@@ -22,7 +22,7 @@ func newDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		proxy, err := dashboard.ListenProxy(*port, cluster.HTTP, cluster.Cluster.ListCoordinators())
+		proxy, err := dashboard.ListenProxy(*port, cluster.CoordinatorHTTP, cluster.Cluster.ListCoordinators())
 		if err != nil {
 			return err
 		}

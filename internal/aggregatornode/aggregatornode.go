@@ -25,7 +25,7 @@ import (
 func Run(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
 	server := aggregator.NewServer(aggregator.ServerConfig{
 		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
-		Client: client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: node.Proxy}),
+		Client: client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), client.TransportOptions{Proxy: node.Proxy}),
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })

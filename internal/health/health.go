@@ -56,7 +56,7 @@ func NewReport(status protocol.Status, hasQuorum bool, now time.Time) Report {
 	}
 	for _, aggregator := range status.Aggregators {
 		if !aggregator.Healthy {
-			report.addWarning("aggregator_unhealthy", SeverityWarning, "aggregator %s is not in use (%s); restart it", aggregator.Address, aggregator.Problem)
+			report.addWarning("aggregator_unhealthy", SeverityWarning, "aggregator %s is not in use (%s); restart it, unless it was removed", aggregator.Address, aggregator.Problem)
 		}
 	}
 	report.checkMembers()

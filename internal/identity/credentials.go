@@ -85,6 +85,14 @@ func (c *Credentials) GetClientTLS() *tls.Config {
 	return config
 }
 
+// GetClientTLSForRole is GetClientTLS for servers of one role. A host name alone does not tell a
+// coordinator from an aggregator on the same machine.
+func (c *Credentials) GetClientTLSForRole(role Role) *tls.Config {
+	config := c.GetClientTLS()
+	config.VerifyConnection = func(state tls.ConnectionState) error { return checkServerRole(state.PeerCertificates[0], role) }
+	return config
+}
+
 // GetExpiry returns the end of the current certificate's validity.
 func (c *Credentials) GetExpiry() time.Time {
 	return c.getCertificate().Leaf.NotAfter

@@ -71,6 +71,11 @@ func TestServerIdentifiesEachRole(t *testing.T) {
 	_, err := performHandshake(t, server, server.GetClientTLS(), "192.0.2.2")
 	require.ErrorAs(t, err, new(x509.HostnameError))
 
+	_, err = performHandshake(t, server, server.GetClientTLSForRole(RoleCoordinator), "node.example")
+	require.NoError(t, err)
+	_, err = performHandshake(t, issueTestCredentials(t, authority, RoleAggregator, "node.example"), server.GetClientTLSForRole(RoleCoordinator), "node.example")
+	require.ErrorContains(t, err, `role is "aggregator"`)
+
 	foreign := issueTestCredentials(t, createTestAuthority(t), RoleOperator).GetClientTLS()
 	foreign.RootCAs = server.roots
 	peer, err := performHandshake(t, server, foreign, "node.example")

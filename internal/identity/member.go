@@ -60,8 +60,12 @@ func verifyCoordinator(state tls.ConnectionState, authorityDigest digest.Digest)
 	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: state.ServerName, CurrentTime: wallclock.Now()}); err != nil {
 		return err
 	}
-	if role := getRole(leaf); role != RoleCoordinator {
-		return fmt.Errorf("the server's role is %q, expected %q", role, RoleCoordinator)
+	return checkServerRole(leaf, RoleCoordinator)
+}
+
+func checkServerRole(leaf *x509.Certificate, expected Role) error {
+	if role := getRole(leaf); role != expected {
+		return fmt.Errorf("the server's role is %q, expected %q; check the address", role, expected)
 	}
 	return nil
 }

@@ -20,8 +20,9 @@ type Operator struct {
 	Directory   string
 	Cluster     config.Cluster
 	Credentials *identity.Credentials
-	HTTP        *http.Client
-	Client      *client.Client
+	// HTTP reaches any node; CoordinatorHTTP and Client accept only coordinators.
+	HTTP, CoordinatorHTTP *http.Client
+	Client                *client.Client
 }
 
 // Open reads the cluster file and the operator's credentials from a cluster directory. It makes no request.
@@ -38,9 +39,11 @@ func Open(directory string) (*Operator, error) {
 		return nil, fmt.Errorf("the certificate in %q has role %q, expected %q",
 			filepath.Join(directory, provision.OperatorDirectory), credentials.Role, identity.RoleOperator)
 	}
-	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{UseEnvironmentProxy: true})
+	transport := client.TransportOptions{UseEnvironmentProxy: true}
+	httpClient := client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), transport)
 	return &Operator{
-		Directory: directory, Cluster: cluster, Credentials: credentials, HTTP: httpClient,
+		Directory: directory, Cluster: cluster, Credentials: credentials,
+		HTTP: client.NewHTTPClient(credentials.GetClientTLS(), transport), CoordinatorHTTP: httpClient,
 		Client: client.New(client.Config{
 			HTTP: httpClient, Coordinators: cluster.ListCoordinators(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
 		}),

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"sparsemerge/internal/config"
 	"sparsemerge/internal/health"
 	"sparsemerge/internal/protocol"
 	"sparsemerge/internal/wallclock"
@@ -28,6 +29,10 @@ func (o *Operator) GetReport(ctx context.Context) (health.Report, error) {
 			status.Replicas = append(status.Replicas, report.Replica)
 		}
 	}
+	// Coordinators remember a removed aggregator for some minutes.
+	status.Aggregators = slices.DeleteFunc(status.Aggregators, func(aggregator protocol.AggregatorStatus) bool {
+		return !aggregator.Healthy && !slices.ContainsFunc(o.Cluster.Aggregators, func(server config.Server) bool { return server.Address == aggregator.Address })
+	})
 	report := health.NewReport(status, err == nil, wallclock.Now())
 	report.CheckCertificate("the operator", o.Credentials.GetExpiry())
 	for _, aggregator := range o.Cluster.Aggregators {

@@ -88,6 +88,7 @@ func TestAddAndRemoveAggregator(t *testing.T) {
 	require.NoError(t, process.Stop())
 	c.runCommand("cluster", "wait")
 	require.Zero(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
+	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Aggregators, 1) })
 	require.Empty(t, c.getReport().Warnings)
 }
 
