@@ -244,13 +244,3 @@ func (c *Cluster) Close() error {
 	c.reservations, c.isLocked = nil, false
 	return err
 }
-
-// SetProxy routes the node's outbound connections through the HTTP CONNECT proxy at proxyURL, from its next Start.
-func (n *Node) SetProxy(proxyURL string) error {
-	var settings config.Node
-	if err := config.ReadTOML(filepath.Join(n.Directory, config.NodeFile), &settings); err != nil {
-		return err
-	}
-	settings.Proxy = proxyURL
-	return config.WriteNode(n.Directory, settings)
-}

@@ -25,7 +25,6 @@ import (
 const (
 	ClusterFile       = "cluster.toml"
 	OperatorDirectory = string(identity.RoleOperator)
-	MonitorDirectory  = string(identity.RoleMonitor)
 
 	authorityDirectory = "authority"
 )
