@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
+
+	"sparsemerge/internal/protocol"
 )
 
 // formatCount groups the digits of count in thousands.
@@ -26,7 +28,7 @@ func formatBytes(byteCount int64) string {
 }
 
 func formatSeconds(seconds float64) string {
-	return time.Duration(seconds * float64(time.Second)).Round(time.Second).String()
+	return protocol.ConvertSeconds(seconds).Round(time.Second).String()
 }
 
 // escapeText quotes text that has control characters, so that a member's input cannot add lines or terminal commands.

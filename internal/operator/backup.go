@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -160,9 +159,8 @@ func (f blobFile) verifyDigest(expected digest.Digest) (int64, error) {
 		return 0, err
 	}
 	defer file.Close()
-	hash := sha256.New()
-	size, err := io.Copy(hash, file)
-	if actual := digest.Digest(hash.Sum(nil)); err == nil && actual != expected {
+	actual, size, err := digest.ComputeStream(file)
+	if err == nil && actual != expected {
 		return 0, fmt.Errorf("%s has digest %s", f, actual)
 	}
 	return size, err

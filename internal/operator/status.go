@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/config"
 	"sparsemerge/internal/health"
 	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/wait"
 	"sparsemerge/internal/wallclock"
 )
 
@@ -125,9 +126,7 @@ func waitUntilSuccess(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil || lastError == nil {
 			lastError = err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w\nlast check: %w", context.Cause(ctx), lastError)
 		}
 	}
