@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"sparsemerge/internal/durable"
 )
 
 const (
@@ -57,12 +59,12 @@ func LoadCluster(path string) (Cluster, error) {
 
 // WriteCluster replaces a cluster file.
 func WriteCluster(path string, cluster Cluster) error {
-	return writeTOML(path, cluster)
+	return WriteTOML(path, cluster)
 }
 
 // Validate names the first setting that is missing, out of range or repeated.
 func (c Cluster) Validate() error {
-	if err := checkFormatVersion(c.FormatVersion); err != nil {
+	if err := durable.CheckFormatVersion(c.FormatVersion, formatVersion); err != nil {
 		return err
 	}
 	if c.CertificateDays < 1 || c.CertificateDays > maximumCertificateDays {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/digest"
+	"sparsemerge/internal/durable"
 )
 
 const (
@@ -61,7 +62,7 @@ func LoadNode(directory string) (Node, error) {
 // WriteNode replaces the NodeFile in directory.
 func WriteNode(directory string, node Node) error {
 	node.FormatVersion = formatVersion
-	return writeTOML(filepath.Join(directory, NodeFile), node)
+	return WriteTOML(filepath.Join(directory, NodeFile), node)
 }
 
 // ListCoordinators returns the coordinators' addresses in the order of their ids.
@@ -74,7 +75,7 @@ func (n Node) ListCoordinators() []string {
 }
 
 func (n Node) validate() error {
-	if err := checkFormatVersion(n.FormatVersion); err != nil {
+	if err := durable.CheckFormatVersion(n.FormatVersion, formatVersion); err != nil {
 		return err
 	}
 	if len(n.Coordinators) == 0 {

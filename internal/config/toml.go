@@ -57,17 +57,11 @@ func DecodeTOML(source string, content []byte, destination any) error {
 	return nil
 }
 
-func writeTOML(path string, value any) error {
+// WriteTOML durably replaces the file at path with the encoding of value.
+func WriteTOML(path string, value any) error {
 	content, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return durable.WriteFile(path, content)
-}
-
-func checkFormatVersion(version int) error {
-	if version != formatVersion {
-		return fmt.Errorf("format_version is %d, but this release reads only %d", version, formatVersion)
-	}
-	return nil
 }

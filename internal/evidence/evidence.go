@@ -13,14 +13,11 @@
 package evidence
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"sparsemerge/internal/digest"
+	"sparsemerge/internal/durable"
 	"sparsemerge/internal/protocol"
 )
 
@@ -66,20 +63,6 @@ func (l layout) getUpdatePath(update digest.Digest) string {
 }
 
 // ReadIndex reads the index of an evidence directory.
-func ReadIndex(directory string) (index Index, err error) {
-	path := layout(directory).getPath(indexFile)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return index, fmt.Errorf("%w; expected a directory that `sparsemerge evidence` completed", err)
-	}
-	if err != nil {
-		return index, err
-	}
-	if err := json.Unmarshal(content, &index); err != nil {
-		return index, fmt.Errorf("decode %s: %w", path, err)
-	}
-	if index.FormatVersion != formatVersion {
-		return index, fmt.Errorf("%s has format_version %d, but this release reads only %d", path, index.FormatVersion, formatVersion)
-	}
-	return index, nil
+func ReadIndex(directory string) (Index, error) {
+	return durable.ReadIndexFile[Index](layout(directory).getPath(indexFile), "sparsemerge evidence", formatVersion)
 }

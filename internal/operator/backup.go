@@ -3,10 +3,8 @@ package operator
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -101,7 +99,7 @@ func (o *Operator) downloadBlobs(ctx context.Context, directory string, names []
 
 // RestoreBackup verifies the backup in directory and loads it into an empty cluster.
 func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupSummary, error) {
-	index, err := readBackupIndex(filepath.Join(directory, backupIndexFile))
+	index, err := durable.ReadIndexFile[backupIndex](filepath.Join(directory, backupIndexFile), "sparsemerge cluster backup", backupFormatVersion)
 	if err != nil {
 		return BackupSummary{}, err
 	}
@@ -119,23 +117,6 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 		return BackupSummary{}, err
 	}
 	return index.BackupSummary, o.Client.Restore(ctx, protocol.Backup{State: state, Blobs: index.Blobs}, blobs[1:]...)
-}
-
-func readBackupIndex(path string) (index backupIndex, err error) {
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return index, fmt.Errorf("%w; expected a directory that `sparsemerge cluster backup` completed", err)
-	}
-	if err != nil {
-		return index, err
-	}
-	if err := json.Unmarshal(content, &index); err != nil {
-		return index, fmt.Errorf("decode %s: %w", path, err)
-	}
-	if index.FormatVersion != backupFormatVersion {
-		return index, fmt.Errorf("%s has format_version %d, but this release reads only %d", path, index.FormatVersion, backupFormatVersion)
-	}
-	return index, nil
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a
