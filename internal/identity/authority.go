@@ -51,8 +51,8 @@ func CreateAuthority(directory string) (*Authority, error) {
 		IsCA:      true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	keyPEM, keyErr := encodePrivateKey(key)
-	signingKeyPEM, signingKeyErr := encodePrivateKey(signingKey)
+	keyPEM, keyErr := EncodePrivateKey(key)
+	signingKeyPEM, signingKeyErr := EncodePrivateKey(signingKey)
 	if err := errors.Join(certificateErr, keyErr, signingKeyErr); err != nil {
 		return nil, fmt.Errorf("encode authority: %w", err)
 	}
@@ -73,7 +73,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	signingKey, err := readPEM[ed25519.PrivateKey](filepath.Join(directory, signingKeyFile), x509.ParsePKCS8PrivateKey)
+	signingKey, err := ReadPrivateKey(filepath.Join(directory, signingKeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -88,8 +88,8 @@ func (a *Authority) IssueCredentials(directory string, subject Subject) error {
 		return fmt.Errorf("generate key of %s: %w", subject.Name, err)
 	}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, newTemplate(subject), a.certificate, key.Public(), a.key)
-	keyPEM, keyErr := encodePrivateKey(key)
-	signingKeyPEM, signingKeyErr := encodePrivateKey(a.signingKey)
+	keyPEM, keyErr := EncodePrivateKey(key)
+	signingKeyPEM, signingKeyErr := EncodePrivateKey(a.signingKey)
 	clusterKey, clusterKeyErr := x509.MarshalPKIXPublicKey(a.signingKey.Public())
 	if err := errors.Join(certificateErr, keyErr, signingKeyErr, clusterKeyErr); err != nil {
 		return fmt.Errorf("issue certificate of %s: %w", subject.Name, err)

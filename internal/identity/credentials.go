@@ -61,7 +61,7 @@ func Load(directory string) (*Credentials, error) {
 	}
 	credentials.Role = getRole(credentials.certificate.Leaf)
 	if credentials.Role == RoleCoordinator {
-		credentials.SigningKey, err = readPEM[ed25519.PrivateKey](filepath.Join(directory, signingKeyFile), x509.ParsePKCS8PrivateKey)
+		credentials.SigningKey, err = ReadPrivateKey(filepath.Join(directory, signingKeyFile))
 		if err != nil {
 			return nil, fmt.Errorf("load credentials: %w", err)
 		}

@@ -91,11 +91,17 @@ func ReadClusterKey(path string) (ed25519.PublicKey, error) {
 	return readPEM[ed25519.PublicKey](path, x509.ParsePKIXPublicKey)
 }
 
+// ReadPrivateKey reads an Ed25519 private key in PKCS #8 PEM form.
+func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
+	return readPEM[ed25519.PrivateKey](path, x509.ParsePKCS8PrivateKey)
+}
+
 func encodePEM(blockType string, content []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})
 }
 
-func encodePrivateKey(key any) ([]byte, error) {
+// EncodePrivateKey returns key in PKCS #8 PEM form.
+func EncodePrivateKey(key any) ([]byte, error) {
 	content, err := x509.MarshalPKCS8PrivateKey(key)
 	return encodePEM(privateKeyBlock, content), err
 }

@@ -5,20 +5,15 @@ package member
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/config"
@@ -104,11 +99,7 @@ func checkProxy(proxy string) error {
 }
 
 func (c Config) save(directory string) error {
-	content, err := toml.Marshal(c)
-	if err != nil {
-		return fmt.Errorf("encode %s: %w", ConfigFileName, err)
-	}
-	return durable.WriteFile(filepath.Join(directory, ConfigFileName), content)
+	return config.WriteTOML(filepath.Join(directory, ConfigFileName), c)
 }
 
 // clientOptions adjust a client. The zero value retries until the context ends.
@@ -149,21 +140,6 @@ func loadIdentity(directory string) (Config, ed25519.PrivateKey, error) {
 		err = fmt.Errorf("%w; repeat `sparsemerge member join`, with a new invitation if the key is lost", err)
 	}
 	return loaded, key, err
-}
-
-func readKey(path string) (ed25519.PrivateKey, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if block, _ := pem.Decode(content); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // A failure leaves parsed nil.
-		if key, isEd25519 := parsed.(ed25519.PrivateKey); isEd25519 {
-			return key, nil
-		}
-	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM form; restore it from a backup, "+
-		"or delete it and join with a new invitation", path)
 }
 
 // lockDirectory excludes every other agent and every command that changes the directory.

@@ -3,12 +3,9 @@ package member
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"sparsemerge/internal/durable"
@@ -134,28 +131,4 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 		return Identity{}, explainError(err)
 	}
 	return joined.getIdentity(newKey), promotePendingKey(directory)
-}
-
-// loadPendingKey returns the pending key, after generating and storing one if there is none.
-func loadPendingKey(directory string) (ed25519.PrivateKey, error) {
-	path := filepath.Join(directory, pendingKeyFileName)
-	if key, err := readKey(path); !errors.Is(err, fs.ErrNotExist) {
-		return key, err
-	}
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, fmt.Errorf("generate key: %w", err)
-	}
-	encoded, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, fmt.Errorf("encode key: %w", err)
-	}
-	return key, durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}))
-}
-
-func promotePendingKey(directory string) error {
-	if err := os.Rename(filepath.Join(directory, pendingKeyFileName), filepath.Join(directory, KeyFileName)); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(directory)
 }
