@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 	}
 	listener := httptest.NewUnstartedServer(nil)
 	server := NewServer(ServerConfig{Address: listener.Listener.Addr().String(), Coordinators: []string{coordinator}, Logger: slog.New(slog.DiscardHandler)})
-	listener.Config.Handler = server.Handler()
+	listener.Config.Handler = server.NewHandler()
 	listener.StartTLS()
 	server.config.Client = listener.Client()
 	go func() { _ = server.Run(context.Background()) }()
@@ -121,7 +121,7 @@ func prefetchAllButLast(pool *Pool, job Job) {
 func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 	job, readPayload := createBenchmarkJob(b, benchmark)
 	pool := NewPool(PoolConfig{ReadPayload: readPayload, SelfAddress: testSelfAddress, Logger: slog.New(slog.DiscardHandler)})
-	listener := httptest.NewTLSServer(pool.Handler())
+	listener := httptest.NewTLSServer(pool.NewHandler())
 	b.Cleanup(listener.Close)
 	pool.config.Client = listener.Client()
 	var processes []*os.Process

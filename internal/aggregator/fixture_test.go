@@ -46,7 +46,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	require.NoError(t, err)
 	cluster := &testCluster{t: t, partitioning: partitioning}
 	listener := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		cluster.pool.Handler().ServeHTTP(writer, request)
+		cluster.pool.NewHandler().ServeHTTP(writer, request)
 	}))
 	t.Cleanup(listener.Close)
 	cluster.address, cluster.client = getAddress(listener), listener.Client()
@@ -100,7 +100,7 @@ func (c *testCluster) startAggregators(count int) []*testAggregator {
 			next.ServeHTTP(writer, request)
 		})
 		aggregator.listener = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			(*aggregator.interceptor.Load())(writer, request, aggregator.server.Load().Handler())
+			(*aggregator.interceptor.Load())(writer, request, aggregator.server.Load().NewHandler())
 		}))
 		c.t.Cleanup(aggregator.listener.Close)
 		aggregator.address = getAddress(aggregator.listener)

@@ -73,8 +73,8 @@ func NewPool(config PoolConfig) *Pool {
 	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}}}
 }
 
-// Handler serves HeartbeatPath. The caller admits only aggregators.
-func (p *Pool) Handler() http.Handler {
+// NewHandler serves HeartbeatPath. The caller admits only aggregators.
+func (p *Pool) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+HeartbeatPath, p.handleHeartbeat)
 	return mux

@@ -41,13 +41,13 @@ type serverSession struct {
 	accumulator *accumulator
 }
 
-// NewServer returns a server. The caller serves Handler and calls Run.
+// NewServer returns a server. The caller serves NewHandler and calls Run.
 func NewServer(config ServerConfig) *Server {
 	return &Server{config: config}
 }
 
-// Handler serves UpdatesPath and SumsPath. The caller admits only coordinators.
-func (s *Server) Handler() http.Handler {
+// NewHandler serves UpdatesPath and SumsPath. The caller admits only coordinators.
+func (s *Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+UpdatesPath, s.handleSession(s.addUpdates))
 	mux.Handle("POST "+SumsPath, s.handleSession(writeSums))

@@ -68,7 +68,7 @@ func TestServerRefusesInvalidRequests(t *testing.T) {
 		{"too large", validTarget, make([]byte, 2*batchSize)},
 	}
 	for _, testCase := range cases {
-		response := postToHandler(newTestServer().Handler(), testCase.target, testCase.body)
+		response := postToHandler(newTestServer().NewHandler(), testCase.target, testCase.body)
 		require.GreaterOrEqual(t, response.Code, http.StatusBadRequest)
 		require.Contains(t, response.Body.String(), testCase.expectedMessage)
 	}
@@ -76,7 +76,7 @@ func TestServerRefusesInvalidRequests(t *testing.T) {
 
 func TestServerRefusesARepeatedBatch(t *testing.T) {
 	_, batch := createBatch(t)
-	handler := newTestServer().Handler()
+	handler := newTestServer().NewHandler()
 	for _, step := range []struct{ updateCount, expectedStatus int }{{0, http.StatusOK}, {1, http.StatusOK}, {1, http.StatusConflict}, {2, http.StatusOK}} {
 		require.Equal(t, step.expectedStatus, postToHandler(handler, formatTarget(UpdatesPath, "a", shard{0, 3}, step.updateCount), batch).Code)
 	}
@@ -84,7 +84,7 @@ func TestServerRefusesARepeatedBatch(t *testing.T) {
 
 func TestServerHoldsAtMostOneAdapter(t *testing.T) {
 	_, batch := createBatch(t)
-	handler := newTestServer().Handler()
+	handler := newTestServer().NewHandler()
 	for _, id := range []string{"a", "b", "c", "d"} {
 		require.Equal(t, http.StatusOK, postToHandler(handler, formatTarget(UpdatesPath, id, shard{0, 1}, 0), batch).Code)
 	}
@@ -120,7 +120,7 @@ func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
 		}
 		require.EqualValues(t, 10, countHeartbeats())
 		body, bodyWriter := io.Pipe()
-		go server.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, formatTarget(UpdatesPath, "a", shard{0, 1}, 0), body))
+		go server.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, formatTarget(UpdatesPath, "a", shard{0, 1}, 0), body))
 		require.GreaterOrEqual(t, countHeartbeats(), int64(10*heartbeatInterval/busyHeartbeatInterval))
 		require.NoError(t, bodyWriter.Close())
 		require.EqualValues(t, 10, countHeartbeats())
@@ -130,7 +130,7 @@ func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
 func TestPoolRefusesInvalidHeartbeats(t *testing.T) {
 	pool := NewPool(PoolConfig{})
 	for _, body := range []string{"", "[]", `{"address":"no port"}`, `{"address":"` + strings.Repeat("a", maximumControlSize) + `:1"}`} {
-		require.Equal(t, http.StatusBadRequest, postToHandler(pool.Handler(), HeartbeatPath, []byte(body)).Code)
+		require.Equal(t, http.StatusBadRequest, postToHandler(pool.NewHandler(), HeartbeatPath, []byte(body)).Code)
 	}
 	require.Empty(t, pool.ListAggregators())
 }
@@ -141,7 +141,7 @@ func FuzzBatch(f *testing.F) {
 	f.Add(batch)
 	f.Add(bytes.Repeat(batch, 2))
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		handler, whole := newTestServer().Handler(), shard{0, partitioning.PartitionCount()}
+		handler, whole := newTestServer().NewHandler(), shard{0, partitioning.PartitionCount()}
 		if response := postToHandler(handler, formatTarget(UpdatesPath, "a", whole, 0), batch); response.Code != http.StatusOK {
 			require.Contains(t, response.Body.String(), codec.ErrMalformed.Error())
 			return
@@ -164,7 +164,7 @@ func FuzzBatch(f *testing.F) {
 // FuzzSums requires that any response of an aggregator is refused or writes only its own shard.
 func FuzzSums(f *testing.F) {
 	partitioning, batch := createBatch(f)
-	handler, firstTwo := newTestServer().Handler(), shard{0, 2}
+	handler, firstTwo := newTestServer().NewHandler(), shard{0, 2}
 	postToHandler(handler, formatTarget(UpdatesPath, "a", firstTwo, 0), batch)
 	f.Add(postToHandler(handler, formatTarget(SumsPath, "a", firstTwo, 1), nil).Body.Bytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {

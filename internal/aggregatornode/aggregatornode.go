@@ -30,7 +30,7 @@ func Run(ctx context.Context, node config.Node, credentials *identity.Credential
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error {
-		return httpserver.Serve(ctx, node.Listen, credentials.GetServerTLS(), newHandler(credentials, server.Handler()), logger)
+		return httpserver.Serve(ctx, node.Listen, credentials.GetServerTLS(), newHandler(credentials, server.NewHandler()), logger)
 	})
 	return group.Wait()
 }

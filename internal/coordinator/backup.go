@@ -12,7 +12,7 @@ func (c *coordinator) handleBackup(*exchange) (_ any, err error) {
 	c.machine.read(func(state *round.State) {
 		// Pinning under the state's lock precedes any command that could drop these blobs.
 		backup.Blobs = state.ListBlobs()
-		time.AfterFunc(stagingPeriod, c.node.Store().Pin(backup.Blobs...))
+		time.AfterFunc(stagingPeriod, c.node.GetStore().Pin(backup.Blobs...))
 		backup.State, err = state.Encode()
 	})
 	return backup, err

@@ -27,7 +27,7 @@ func (c *coordinator) newMetricsHandler() handler {
 	return serveHandler(monitoring.NewHandler(c.Credentials, c.requestDurations, monitoring.NewCoordinatorCollector(func() monitoring.CoordinatorSnapshot {
 		snapshot := monitoring.CoordinatorSnapshot{Report: c.getReport(), HasQuorum: c.isConnected.Load()}
 		c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { snapshot.Status = state.GetStatus(elapsed) })
-		_, snapshot.BlobBytes = c.node.Store().GetUsage()
+		_, snapshot.BlobBytes = c.node.GetStore().GetUsage()
 		return snapshot
 	})))
 }

@@ -74,8 +74,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 	handle("GET "+dashboard.Path, access{roles: operator.roles, skipsBarrier: true}, c.newDashboardHandler())
 
-	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.Handler()))
-	mux.Handle("/v1/aggregation/", c.restrictToRole(identity.RoleAggregator, c.pool.Handler()))
+	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.NewHandler()))
+	mux.Handle("/v1/aggregation/", c.restrictToRole(identity.RoleAggregator, c.pool.NewHandler()))
 	return mux
 }
 

@@ -34,7 +34,7 @@ func (c *coordinator) handlePutBlob(exchange *exchange) (any, error) {
 	if size := exchange.request.ContentLength; size < 0 || size > maximumBlobSize {
 		return nil, protocol.Refuse(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
 	}
-	actual, _, release, err := c.node.Store().PutStream(func(writer io.Writer) error {
+	actual, _, release, err := c.node.GetStore().PutStream(func(writer io.Writer) error {
 		_, err := io.Copy(writer, exchange.request.Body)
 		return err
 	})
@@ -66,9 +66,9 @@ func (c *coordinator) handleGetBlob(exchange *exchange) (any, error) {
 
 // pinStagedBlobs keeps blobs that the operator has staged on this replica until release is called.
 func (c *coordinator) pinStagedBlobs(names ...digest.Digest) (blobs []replica.Blob, release func(), err error) {
-	release = c.node.Store().Pin(names...)
+	release = c.node.GetStore().Pin(names...)
 	for _, name := range names {
-		if !c.node.Store().Has(name) {
+		if !c.node.GetStore().Has(name) {
 			release()
 			return nil, nil, fmt.Errorf("blob %s is not staged on replica %d", name, c.Node.ID)
 		}

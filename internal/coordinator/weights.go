@@ -118,7 +118,7 @@ func (c *coordinator) buildCheckpoint(unlock func()) error {
 	start, cached := time.Now(), c.weights.model
 	checkpoint := &localCheckpoint{AddCheckpoint: round.AddCheckpoint{Run: cached.Run, Version: cached.Version}}
 	var err error
-	checkpoint.Checkpoint.Digest, checkpoint.Checkpoint.Size, checkpoint.release, err = c.node.Store().PutStream(func(writer io.Writer) error {
+	checkpoint.Checkpoint.Digest, checkpoint.Checkpoint.Size, checkpoint.release, err = c.node.GetStore().PutStream(func(writer io.Writer) error {
 		defer unlock()
 		return weights.WriteCheckpoint(writer, cached.Values)
 	})

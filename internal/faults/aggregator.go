@@ -42,7 +42,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		server.Handler().ServeHTTP(writer, request)
+		server.NewHandler().ServeHTTP(writer, request)
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var group errgroup.Group

@@ -99,7 +99,7 @@ func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
 	replica := &testReplica{stop: func() {}}
 	replica.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if node := replica.node.Load(); node != nil {
-			node.Handler().ServeHTTP(writer, request)
+			node.NewHandler().ServeHTTP(writer, request)
 		} else {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -244,7 +244,7 @@ func (c *testCluster) requireReplicated(id uint64, names []digest.Digest) {
 	require.NoError(c.t, c.retryWhileUnavailable(c.getNode(id).WaitForReadIndex))
 	require.ElementsMatch(c.t, names, c.replicas[id].machine.listNames())
 	for _, name := range names {
-		_, err := c.getNode(id).Store().Read(name)
+		_, err := c.getNode(id).GetStore().Read(name)
 		require.NoError(c.t, err)
 	}
 }

@@ -148,13 +148,13 @@ func (n *Node) closeFiles() (err error) {
 	return errors.Join(err, n.lock.Close())
 }
 
-// Handler serves the peers under /v1/raft/. The caller must admit only coordinators.
-func (n *Node) Handler() http.Handler {
-	return n.transport.Handler()
+// NewHandler serves the peers under /v1/raft/. The caller must admit only coordinators.
+func (n *Node) NewHandler() http.Handler {
+	return n.transport.NewHandler()
 }
 
-// Store returns the local blobs. A blob that neither the log nor a pin refers to is deleted after 10 s.
-func (n *Node) Store() *blob.Store {
+// GetStore returns the local blobs. A blob that neither the log nor a pin refers to is deleted after 10 s.
+func (n *Node) GetStore() *blob.Store {
 	return n.store
 }
 

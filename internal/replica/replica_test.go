@@ -207,7 +207,7 @@ func TestStoredBlobIsSentOnlyToPeersThatLackIt(t *testing.T) {
 	checkpoint := newRandomBlob(8 << 20)
 	require.ErrorIs(t, cluster.submitBlob(1, Blob{Digest: checkpoint.Digest}), blob.ErrNotFound)
 	for _, id := range []uint64{1, 2} {
-		_, _, release, err := cluster.getNode(id).Store().PutStream(func(writer io.Writer) error {
+		_, _, release, err := cluster.getNode(id).GetStore().PutStream(func(writer io.Writer) error {
 			_, err := writer.Write(checkpoint.Content)
 			return err
 		})
@@ -226,7 +226,7 @@ func TestCompactionReleasesBlobs(t *testing.T) {
 	cluster.retainedCount = 4
 	cluster.startAll()
 	names := cluster.submitBlobs(1, 100)
-	store := cluster.getNode(2).Store()
+	store := cluster.getNode(2).GetStore()
 	require.Eventually(t, func() bool {
 		err := store.Collect(0)
 		blobCount, _ := store.GetUsage()

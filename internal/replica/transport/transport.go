@@ -99,8 +99,8 @@ func (t *Transport) addWorker() bool {
 	return true
 }
 
-// Handler serves the requests of the peers.
-func (t *Transport) Handler() http.Handler {
+// NewHandler serves the requests of the peers.
+func (t *Transport) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+streamPath, t.adaptHandler(t.serveStream))
 	mux.Handle("POST "+blobsPath, t.adaptHandler(t.servePush))
