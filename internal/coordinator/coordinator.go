@@ -4,7 +4,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -120,17 +119,9 @@ func open(settings Config) (c *coordinator, err error) {
 	return c, nil
 }
 
-// newHTTPClient returns a client that accepts only servers with the given role. The host name does not establish it,
-// because coordinators and aggregators can share one.
+// newHTTPClient returns a client that accepts only servers with the given role.
 func (c Config) newHTTPClient(role identity.Role) *http.Client {
-	tlsConfig := c.Credentials.GetClientTLS()
-	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		if actual := c.Credentials.IdentifyPeer(&state).Role; actual != role {
-			return fmt.Errorf("the server's role is %q, expected %q; check the addresses in the cluster file", actual, role)
-		}
-		return nil
-	}
-	return client.NewHTTPClient(tlsConfig, client.TransportOptions{Proxy: c.Node.Proxy})
+	return client.NewHTTPClient(c.Credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: c.Node.Proxy})
 }
 
 // readPayload returns the codec payload of a saved update.
