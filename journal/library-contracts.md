@@ -76,5 +76,5 @@ By reading, unless a run is named.
 
 - The agent treats `ENOSPC` from bbolt as "not committed". On a copy-on-write file system the last sync can fail after the
   meta page was written. A restart could then declare the residual lost.
-- A replica whose disk hangs in a read keeps sending `102 Processing`, so a download that has passed its barrier waits for
-  that disk.
+- A replica whose disk hangs in a read kept sending `102 Processing`, so a download that had passed its barrier waited for
+  that disk. The heartbeats of a `GET` now end after 40 s (`readHeartbeatPeriod`).
