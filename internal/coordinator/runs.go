@@ -47,9 +47,13 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	var tensorNames []string
+	for _, tensor := range specification.Tensors {
+		tensorNames = append(tensorNames, tensor.Name)
+	}
 	create := &round.CreateRun{
 		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
-		Manifest: signed.Digest, Recipe: recipe.NewState(values),
+		Manifest: signed.Digest, Recipe: recipe.NewState(values, tensorNames),
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)

@@ -33,7 +33,7 @@ func trainQuadratic(t *testing.T, settings recipe.Settings) float64 {
 	for index := range version {
 		version[index] = float32(2*random.IntN(2) - 1)
 	}
-	state := recipe.NewState(version)
+	state := recipe.NewState(version, nil)
 	input := recipe.RoundInput{ParameterCount: parameterCount, TotalRoundCount: roundCount}
 	residuals := make([][]float32, memberCount)
 	for member := range residuals {
@@ -95,7 +95,7 @@ func TestErrorFeedbackLearnsWhatTopKAloneMisses(t *testing.T) {
 	settings := recipe.GetDefaultSettings()
 	settings.Density = 0.03
 	t.Log(trainQuadratic(t, settings))
-require.Less(t, trainQuadratic(t, settings), 0.55, "default decay")
+	require.Less(t, trainQuadratic(t, settings), 0.55, "default decay")
 	settings.Decay = 1
 	require.Less(t, trainQuadratic(t, settings), 0.3, "decay 1 keeps all gradient mass")
 	settings.Decay = 0

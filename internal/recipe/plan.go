@@ -27,6 +27,8 @@ const (
 	learningRatePerRMS = 0.25
 	// maximumLearningRate caps the derived rate, and is the rate of a run whose version 0 is all zeros.
 	maximumLearningRate = 4e-3
+	// fullModuleRateFactor applies to State.HasFullModules. At the full rate a classifier collapses to the class frequencies.
+	fullModuleRateFactor = 0.2
 )
 
 // Statistics are a roster member's weight and its latest signed statistics.
@@ -79,7 +81,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 		plan.Gain = computeGain(len(input.Members), float64(plan.EntryLimit)/float64(max(1, input.ParameterCount)), settings.Decay)
 	}
 	if plan.LearningRate == 0 {
-		plan.LearningRate = computeLearningRate(state.InitialRMS)
+		plan.LearningRate = computeLearningRate(state)
 	}
 	if settings.AnnealFraction > 0 && input.TotalRoundCount > 0 {
 		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
@@ -118,11 +120,15 @@ func computeGain(memberCount int, density, decay float64) float64 {
 }
 
 // computeLearningRate follows the size of the initial adapter, which falls with the width of the base model.
-func computeLearningRate(initialRMS float64) float64 {
-	if initialRMS == 0 {
+func computeLearningRate(state State) float64 {
+	if state.InitialRMS == 0 {
 		return maximumLearningRate
 	}
-	return min(learningRatePerRMS*initialRMS, maximumLearningRate)
+	learningRate := min(learningRatePerRMS*state.InitialRMS, maximumLearningRate)
+	if state.HasFullModules {
+		learningRate *= fullModuleRateFactor
+	}
+	return learningRate
 }
 
 // GetLevelLimits returns the bounds of the plan in level space for a member of the given weight.

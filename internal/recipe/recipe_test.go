@@ -27,11 +27,13 @@ func TestUploadLimitsFollowTheMemberCount(t *testing.T) {
 }
 
 func TestDerivedValuesYieldToSettings(t *testing.T) {
-	state, settings := NewState([]float32{0.02, 0, 0, 0}), GetDefaultSettings()
+	state, settings := NewState([]float32{0.02, 0, 0, 0}, []string{"q.lora_A.weight"}), GetDefaultSettings()
 	plan := PlanRound(settings, state, createInput(200, 0))
 	require.InEpsilon(t, 0.0025, plan.LearningRate, 1e-6)
 	require.InEpsilon(t, referenceGain, plan.Gain, 0.02)
 	require.Less(t, PlanRound(settings, state, createInput(20, 0)).Gain, plan.Gain/3)
+	classifier := NewState([]float32{0.02, 0, 0, 0}, []string{"q.lora_A.weight", "classifier.weight"})
+	require.InEpsilon(t, 0.0005, PlanRound(settings, classifier, createInput(200, 0)).LearningRate, 1e-6)
 
 	settings.Gain, settings.LearningRate, settings.Decay = 2, 1e-4, 1
 	require.NoError(t, settings.Validate())

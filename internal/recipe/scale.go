@@ -1,21 +1,30 @@
 package recipe
 
-import "math"
+import (
+	"math"
+	"slices"
+	"strings"
+)
 
 // State is what the recipe knows about a run besides its settings.
 type State struct {
 	// InitialRMS is the root mean square of version 0. It is the unit of the learning rate and of the delta limit,
 	// which makes both independent of the base model's width. 0 disables the delta limit.
 	InitialRMS float64 `json:"initial_rms"`
+	// HasFullModules is true if the adapter trains a whole module beside its LoRA factors, such as a classification head.
+	HasFullModules bool `json:"has_full_modules,omitempty"`
 }
 
-// NewState returns the state of a run whose version 0 is initialValues.
-func NewState(initialValues []float32) State {
+// NewState returns the state of a run whose version 0 is initialValues, in tensors with the given PEFT names.
+func NewState(initialValues []float32, tensorNames []string) State {
 	var squaredNorm float64
 	for _, value := range initialValues {
 		squaredNorm += float64(value) * float64(value)
 	}
-	return State{InitialRMS: math.Sqrt(squaredNorm / float64(max(1, len(initialValues))))}
+	return State{
+		InitialRMS:     math.Sqrt(squaredNorm / float64(max(1, len(initialValues)))),
+		HasFullModules: slices.ContainsFunc(tensorNames, func(name string) bool { return !strings.Contains(name, "lora_") }),
+	}
 }
 
 // MergeOutcome describes a closed round after its merge.
