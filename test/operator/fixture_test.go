@@ -140,16 +140,24 @@ func (s shell) inviteFirm(name string) *firm {
 
 func (s shell) joinFirm(directory, invitation string) *firm {
 	s.runCommand("member", "join", invitation, "--directory", directory)
+	return s.startAgent(directory)
+}
+
+func (s shell) startAgent(directory string) *firm {
 	path := s.getPath(directory)
 	return &firm{directory: path, agent: s.startProcess(directory, "member", "agent", "--directory", path), trainer: member.NewTrainerClient(path)}
 }
 
 func (s shell) writeAdapter(name string) {
+	s.writeAdapterOfSize(name, parameterCount)
+}
+
+func (s shell) writeAdapterOfSize(name string, valueCount int) {
 	specification := protocol.Specification{
-		Tensors:       []protocol.Tensor{{Name: "layer.lora_A.weight", Shape: []int{parameterCount}, DType: "F32"}},
+		Tensors:       []protocol.Tensor{{Name: "layer.lora_A.weight", Shape: []int{valueCount}, DType: "F32"}},
 		AdapterConfig: json.RawMessage(`{"peft_type":"LORA"}`),
 	}
-	require.NoError(s.t, adapter.Write(s.getPath(name), specification, generateValues(0)))
+	require.NoError(s.t, adapter.Write(s.getPath(name), specification, generateValues(0, valueCount)))
 }
 
 func (s shell) readAdapter(name string) []float32 {
@@ -162,8 +170,8 @@ func (s shell) createRun(adapterName string) protocol.RunStatus {
 	return runJSON[protocol.RunStatus](s, "run", "create", "--adapter", adapterName, "--set", "quorum_percent=100", "--set", "screening=false")
 }
 
-func generateValues(seed uint64) []float32 {
-	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, parameterCount)
+func generateValues(seed uint64, valueCount int) []float32 {
+	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, valueCount)
 	for index := range values {
 		values[index] = float32(random.NormFloat64() * 1e-3)
 	}
@@ -198,6 +206,16 @@ func getLoss(version uint32) float64 {
 	return 3 + (float64(version)-2)*(float64(version)-2)/10
 }
 
+// submitDelta completes task with random values that depend on the round and firmIndex.
+func (s shell) submitDelta(trained *firm, task *member.Task, firmIndex int) {
+	version, err := os.Stat(task.VersionPath)
+	require.NoError(s.t, err)
+	delta, err := binary.Append(nil, binary.LittleEndian, generateValues(uint64(task.Round)<<8+uint64(firmIndex), int(version.Size()/4)))
+	require.NoError(s.t, err)
+	require.NoError(s.t, os.WriteFile(task.ResultPath, delta, 0o600))
+	require.NoError(s.t, trained.trainer.SubmitDelta(s.t.Context(), task, 1))
+}
+
 // trainRound lets the firms complete the open round, and returns the run once that version is published.
 func (s shell) trainRound(firms ...*firm) protocol.RunStatus {
 	s.t.Helper()
@@ -206,10 +224,7 @@ func (s shell) trainRound(firms ...*firm) protocol.RunStatus {
 		task := s.waitForTask(trained, run)
 		evaluation := protocol.Evaluation{Version: task.Version, Loss: getLoss(task.Version), BaseLoss: 4}
 		require.NoError(s.t, trained.trainer.SubmitEvaluation(s.t.Context(), member.EvaluationRequest{Run: run.ID, Evaluation: evaluation}))
-		delta, err := binary.Append(nil, binary.LittleEndian, generateValues(uint64(task.Round)<<8+uint64(index)))
-		require.NoError(s.t, err)
-		require.NoError(s.t, os.WriteFile(task.ResultPath, delta, 0o600))
-		require.NoError(s.t, trained.trainer.SubmitDelta(s.t.Context(), task, 1))
+		s.submitDelta(trained, task, index)
 	}
 	expected := run.Version + 1
 	s.waitUntil(func(t *assert.CollectT) {

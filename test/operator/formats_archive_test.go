@@ -1,0 +1,132 @@
+package operator_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"flag"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/config"
+	"sparsemerge/internal/evidence"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/replica/wal"
+	"sparsemerge/internal/round"
+)
+
+const (
+	// storedAddress is in a reserved domain and is never resolved; see provisionBehindProxy.
+	storedAddress        = "coordinator.test:7400"
+	storedParameterCount = 4096
+	// snapshotEntryCount is the number of log entries after which a coordinator takes a snapshot.
+	snapshotEntryCount = 2048
+)
+
+var newRelease = flag.String("write-formats", "", "write "+archiveDirectory+"/`release`.zip from this build")
+
+func TestWriteStoredFormats(t *testing.T) {
+	if *newRelease == "" {
+		t.Skip("runs only with -write-formats")
+	}
+	archivePath := filepath.Join(archiveDirectory, *newRelease+".zip")
+	require.NoFileExists(t, archivePath, "the archive of a release never changes")
+
+	s := shell{t: t, directory: t.TempDir()}
+	definition := config.NewCluster()
+	definition.Coordinators = []config.Server{{ID: 1, Address: storedAddress}}
+	proxyURL := s.provisionBehindProxy(definition)
+	coordinator := s.startCoordinator()
+	saved, outbox := s.inviteFirm(savedMemberPath), s.inviteFirm(outboxMemberPath)
+	s.writeAdapterOfSize("initial", storedParameterCount)
+	s.createRun("initial")
+	s.trainRound(saved, outbox)
+	s.trainRound(saved, outbox)
+	s.forceSnapshotAndAuditArchive(proxyURL)
+	run := s.trainRound(saved, outbox)
+
+	s.submitDelta(saved, s.waitForTask(saved, run), 0)
+	s.waitUntil(func(t *assert.CollectT) {
+		status, err := member.GetStatus(s.t.Context(), saved.directory)
+		require.NoError(t, err)
+		require.Equal(t, run.Version+1, status.LastSavedRound)
+	})
+	task := s.waitForTask(outbox, run)
+	s.runCommand("cluster", "backup", backupPath)
+	s.runCommand("evidence", evidencePath)
+	events := s.listAuditEvents()
+	expected := storedState{
+		Run: run.ID, Version: run.Version, Values: s.computeExportDigest(), Audit: computeEventsDigest(events), AuditRecordCount: len(events),
+		Manifest: runJSON[evidence.Summary](s, "verify", evidencePath, "--directory", outboxMemberPath).Manifest,
+	}
+
+	// Without a coordinator, the second member's update stays in its outbox.
+	require.NoError(t, coordinator.Stop())
+	s.submitDelta(outbox, task, 1)
+	require.NoError(t, saved.agent.Stop())
+	require.NoError(t, outbox.agent.Stop())
+	expected.Members = map[string]storedMember{
+		savedMemberPath: s.readStoredMember(savedMemberPath), outboxMemberPath: s.readStoredMember(outboxMemberPath),
+	}
+	s.requireSnapshotAndLogTail()
+	s.writeArchive(archivePath, expected)
+}
+
+// forceSnapshotAndAuditArchive commits snapshotEntryCount commands that each add an audit record.
+func (s shell) forceSnapshotAndAuditArchive(proxyURL string) {
+	credentials := s.loadOperatorCredentials()
+	cluster := client.New(client.Config{
+		HTTP:         client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: proxyURL}),
+		Coordinators: []string{storedAddress}, ClusterKey: credentials.ClusterKey,
+	})
+	for index := range uint32(snapshotEntryCount) {
+		change := protocol.MemberChange{Name: savedMemberPath, Action: protocol.ActionSetWeight, ContractCount: 150000 + index%2}
+		require.NoError(s.t, cluster.ChangeMember(s.t.Context(), change))
+	}
+	s.waitUntil(func(t *assert.CollectT) {
+		backup, err := cluster.GetBackup(s.t.Context())
+		require.NoError(t, err)
+		state, err := round.ParseState(backup.State)
+		require.NoError(t, err)
+		require.NotEmpty(t, state.Audit.Archives)
+	})
+}
+
+func (s shell) requireSnapshotAndLogTail() {
+	log, state, err := wal.Open(1, s.getPath(dataDirectoryPath), s.t.TempDir(), slog.Default())
+	require.NoError(s.t, err)
+	require.NoError(s.t, log.Close())
+	firstIndex, err := state.Disk.Log.FirstIndex()
+	require.NoError(s.t, err)
+	lastIndex, err := state.Disk.Log.LastIndex()
+	require.NoError(s.t, err)
+	require.Greater(s.t, firstIndex, uint64(snapshotEntryCount))
+	require.Greater(s.t, lastIndex, firstIndex)
+}
+
+// writeArchive stores no certificate and no key of the certificate authority.
+func (s shell) writeArchive(path string, expected storedState) {
+	staging := shell{t: s.t, directory: s.t.TempDir()}
+	for _, name := range []string{dataDirectoryPath, savedMemberPath, outboxMemberPath, backupPath, evidencePath} {
+		require.NoError(s.t, os.CopyFS(staging.getPath(name), os.DirFS(s.getPath(name))))
+	}
+	staging.writeFile(clusterFilePath, s.readFile(clusterFilePath))
+	staging.writeFile(testSigningKey, s.readFile(signingKeyPath))
+	staging.writeFile("README.txt", "TEST ONLY: the private keys in this archive are public. Never use them in a cluster.\n")
+	content, err := json.MarshalIndent(expected, "", "  ")
+	require.NoError(s.t, err)
+	staging.writeFile(expectationsFile, string(content))
+
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	require.NoError(s.t, writer.AddFS(os.DirFS(staging.directory)))
+	require.NoError(s.t, writer.Close())
+	require.NoError(s.t, os.WriteFile(path, archive.Bytes(), 0o600))
+}
