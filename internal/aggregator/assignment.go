@@ -40,7 +40,7 @@ func (p *Pool) newAssignment(job Job, addresses []string) (*assignment, error) {
 	if len(addresses) == 0 {
 		addresses = []string{localAddress}
 	}
-	partitionCount := partitioning.PartitionCount()
+	partitionCount := partitioning.GetPartitionCount()
 	shardCount := min(len(addresses), partitionCount)
 	for index, address := range addresses[:shardCount] {
 		shard := shard{index * partitionCount / shardCount, (index + 1) * partitionCount / shardCount}
@@ -50,7 +50,7 @@ func (p *Pool) newAssignment(job Job, addresses []string) (*assignment, error) {
 }
 
 func (a *assignment) isForJob(job Job) bool {
-	return a.jobID == job.ID && a.partitioning.ParameterCount() == job.ParameterCount
+	return a.jobID == job.ID && a.partitioning.GetParameterCount() == job.ParameterCount
 }
 
 func (a *assignment) newSession(address string, shard shard) *session {
@@ -58,7 +58,7 @@ func (a *assignment) newSession(address string, shard shard) *session {
 		if address == localAddress {
 			return &localMerger{accumulator: newAccumulator(a.partitioning, shard)}
 		}
-		query := sessionQuery{id: rand.Text(), parameterCount: a.partitioning.ParameterCount(), shard: shard}
+		query := sessionQuery{id: rand.Text(), parameterCount: a.partitioning.GetParameterCount(), shard: shard}
 		return &remoteMerger{client: a.pool.config.Client, address: address, partitioning: a.partitioning, query: query, recordProgress: recordProgress}
 	}}
 	session.recordProgress()

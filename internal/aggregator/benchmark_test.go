@@ -188,7 +188,7 @@ func BenchmarkAccumulator(b *testing.B) {
 	require.NoError(b, err)
 	for _, batchCount := range []int{1, 8, 32} {
 		b.Run("batch-"+strconv.Itoa(batchCount), func(b *testing.B) {
-			accumulator := newAccumulator(partitioning, shard{0, partitioning.PartitionCount() / 4})
+			accumulator := newAccumulator(partitioning, shard{0, partitioning.GetPartitionCount() / 4})
 			for b.Loop() {
 				for batch := range slices.Chunk(payloads, batchCount) {
 					require.NoError(b, accumulator.addPayloads(batch))

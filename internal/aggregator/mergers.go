@@ -58,7 +58,7 @@ func (m *remoteMerger) mergeBatch(ctx context.Context, payloads [][]byte) error 
 }
 
 func (m *remoteMerger) finishSums(ctx context.Context) ([]byte, error) {
-	partitionSize := m.partitioning.GetMaximumEncodedSize() / int64(m.partitioning.PartitionCount())
+	partitionSize := m.partitioning.GetMaximumEncodedSize() / int64(m.partitioning.GetPartitionCount())
 	return m.sendRequest(ctx, SumsPath, nil, partitionSize*int64(m.query.shard.countPartitions()))
 }
 

@@ -83,8 +83,8 @@ func (s *Server) takeSession(request *http.Request) (serverSession, error) {
 		if err != nil {
 			return serverSession{}, err
 		}
-		if query.shard.first >= query.shard.end || query.shard.end > partitioning.PartitionCount() {
-			return serverSession{}, fmt.Errorf("first=%d and end=%d are not a range of the %d partitions", query.shard.first, query.shard.end, partitioning.PartitionCount())
+		if query.shard.first >= query.shard.end || query.shard.end > partitioning.GetPartitionCount() {
+			return serverSession{}, fmt.Errorf("first=%d and end=%d are not a range of the %d partitions", query.shard.first, query.shard.end, partitioning.GetPartitionCount())
 		}
 		return serverSession{query.id, newAccumulator(partitioning, query.shard)}, nil
 	}
@@ -107,7 +107,7 @@ func (s *Server) keepSession(session serverSession) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sessions = append(s.sessions, session)
-	remaining := session.accumulator.partitioning.PartitionCount()
+	remaining := session.accumulator.partitioning.GetPartitionCount()
 	for index, kept := range slices.Backward(s.sessions) {
 		if remaining -= kept.accumulator.shard.countPartitions(); remaining < 0 {
 			s.sessions = slices.Delete(s.sessions, 0, index+1)

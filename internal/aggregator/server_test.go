@@ -141,7 +141,7 @@ func FuzzBatch(f *testing.F) {
 	f.Add(batch)
 	f.Add(bytes.Repeat(batch, 2))
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		handler, whole := newTestServer().NewHandler(), shard{0, partitioning.PartitionCount()}
+		handler, whole := newTestServer().NewHandler(), shard{0, partitioning.GetPartitionCount()}
 		if response := postToHandler(handler, formatTarget(UpdatesPath, "a", whole, 0), batch); response.Code != http.StatusOK {
 			require.Contains(t, response.Body.String(), codec.ErrMalformed.Error())
 			return

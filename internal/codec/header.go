@@ -25,7 +25,7 @@ func removeHeader(input []byte, kind string, formatVersion byte, p *Partitioning
 
 // GetMaximumEncodedSize bounds the size in bytes of any update, any delta, and the blocks of all partitions.
 func (p *Partitioning) GetMaximumEncodedSize() int64 {
-	return getMaximumSize(int64(p.parameterCount), int64(p.PartitionCount()))
+	return getMaximumSize(int64(p.parameterCount), int64(p.GetPartitionCount()))
 }
 
 // getMaximumSize allows for each value's token, escape and table entry, and for each part's fixed costs.

@@ -74,11 +74,11 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 	return p, nil
 }
 
-// ParameterCount returns the size of the flat index space.
-func (p *Partitioning) ParameterCount() int { return p.parameterCount }
+// GetParameterCount returns the size of the flat index space.
+func (p *Partitioning) GetParameterCount() int { return p.parameterCount }
 
-// PartitionCount returns the number of partitions.
-func (p *Partitioning) PartitionCount() int { return len(p.partitionStripes) }
+// GetPartitionCount returns the number of partitions.
+func (p *Partitioning) GetPartitionCount() int { return len(p.partitionStripes) }
 
 // GetPartitionLength returns the number of indices in partition.
 func (p *Partitioning) GetPartitionLength(partition int) int {

@@ -16,16 +16,16 @@ func TestPartitionsCoverEveryIndexOnce(t *testing.T) {
 		p := newPartitioning(t, rapid.IntRange(1, 50_000_000).Draw(t, "parameterCount"))
 		var stripeStarts []uint32
 		totalLength := 0
-		for partition := range p.PartitionCount() {
+		for partition := range p.GetPartitionCount() {
 			length := p.GetPartitionLength(partition)
 			require.LessOrEqual(t, length, codec.MaximumPartitionLength)
-			require.Less(t, int(p.GetFlatIndex(partition, uint32(length-1))), p.ParameterCount())
+			require.Less(t, int(p.GetFlatIndex(partition, uint32(length-1))), p.GetParameterCount())
 			for localIndex := 0; localIndex < length; localIndex += codec.StripeLength {
 				stripeStarts = append(stripeStarts, p.GetFlatIndex(partition, uint32(localIndex)))
 			}
 			totalLength += length
 		}
-		require.Equal(t, p.ParameterCount(), totalLength)
+		require.Equal(t, p.GetParameterCount(), totalLength)
 		slices.Sort(stripeStarts)
 		require.Len(t, slices.Compact(stripeStarts), (totalLength+codec.StripeLength-1)/codec.StripeLength)
 	})
@@ -45,14 +45,14 @@ func measureImbalance(t *testing.T, p *codec.Partitioning, entries codec.Entries
 	payload := encodeUpdate(t, p, entries)
 	stripedCounts, contiguousCounts := make([]int, shardCount), make([]int, shardCount)
 	for shard := range shardCount {
-		slice, err := codec.SliceUpdate(p, payload, shard*p.PartitionCount()/shardCount, (shard+1)*p.PartitionCount()/shardCount)
+		slice, err := codec.SliceUpdate(p, payload, shard*p.GetPartitionCount()/shardCount, (shard+1)*p.GetPartitionCount()/shardCount)
 		require.NoError(t, err)
 		summary, err := codec.InspectUpdate(p, slices.Concat(slice...))
 		require.NoError(t, err)
 		stripedCounts[shard] = summary.EntryCount
 	}
 	for _, index := range entries.Indices {
-		contiguousCounts[int(index)*shardCount/p.ParameterCount()]++
+		contiguousCounts[int(index)*shardCount/p.GetParameterCount()]++
 	}
 	mean := float64(len(entries.Indices)) / float64(shardCount)
 	return float64(slices.Max(stripedCounts)) / mean, float64(slices.Max(contiguousCounts)) / mean
@@ -62,7 +62,7 @@ func measureImbalance(t *testing.T, p *codec.Partitioning, entries codec.Entries
 func TestHotRangesSpreadOverShards(t *testing.T) {
 	const layerCount, roundCount = 32, 8
 	p := newPartitioning(t, referenceWorkload.ParameterCount)
-	layerLength := p.ParameterCount() / layerCount
+	layerLength := p.GetParameterCount() / layerCount
 	listHotLayers := func(round, period, length int) (ranges []codectest.Range) {
 		for _, layer := range []int{2 * round, 2*round + 1 + round%3*7} {
 			ranges = append(ranges, codectest.ListPeriodicRanges(layer*layerLength, (layer+1)*layerLength, period, length)...)

@@ -50,7 +50,7 @@ func parseUpdateFrame(p *Partitioning, payload []byte) (updateFrame, error) {
 		return updateFrame{}, err
 	}
 	// The first length is that of the tables; the others are those of the segments.
-	ends := make([]int, p.PartitionCount()+1)
+	ends := make([]int, p.GetPartitionCount()+1)
 	total := 0
 	for part := range ends {
 		length, size := binary.Uvarint(rest)
@@ -70,13 +70,13 @@ func parseUpdateFrame(p *Partitioning, payload []byte) (updateFrame, error) {
 // segments, and whose other partitions are empty.
 func (f updateFrame) listParts(p *Partitioning, firstPartition int) [][]byte {
 	segmentCount := len(f.offsets) - 1
-	head := appendHeader(make([]byte, 0, 2*(headerSize+p.PartitionCount()+len(f.tables))), updateFormatVersion, p)
+	head := appendHeader(make([]byte, 0, 2*(headerSize+p.GetPartitionCount()+len(f.tables))), updateFormatVersion, p)
 	head = binary.AppendUvarint(head, uint64(len(f.tables)))
 	head = append(head, make([]byte, firstPartition)...)
 	for segment := range segmentCount {
 		head = binary.AppendUvarint(head, uint64(f.offsets[segment+1]-f.offsets[segment]))
 	}
-	head = append(head, make([]byte, p.PartitionCount()-firstPartition-segmentCount)...)
+	head = append(head, make([]byte, p.GetPartitionCount()-firstPartition-segmentCount)...)
 	return [][]byte{append(head, f.tables...), f.body[f.offsets[0]:f.offsets[segmentCount]], make([]byte, updatePaddingSize)}
 }
 

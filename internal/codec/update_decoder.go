@@ -97,7 +97,7 @@ func visitUpdate(p *Partitioning, payload []byte, visit func(partition int, entr
 		return err
 	}
 	var decoder SegmentDecoder
-	for partition := range p.PartitionCount() {
+	for partition := range p.GetPartitionCount() {
 		entries, err := decoder.decodeSegment(update, partition)
 		if err != nil {
 			return err

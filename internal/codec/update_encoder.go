@@ -67,7 +67,7 @@ func validateEntries(p *Partitioning, entries Entries) error {
 // order, because reading them stripe by stripe misses the cache once for every few entries.
 func modelEntries(p *Partitioning, entries Entries) [][]modelledEntry {
 	type cursor struct{ entryCount, nextIndex, history uint32 }
-	cursors := make([]cursor, p.PartitionCount())
+	cursors := make([]cursor, p.GetPartitionCount())
 	for _, index := range entries.Indices {
 		cursors[p.stripeLocations[index>>stripeBits].partition].entryCount++
 	}

@@ -41,7 +41,7 @@ func requireConsistentDecoders(t require.TestingT, p *codec.Partitioning, payloa
 	entries, err := codec.DecodeUpdate(p, payload)
 	require.NoError(t, err)
 	expected := codec.Summary{EntryCount: len(entries.Levels)}
-	expectedSums := make([]int32, p.ParameterCount())
+	expectedSums := make([]int32, p.GetParameterCount())
 	for position, level := range entries.Levels {
 		expected.MaximumLevel = max(expected.MaximumLevel, level, -level)
 		expected.SquaredNorm += uint64(int64(level) * int64(level))
@@ -50,8 +50,8 @@ func requireConsistentDecoders(t require.TestingT, p *codec.Partitioning, payloa
 	update, err := codec.ParseUpdate(p, payload)
 	require.NoError(t, err)
 	var decoder codec.SegmentDecoder
-	sums := make([]int32, p.ParameterCount())
-	for partition := range p.PartitionCount() {
+	sums := make([]int32, p.GetParameterCount())
+	for partition := range p.GetPartitionCount() {
 		local := make([]int32, p.GetPartitionLength(partition))
 		_, err := decoder.AddSegment(local, update, partition)
 		require.NoError(t, err)
@@ -81,8 +81,8 @@ func TestUpdateSlicesAddUpToTheUpdate(t *testing.T) {
 		payload := encodeUpdate(t, p, entries)
 		expected, err := codec.InspectUpdate(p, payload)
 		require.NoError(t, err)
-		boundary := rapid.IntRange(0, p.PartitionCount()).Draw(t, "boundary")
-		for _, bounds := range [][2]int{{0, boundary}, {boundary, p.PartitionCount()}} {
+		boundary := rapid.IntRange(0, p.GetPartitionCount()).Draw(t, "boundary")
+		for _, bounds := range [][2]int{{0, boundary}, {boundary, p.GetPartitionCount()}} {
 			slice, err := codec.SliceUpdate(p, payload, bounds[0], bounds[1])
 			require.NoError(t, err)
 			summary, err := codec.InspectUpdate(p, slices.Concat(slice...))

@@ -138,7 +138,7 @@ func (c *coordinator) readPayload(ctx context.Context, update digest.Digest) ([]
 
 // getPartitioning returns the partitioning for parameterCount, which changes only between runs.
 func (c *coordinator) getPartitioning(parameterCount int) (*codec.Partitioning, error) {
-	if cached := c.partitioning.Load(); cached != nil && cached.ParameterCount() == parameterCount {
+	if cached := c.partitioning.Load(); cached != nil && cached.GetParameterCount() == parameterCount {
 		return cached, nil
 	}
 	partitioning, err := codec.NewPartitioning(parameterCount)

@@ -48,7 +48,7 @@ func (v *verifier) computeSums(ctx context.Context, partitioning *codec.Partitio
 	if err != nil {
 		return err
 	}
-	return parallel.RunTasks(partitioning.PartitionCount(), func(decoder *codec.SegmentDecoder, partition int) error {
+	return parallel.RunTasks(partitioning.GetPartitionCount(), func(decoder *codec.SegmentDecoder, partition int) error {
 		local := make([]int32, partitioning.GetPartitionLength(partition))
 		for _, update := range updates {
 			if _, err := decoder.AddSegment(local, update, partition); err != nil {

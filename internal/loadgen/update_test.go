@@ -18,7 +18,7 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, memberCount i
 	t.Helper()
 	settings := recipe.GetDefaultSettings()
 	settings.Compression = 300
-	input := recipe.RoundInput{ParameterCount: partitioning.ParameterCount()}
+	input := recipe.RoundInput{ParameterCount: partitioning.GetParameterCount()}
 	for rank := range memberCount {
 		input.Members = append(input.Members, recipe.Statistics{Weight: computeContractCount(rank, memberCount)})
 	}

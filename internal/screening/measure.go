@@ -39,11 +39,11 @@ type Score struct {
 // Each member has one vote per parameter, whatever its weight and level.
 func Measure(p *codec.Partitioning, seed uint64, updates []Update) ([]Score, error) {
 	length := min(sampleLength, sampleBudget/max(1, len(updates)))
-	partitionCount := min(max(1, length/max(1, p.GetPartitionLength(0))), p.PartitionCount())
-	firstPartition := int(seed % uint64(p.PartitionCount()-partitionCount+1))
+	partitionCount := min(max(1, length/max(1, p.GetPartitionLength(0))), p.GetPartitionCount())
+	firstPartition := int(seed % uint64(p.GetPartitionCount()-partitionCount+1))
 
 	samples := make([]codec.Entries, len(updates))
-	votes := make(voteTable, (p.ParameterCount()+codec.StripeLength-1)/codec.StripeLength)
+	votes := make(voteTable, (p.GetParameterCount()+codec.StripeLength-1)/codec.StripeLength)
 	for i, update := range updates {
 		sample, err := readSample(p, update, firstPartition, firstPartition+partitionCount)
 		if err != nil {

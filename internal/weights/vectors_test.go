@@ -57,7 +57,7 @@ func TestPublishedVectors(t *testing.T) {
 	t.Run("partitioning", func(t *testing.T) {
 		p, err := codec.NewPartitioning(vectors.Partitioning.ParameterCount)
 		require.NoError(t, err)
-		require.Equal(t, vectors.Partitioning.PartitionCount, p.PartitionCount())
+		require.Equal(t, vectors.Partitioning.PartitionCount, p.GetPartitionCount())
 		require.NotEmpty(t, vectors.Partitioning.Locations)
 		for _, location := range vectors.Partitioning.Locations {
 			require.EqualValues(t, location[2], p.GetFlatIndex(location[0], uint32(location[1])))

@@ -24,8 +24,8 @@ const chunkLength = 1 << 18
 // returns the digest of destination. It decodes on all cores while delta is read, and reads delta
 // to its end. destination may be source. After an error, the content of destination is undefined.
 func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader, factor float32) (digest.Digest, error) {
-	if len(destination) != p.ParameterCount() || len(source) != p.ParameterCount() {
-		return digest.Digest{}, fmt.Errorf("destination has %d values and source has %d, expected %d", len(destination), len(source), p.ParameterCount())
+	if len(destination) != p.GetParameterCount() || len(source) != p.GetParameterCount() {
+		return digest.Digest{}, fmt.Errorf("destination has %d values and source has %d, expected %d", len(destination), len(source), p.GetParameterCount())
 	}
 	chunkDigests := make([]digest.Digest, countChunks(len(source)))
 	// Whoever writes the last values of a chunk hashes it, while it is still in the cache.
@@ -66,7 +66,7 @@ func countChunks(valueCount int) int {
 
 func combineDigests(p *codec.Partitioning, chunkDigests []digest.Digest) digest.Digest {
 	content := make([]byte, 0, 5+len(chunkDigests)*sha256.Size)
-	content = binary.LittleEndian.AppendUint32(append(content, digestFormatVersion), uint32(p.ParameterCount()))
+	content = binary.LittleEndian.AppendUint32(append(content, digestFormatVersion), uint32(p.GetParameterCount()))
 	for _, chunkDigest := range chunkDigests {
 		content = append(content, chunkDigest[:]...)
 	}
