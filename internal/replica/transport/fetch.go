@@ -27,8 +27,6 @@ const (
 	fetchPassCount       = 3
 	fetchRetryInterval   = 200 * time.Millisecond
 	maximumIdlePollCount = 5
-	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
-	offerGracePeriod = time.Second
 )
 
 var errInFlight = errors.New("the blob is already on its way")
@@ -53,10 +51,10 @@ func (t *Transport) FetchBlob(ctx context.Context, fetch consensus.Fetch) error 
 
 func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 	t.waitForPush(fetch)
-	var wait time.Duration // before the pass
+	var delay time.Duration // before the pass
 	cause := errors.New("no peer is reachable")
 	for range fetchPassCount {
-		if t.waitForBlob(t.lifetime, fetch.Digest, wait) {
+		if t.waitForBlob(t.lifetime, fetch.Digest, delay) {
 			return nil
 		}
 		for _, source := range t.listSources(fetch) {
@@ -64,7 +62,7 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 				return cause
 			}
 		}
-		wait = fetchRetryInterval
+		delay = fetchRetryInterval
 	}
 	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
 }
@@ -171,58 +169,4 @@ func (t *Transport) sendContent(writer http.ResponseWriter, content io.Reader, s
 	if _, err := io.CopyN(responseStream{t.lifetime, writer}, content, size); err != nil {
 		t.config.Logger.Debug("sending a blob failed", "error", err)
 	}
-}
-
-// OfferBlobs asks the peers to fetch those of the local blobs that they lack, and waits for a majority.
-// Calling it before the proposal keeps a large transfer from holding up the log. Peers that fail are ignored.
-func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error {
-	if len(names) == 0 {
-		return nil
-	}
-	for _, name := range names {
-		if !t.config.Store.Has(name) {
-			return fmt.Errorf("%w: %s has no content and is not in the local store", blob.ErrNotFound, name)
-		}
-	}
-	targets := t.listReachablePeers()
-	finished := make(chan struct{}, len(targets))
-	for _, target := range targets {
-		go func() {
-			t.offerToPeer(target, names)
-			finished <- struct{}{}
-		}()
-	}
-	var grace <-chan time.Time
-	for finishedCount := range targets {
-		if 2*finishedCount >= len(targets) && grace == nil {
-			grace = time.After(offerGracePeriod)
-		}
-		select {
-		case <-finished:
-		case <-grace:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-func (t *Transport) offerToPeer(target *peer, names []digest.Digest) {
-	for _, name := range names {
-		response, err := t.callPeer(target.getSession(), target, http.MethodPost, offersPath+"/"+name.String(), url.Values{}, nil)
-		if err != nil {
-			t.config.Logger.Debug("offer failed", "peer", target.id, "error", err)
-			return
-		}
-		_ = response.Body.Close() // the body is empty
-	}
-}
-
-func (t *Transport) serveOffer(_ http.ResponseWriter, request *http.Request, from uint64) error {
-	name, err := digest.Parse(request.PathValue("digest"))
-	if err != nil {
-		return err
-	}
-	return t.FetchBlob(request.Context(), consensus.Fetch{Digest: name, Source: from})
 }
