@@ -163,6 +163,8 @@ func TestInvalidUpdatesAreRefusedAndLoggedAndNeverMerged(t *testing.T) {
 		expectedCodes = append(expectedCodes, expected)
 	}
 	requireRefusal(sender, f.signUpdate(other.key, header, 10, 1), protocol.CodeBadSignature)
+	negated := f.signUpdate(sender.key, header, 10, -1)
+	requireRefusal(sender, slices.Concat(valid[:protocol.UpdateOverhead], negated[protocol.UpdateOverhead:]), protocol.CodeBadSignature)
 	requireRefusal(sender, f.signUpdate(sender.key, otherRun, 10, 1), protocol.CodeReplay)
 	requireRefusal(sender, f.signUpdate(sender.key, header, plan.EntryLimit, maximumLevel), protocol.CodeNormBound)
 	requireRefusal(sender, f.signUpdate(sender.key, header, 1, maximumLevel+1), protocol.CodeEntryBound)

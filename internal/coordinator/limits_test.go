@@ -1,0 +1,77 @@
+package coordinator_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/identity"
+	"sparsemerge/internal/protocol"
+)
+
+// startRequest sends a request to the first coordinator on a connection of its own, with a body that may be shorter than
+// contentLength. statuses receives the response's status code, or 0 if the connection ends without one.
+func (f *fixture) startRequest(member *testMember, requestLine string, contentLength int, body []byte, statuses chan<- int) {
+	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest)
+	require.NoError(f, err)
+	address := f.cluster.Coordinators[0].Address
+	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(f.getContext(), "tcp", address)
+	require.NoError(f, err)
+	f.Cleanup(func() { _ = connection.Close() })
+	require.NoError(f, connection.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", requestLine, address, contentLength, body)
+	require.NoError(f, err)
+	go func() {
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		if err != nil {
+			statuses <- 0
+			return
+		}
+		statuses <- response.StatusCode
+		_ = response.Body.Close()
+	}()
+}
+
+func TestANewUploadInterruptsOneThatIsStillArriving(t *testing.T) {
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	member, statuses := f.members[0], make(chan int, 2)
+	update := f.signUpdate(member.key, f.createHeader(member, 1), 10, 1)
+	requestLine := "POST " + protocol.RouteSubmitUpdate.FormatPath(f.run)
+	for range 2 {
+		f.startRequest(member, requestLine, len(update), update[:len(update)-1], statuses)
+	}
+	require.Equal(t, http.StatusRequestTimeout, <-statuses)
+
+	// The body timeout would have ended both uploads.
+	select {
+	case status := <-statuses:
+		require.Fail(t, "both uploads ended", "status %d", status)
+	case <-time.After(time.Second):
+	}
+	completeStatuses := make(chan int, 1)
+	f.startRequest(member, requestLine, len(update), update, completeStatuses)
+	require.Equal(t, http.StatusOK, <-completeStatuses)
+	require.Equal(t, http.StatusRequestTimeout, <-statuses)
+}
+
+func TestAMemberHasAtMost32RequestsAndARevocationEndsThem(t *testing.T) {
+	const requestLimit, excessCount = 32, 3
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	member, statuses := f.members[0], make(chan int, requestLimit+excessCount)
+	requestLine := "GET " + protocol.RouteView.FormatPath() + "?tag=" + f.waitForRound(member, 1).Tag
+	for range requestLimit + excessCount {
+		f.startRequest(member, requestLine, 0, nil, statuses)
+	}
+	for range excessCount {
+		require.Equal(t, http.StatusServiceUnavailable, <-statuses)
+	}
+	require.NoError(t, f.cluster.Operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionRevoke}))
+	for range requestLimit {
+		require.Equal(t, http.StatusForbidden, <-statuses)
+	}
+}
