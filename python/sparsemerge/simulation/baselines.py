@@ -22,17 +22,27 @@ class BaselineSettings:
     warmup_rounds: int
 
 
+# Tuned on the validation split of CUAD with the default base model and local steps (journal/learning-baselines.md).
+# Any other workload needs its own search through the --baseline-* flags.
 DEFAULT_SETTINGS = {
-    "dense": BaselineSettings(learning_rate=1e-3, server_step=4.0, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4),
-    "diloco": BaselineSettings(learning_rate=1e-3, server_step=1.0, momentum=0.8, anneal_fraction=0.4, warmup_rounds=4),
+    "dense": BaselineSettings(0.011, server_step=2.0, momentum=0.0, anneal_fraction=0.2, warmup_rounds=4),
+    "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
 }
+# DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
+SMALL_MEMBER_COUNT = 64
+SMALL_DENSE_SETTINGS = BaselineSettings(0.004, server_step=1.7, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4)
+CLASSIFICATION_LEARNING_RATE = 0.001
 
 
 def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSettings:
     """Returns the baseline's defaults with the --baseline-* overrides."""
+    defaults = DEFAULT_SETTINGS[name]
+    if options.task == "classification":
+        defaults = dataclasses.replace(defaults, learning_rate=CLASSIFICATION_LEARNING_RATE, anneal_fraction=0.4)
+    elif name == "dense" and options.members < SMALL_MEMBER_COUNT:
+        defaults = SMALL_DENSE_SETTINGS
     values = {field.name: getattr(options, f"baseline_{field.name}") for field in dataclasses.fields(BaselineSettings)}
-    overrides = {key: value for key, value in values.items() if value is not None}
-    return dataclasses.replace(DEFAULT_SETTINGS[name], **overrides)
+    return dataclasses.replace(defaults, **{key: value for key, value in values.items() if value is not None})
 
 
 def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
