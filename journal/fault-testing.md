@@ -47,13 +47,19 @@ Each row is a build with one deliberate bug.
 Members leave a cut-off replica at its first error, so their reads would rarely meet a stale one. A probe therefore reads
 from every replica 20 times a second.
 
+The nine fuzz targets of the codec, the checkpoint, the protocol, the aggregator and the log ran for ten minutes each on one
+core of a busy machine (1.8 to 6.2 million inputs) without a finding.
+
 ## Bugs found
 
 **A follower that could hear but not speak.** In the first fault run at 40M parameters, acknowledgements stopped for 29 s
 when peers could not connect to a follower. Replicas pull their messages, so it still heard the leader and kept it, while
 its proposals waited in a queue that nobody read; its heartbeats kept the members attached until the 30 s commit timeout.
-Small runs had hidden this: the other two replicas reached the quorum, and the fault ended there. Such a follower now fails
-its requests. `TestUploadsLeaveCutOffReplica` failed with 29.9 s before the fix.
+Members that run on their own had hidden this: the others kept rounds going, so the pause stayed under 5 s. Such a follower now fails
+its requests. `TestUploadsLeaveCutOffReplica` failed with 29.9 s before the fix. The first long run (3 replicas,
+seed 11: 1,000 rounds, 340 faults, no violation) predates the fix. These faults took up to 39 s in it, and one member missed
+40 consecutive rounds, probably for this reason; afterwards the worst is 4. The pause is a figure of the whole cluster, so
+read `longest_missed_streak` beside it.
 
 **A round's remaining time rose** from 1.3 to 4.7 s after three of five replicas were killed. The survivors had counted the
 outage, the restarted leader had not, and a client saw both. Followers now commit their count too; see
