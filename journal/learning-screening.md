@@ -49,9 +49,14 @@ such run, with R the interquartile range of a round's z-scores:
 | add 3 (R - median - 1.2) to the allowance | 1 | 10, 13, 13 and 3, 8, 8 |
 | divide by R/2, and add R - median - 1.2 (chosen) | 1 | 10, 13, 16 and 7, 11, 12 |
 
-The correction costs detection speed where the spread is wide, and that was accepted: a wrong suspension removes a
-firm's data for good unless the operator notices. Those classification runs had also collapsed because their learning
+The correction costs detection speed where the spread is wide, and that was accepted: a wrong suspension excludes a
+firm's data until the operator reinstates it. Those classification runs had also collapsed because their learning
 rate was too high ([learning-defaults.md](learning-defaults.md)). With the corrected rule, one more collapsed run
-suspended 4 of 50, so the 1% limit is missed in a run that is not learning. `docs/learning.md` has the runs that do learn.
+suspended 4 of 50, so the 1% limit is missed in a run that is not learning. In three runs that do learn it suspended 1 of 150.
+
+**Through a real cluster**, 200 members, test loss. Flippers from round 1: attempt 2 suspended 20 of 20 (3.303), attempt 3
+suspended 19 (3.307). From round 21: 20 and 20 (3.318 and 3.321). With 20 members, screening takes two flippers' damage
+from 3.642 to 3.456. The other attacks ran only with attempt 2 (commit 82bc6c5); of them only `inflate` triggered the
+opposition test, because an amplified residual never drains.
 
 **Cost.** Votes in a Go map took two thirds of 3 ms per update at 40M parameters. They are now in per-stripe arrays.

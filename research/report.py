@@ -88,7 +88,7 @@ def draw_curves(reports: list[Report], round_seconds: dict[str, float], path: Pa
         best_losses = np.minimum.accumulate(losses.mean(0))
         reached_round = np.interp(-target_loss, -best_losses, rounds, right=np.nan)
         print(f"{label} reaches validation loss {target_loss:.3f} in round {reached_round:.1f}")
-    for axes, axis_label in ((round_axes, "round"), (time_axes, "hours at 40M parameters on 5 to 50 Mbit/s links")):
+    for axes, axis_label in ((round_axes, "round"), (time_axes, "modeled hours at 40M parameters and 5 Mbit/s")):
         axes.axhline(target_loss, color="gray", linestyle=":")
         axes.set_xlabel(axis_label)
     round_axes.set_ylabel("validation loss")
