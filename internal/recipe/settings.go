@@ -6,7 +6,7 @@ package recipe
 
 import "fmt"
 
-// Settings are the operator's learning settings. The defaults need no tuning.
+// Settings are the operator's learning settings. The defaults derive from the adapter and the roster.
 type Settings struct {
 	// Compression is how many times smaller than float32 a signed update is at least.
 	// 0 derives it from Density if that is set, and otherwise from the member count (100 to 300).
