@@ -39,5 +39,6 @@ of `sparsemerge bench --json` each.
 - With one follower's disk capped at 10 MiB/s and 100 operations a second, on separate machines, the acknowledgement p99
   was 5.1 s and the turnaround 29.3 s against 21.3 s of transfer. The quorum was unaffected (1.0 s), but each request to
   that replica waited 2 s for a read barrier before it moved on. Once a probe has timed out, the wait is now 0.3 s.
+  The gain is unproven: the repeat ran on other machines, where the p99 was 5.7 s without the slow disk and 9.0 s with it.
 - A paused replica holds a long poll without any sign. Short polls would cost about 45 ms of CPU per update in a
   ten-minute round (calculated), so the replica sends `102 Processing` instead, and the client leaves after 2 s of silence.

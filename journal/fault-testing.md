@@ -80,3 +80,10 @@ of 150, `TestLeaderDiesAfterCommitBeforeReply` committed fewer than 60 updates i
 members start a new TLS handshake after each timeout, and the logs show that the replicas' own streams timed out meanwhile.
 The probable cause is that handshakes and Raft compete for the same cores without priority. The tests with 400 members now run
 one at a time, with the same workload and limits; the product is unchanged.
+
+## Further runs
+
+- Five replicas at `fcd9809`, with the long run's flags and `--duration 17m --seed 15`: 1,163 rounds, 299 faults, no violation,
+  longest failover 1.9 s, memory 91 to 116 MiB.
+- Eight separate machines in three sites at `317e132`, 400 members and 40M parameters: 18 rounds under 27 faults (power loss of
+  one and of all coordinators and of aggregators, two-way and one-way partitions, pauses), no violation.
