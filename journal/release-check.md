@@ -34,6 +34,7 @@ Builds with one deliberate bug each, other than those in [fault-testing.md](faul
 | `7d5d816` | The checker sums integer levels and multiplies by the step once, after a false report where levels cancelled | As strict. The tolerance is unchanged and the reference is now exact; the old tests pass on the new checker, and the new test fails on the old one |
 | `5f66ff8` | Three fault tests got fewer members, and one fewer faults, to run faster | Hides nothing: the earlier workloads pass at `fc75d4d` |
 | `dc9e2af` | Hostile members get a valid update saved ten times less often | The earlier workload passes at `fc75d4d`. A member that is saved and then stays away does delay later rounds, up to the hold's cap |
+| `ae4b8eb` | The tests with 400 members run one at a time, after one made no progress on two starved cores | Workload and limits are unchanged, and the six tests pass four at a time on two cores at `f112bf8`. The stall itself was not reproduced and **remains unexplained** |
 | `e3b05a9` | A simulated partition buffers writes | Correct: a socket does so too |
 | `8e48126`, `906f212` | A test waits for a precondition; a test first trains one round so that its update is large enough for the proxy | The assertions are equivalent |
 | `6f85767` | The installation test revokes one of three members, not of two | The roster is fixed for a round, so a round that needs a revoked member waits for its deadline, as specified |
@@ -81,6 +82,8 @@ On one machine with 32 cores that other jobs overloaded, with `sparsemerge bench
 | `fc75d4d` | 60613 | 3 | 200 (2, 10), lockstep | 4M | 36 | 30 | 2.2 s | 0 |
 | `6aa900a` | 161803 | 3 | 20 (4, 1) | 100,000 | 675 | 131 | 2.0 s | 0 |
 | `6aa900a` | 271828 | 5 | 100 (4, 20) | 2M | 99 | 66 | 1.8 s | 0 |
+| `ef8b392` | 1500301 | 3 | 400 (3, 8) | 200,000 | 156 | 60 | 2.2 s | 0 |
+| `ef8b392` | 1500502 | 5 | 60 (3, 4) | 500,000 | 482 | 115 | 1.7 s | 0 |
 
 `--faults` injects one fault at a time and never changes the voters. So a script also ran overlapping faults under
 `bench --cluster --probe`, with 60 members (2 agents, 3 hostile): bursts of ten steps about 0.3 s apart, drawn from SIGKILL,
@@ -91,5 +94,7 @@ killed three replicas meanwhile.
 | --- | --- | --- | --- | --- | --- | --- |
 | `d518225` | 4242 | 3 | 403 | 196 | 27 | 0 |
 | `d518225` | 8675309 | 5 | 444 | 189 | 29 | 0 |
+| `ef8b392` | 1500303 | 3 | 305 | 196 | 24 | 0 |
+| `ef8b392` | 1500504 | 5 | 271 | 184 | 34 | 0 |
 
 The deterministic simulation at `6aa900a` passed seeds 7,000,000 to 7,000,999 with each of 1, 3 and 5 voters.
