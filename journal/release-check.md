@@ -98,3 +98,25 @@ killed three replicas meanwhile.
 | `ef8b392` | 1500504 | 5 | 271 | 184 | 34 | 0 |
 
 The deterministic simulation at `6aa900a` passed seeds 7,000,000 to 7,000,999 with each of 1, 3 and 5 voters.
+
+## Separate machines
+
+Commit `ef8b392`; [guarantees.md](../docs/guarantees.md#separate-machines) has the command, the hardware and the result. A power
+loss killed the processes, dropped the unsynced writes and emptied the runtime directory. The first 14 faults were scripted:
+
+1. All coordinators' clocks stepped forward by an hour, and then one back by 20 hours. They stayed so.
+2. One coordinator lost power, and its data directory was copied. Then all three lost power.
+3. Each coordinator in turn was cut off from its peers for 8 s, while members still reached it.
+4. All aggregators lost power for 26 s. Meanwhile a coordinator lost power and came back with an empty data directory.
+5. Three one-way partitions of 8 s.
+6. All coordinators lost power, and one came back with the copy from step 2. Then a coordinator was paused.
+
+The other 23 were drawn with seed 1507913, about 5 s apart; four of them cut the power of all coordinators within 18 s. No
+server logged an error, each of 34 recoveries completed, the largest server used 0.84 GB, and the data directories ended at
+1.7 GB.
+
+What this run does not show: every round reached its quorum, so no deadline fired; no fault hit the members' machine; and it had
+three replicas, not five. The one machine with all members probably limited the downloads (median 17 s, against at most 6 s on
+the slowest link), so its turnaround and inclusion figures say little about the product.
+
+The second client passed again at `ef8b392`.
