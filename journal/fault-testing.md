@@ -78,8 +78,8 @@ for it. It now adds the integer levels, which is exact, and multiplies once. The
 **Not explained: no progress on a starved machine.** With four tests at once on two cores that were shared with a load average
 of 150, `TestLeaderDiesAfterCommitBeforeReply` committed fewer than 60 updates in two minutes. While replies are dropped, 400
 members start a new TLS handshake after each timeout, and the logs show that the replicas' own streams timed out meanwhile.
-The probable cause is that handshakes and Raft compete for the same cores without priority. The tests with 400 members now run
-one at a time, with the same workload and limits; the product is unchanged.
+The probable cause is that handshakes and Raft compete for the same cores without priority. The product is unchanged.
+Commit `ae4b8eb` ran the tests with 400 members one at a time, which only hid the condition, so they run in parallel again.
 
 ## Further runs
 

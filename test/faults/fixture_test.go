@@ -55,9 +55,7 @@ type fixture struct {
 
 func startFixture(t *testing.T, options bench.Options) fixture {
 	t.Helper()
-	if options.MemberCount < fullMemberCount { // A full roster keeps two cores busy by itself.
-		t.Parallel()
-	}
+	t.Parallel()
 	options.Directory, options.Binary = t.TempDir(), clustertest.GetBinary(t)
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
