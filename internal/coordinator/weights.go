@@ -99,8 +99,8 @@ func (c *coordinator) followVersions(ctx context.Context) error {
 		cache.model = nil
 		return nil
 	}
-	// A replica that replays its log would otherwise rebuild versions that have long been superseded.
 	isAhead := cache.model != nil && cache.model.Run == run && cache.model.Valid && cache.model.Version > version
+	// A replica that is not connected may be replaying its log, and would rebuild versions that have long been superseded.
 	if isAhead || !c.isConnected.Load() {
 		return nil
 	}
