@@ -37,7 +37,7 @@ linters:
       require-specific: true
   exclusions:
     rules:
-      # Writes that must reach the disk go through internal/durable, which checks Sync and Close.
+      # Writes that must reach the disk go through internal/platform/durable, which checks Sync and Close.
       - linters: [errcheck]
         text: 'Close` is not checked'
 

@@ -1,4 +1,4 @@
-"""Candidate screening statistics. The rule that judges them is internal/screening."""
+"""Candidate screening statistics. The rule that judges them is internal/learning/screening."""
 
 import torch
 from torch import Tensor

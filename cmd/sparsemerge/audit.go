@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/spreadsheet"
+	"sparsemerge/internal/operator/spreadsheet"
 )
 
 var auditColumns = []string{"sequence", "time", "event", "run", "round", "member", "member_name", "code", "count", "detail"}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/bench"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/bench"
 )
 
 // faultAgentCount is the default of --agents with --faults, for a roster of at least faultAgentRosterCount.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/localcluster"
-	"sparsemerge/internal/provision"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
 )
 
 func newClusterCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/config"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/provision"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
 )
 
 func newClusterWaitCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/dashboard"
+	"sparsemerge/internal/coordinator/dashboard"
 	"sparsemerge/internal/operator"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 func readDocument(t *testing.T, name string) string {

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 // Exit codes.

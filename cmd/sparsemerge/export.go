@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
 )
 
 func addRunFlag(command *cobra.Command) *string {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/wallclock"
+	"sparsemerge/internal/platform/wallclock"
 )
 
 const version = "0.1.0"

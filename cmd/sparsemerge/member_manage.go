@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/spreadsheet"
+	"sparsemerge/internal/operator/spreadsheet"
 )
 
 func newMemberInviteCommand() *cobra.Command {

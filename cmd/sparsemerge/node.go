@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"sparsemerge/internal/aggregatornode"
-	"sparsemerge/internal/config"
 	"sparsemerge/internal/coordinator"
-	"sparsemerge/internal/identity"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
 )
 
 type runNodeFunc func(context.Context, config.Node, *identity.Credentials, *slog.Logger) error

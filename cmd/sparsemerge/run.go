@@ -9,9 +9,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/adapter"
+	"sparsemerge/internal/format/adapter"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
 )
 
 func newRunCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/health"
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
 )
 
 func newStatusCommand() *cobra.Command {

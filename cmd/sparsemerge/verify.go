@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/evidence"
-	"sparsemerge/internal/identity"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/operator/evidence"
+	"sparsemerge/internal/platform/identity"
 )
 
 func addEvidenceRoundsFlag(command *cobra.Command) *uint32 {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/parallel"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/platform/parallel"
 )
 
 // accumulator sums the levels of one shard. Servers and the pool's local fallback both use it.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
 )
 
 // localAddress is the address of a session in this process.

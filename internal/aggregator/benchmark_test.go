@@ -20,10 +20,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/codec/codectest"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/parallel"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/codec/codectest"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/parallel"
 )
 
 const coordinatorVariable = "BENCHMARK_COORDINATOR"

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/platform/wait"
 )
 
 const heartbeatTimeout = 5 * time.Second

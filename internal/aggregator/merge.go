@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/codec"
+	"sparsemerge/internal/format/codec"
 )
 
 const (

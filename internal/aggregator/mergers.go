@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"time"
 
-	"sparsemerge/internal/codec"
+	"sparsemerge/internal/format/codec"
 )
 
 // requestTimeout ends a request to an aggregator that never answers. A merge does not wait for it:

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"sync"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/parallel"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/parallel"
 )
 
 // payloadCacheSize bounds the payload bytes that one merge keeps in memory.

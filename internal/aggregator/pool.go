@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/parallel"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/parallel"
 )
 
 // Job names the updates of one round.

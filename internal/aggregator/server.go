@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"sync"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/platform/wait"
 )
 
 // ServerConfig configures one aggregator process.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/codec/codectest"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/codec/codectest"
 )
 
 const fuzzParameterCount = 3000

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"time"
 
-	"sparsemerge/internal/codec"
+	"sparsemerge/internal/format/codec"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/httpserver"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/monitoring"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/httpserver"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/monitoring"
 )
 
 // Run serves one aggregator until ctx ends.

@@ -15,8 +15,8 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (

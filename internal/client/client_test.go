@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 var clusterKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

@@ -9,8 +9,8 @@ import (
 	"io"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // unknownSize marks a download that ends where the response ends.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/url"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // Enrol binds the client's TLS key to the invitation with the given token.

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // StagedBlob is content that a command refers to by digest.

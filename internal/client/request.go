@@ -13,7 +13,7 @@ import (
 	"net/textproto"
 	"time"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 const maximumRefusalSize = 64 << 10

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // GetSignedManifest returns the verified manifest of version and the signed bytes, whose digest links the chain.

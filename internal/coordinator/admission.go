@@ -5,11 +5,11 @@ import (
 	"context"
 	"io"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/recipe"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/replica"
-	"sparsemerge/internal/round"
 )
 
 // admission is one upload on its way to a receipt or a refusal.

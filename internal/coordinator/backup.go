@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 )
 
 func (c *coordinator) handleBackup(*exchange) (_ any, err error) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/platform/wallclock"
 	"sparsemerge/internal/replica"
-	"sparsemerge/internal/round"
-	"sparsemerge/internal/wallclock"
 )
 
 const (

@@ -18,12 +18,12 @@ import (
 
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/httpserver"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/httpserver"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
 )
 

@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/localcluster"
-	"sparsemerge/internal/localcluster/clustertest"
-	"sparsemerge/internal/model"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (

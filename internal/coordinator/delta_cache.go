@@ -5,7 +5,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 // downloadChunkSize is how much of a download must be accepted within writeTimeout.

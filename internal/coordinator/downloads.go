@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 // readRequestedVersion passes the run and the published version in the path to visit.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (

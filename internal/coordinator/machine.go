@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 // machine adapts round.State to replica.StateMachine, and shares it with concurrent readers.

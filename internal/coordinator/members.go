@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // memberRequestLimit bounds the concurrent requests of one member on one replica.

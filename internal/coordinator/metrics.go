@@ -8,10 +8,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"sparsemerge/internal/dashboard"
-	"sparsemerge/internal/monitoring"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/dashboard"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/monitoring"
 )
 
 // serveHandler adapts a handler that writes its own response.

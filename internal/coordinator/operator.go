@@ -3,9 +3,9 @@ package coordinator
 import (
 	"errors"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
-	"sparsemerge/internal/round"
 )
 
 // executeOperatorCommand executes command at most once per idempotency key.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/localcluster/clustertest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/platform/identity"
 )
 
 // A follower that cannot apply entries never sees its own tick, so its tick stays due.

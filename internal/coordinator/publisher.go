@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"sparsemerge/internal/aggregator"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/recipe"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/replica"
-	"sparsemerge/internal/round"
 )
 
 // publisher is the leader's task that opens rounds, and merges and publishes closed ones. The result depends only on

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/round"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 )
 
 // refusalCounts collects, between two flushes, the refusals that get no record of their own.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 const (

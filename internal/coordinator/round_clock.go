@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 )
 
 // roundClock counts the monotonic time of the current round on every replica, so that a new leader continues it.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/dashboard"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/monitoring"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/coordinator/dashboard"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/monitoring"
 )
 
 // handler serves an authorized request. It returns the value to send as JSON, or nil if it has written the response.

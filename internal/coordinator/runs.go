@@ -7,11 +7,11 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/recipe"
-	"sparsemerge/internal/round"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/recipe"
 )
 
 func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"sparsemerge/internal/round"
-	"sparsemerge/internal/screening"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/learning/screening"
 )
 
 // screenMembers judges the oldest published round that is not yet judged and whose updates are retained.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"io"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // These methods implement model.Source on the replica's own state and blobs.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
-	"sparsemerge/internal/round"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 )
 
 const peerReportTimeout = time.Second

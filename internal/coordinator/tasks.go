@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
 )
 
 const (

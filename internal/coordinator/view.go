@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/round"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 const viewTimeout = 30 * time.Second

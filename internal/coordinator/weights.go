@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/model"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/replica"
-	"sparsemerge/internal/round"
-	"sparsemerge/internal/weights"
 )
 
 const minimumCheckpointDelay = 100 * time.Millisecond

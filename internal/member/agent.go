@@ -20,8 +20,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/wait"
 )
 
 const collectionDelay = time.Second

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 func TestAgentFollowsTheLifeCycleOfRunsAndMembership(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 // Severity grades a Finding.

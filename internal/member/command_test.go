@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"sparsemerge/internal/localcluster/clustertest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
 func TestMemberCommandsPrintResultsAndExitCodes(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 	"slices"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/identity"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/identity"
 )
 
 // File names in a member directory. ConfigFileName and KeyFileName are the member's identity.

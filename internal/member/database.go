@@ -14,7 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/platform/durable"
 )
 
 // The database is opened for each transaction, so that other processes can read it while the agent runs.

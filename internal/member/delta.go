@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/sparsify"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/sparsify"
+	"sparsemerge/internal/platform/durable"
 )
 
 // DeltaRequest hands over the file at a task's ResultPath.

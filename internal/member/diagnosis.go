@@ -8,8 +8,8 @@ import (
 	"net/url"
 	"syscall"
 
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 // explainError appends the next step to an error whose cause is recognized.

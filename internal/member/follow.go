@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/wait"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (

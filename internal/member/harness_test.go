@@ -16,14 +16,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/history"
-	"sparsemerge/internal/localcluster"
-	"sparsemerge/internal/localcluster/clustertest"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/testbed/history"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 // Identity describes an enrolled member.

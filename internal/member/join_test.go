@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 func findFinding(t testing.TB, directory, checkPrefix string) member.Finding {

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/identity"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/identity"
 )
 
 func readKey(path string) (ed25519.PrivateKey, error) {

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/sparsify"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/sparsify"
 )
 
 // LedgerEvent is a movement of gradient mass.

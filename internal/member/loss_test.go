@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
 )
 
 func (m *testMember) findFile(pattern string) string {

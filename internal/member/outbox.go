@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"sparsemerge/internal/model"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/protocol"
 )
 
 // receiptTimeout bounds the wait for the receipt of an update whose round is already published.

@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/sparsify"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/sparsify"
 )
 
 // errResidualCorrupt reports permanent damage. Other read errors may be transient, and never discard the residual.

@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // Routes of the trainer socket.

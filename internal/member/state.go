@@ -3,8 +3,8 @@ package member
 import (
 	"fmt"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // state is the agent's durable state. A committed state is immutable, including what its pointers refer to.

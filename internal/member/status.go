@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 // Status describes a member directory. Its fields from MemberState on are known only to a running agent.

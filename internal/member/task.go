@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/sparsify"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/sparsify"
 )
 
 // TaskState says what the trainer does with a Task.

@@ -3,9 +3,9 @@ package member
 import (
 	"os"
 
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/parallel"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/parallel"
 )
 
 const (

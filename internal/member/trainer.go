@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 // ErrAgentNotRunning reports that no agent listens on a member directory's socket.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/model"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // manifestCache is a model.Source that remembers its last manifest, which three steps of an ordinary round need.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/codec"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/model"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/recipe"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/recipe"
 )
 
 // memorySource offers one version's manifest and delta.

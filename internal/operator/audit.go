@@ -3,7 +3,7 @@ package operator
 import (
 	"context"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 // AuditRecord is an audit record with its member's name.

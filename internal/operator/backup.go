@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/durable"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/wallclock"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/wallclock"
 )
 
 const (

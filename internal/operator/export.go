@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"sparsemerge/internal/adapter"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/model"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/adapter"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // Export describes an exported version.

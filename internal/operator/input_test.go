@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 func writeTestFile(t *testing.T, content string) string {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/wallclock"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wallclock"
 )
 
 // Invitee is a member to invite.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"regexp"
 
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/spreadsheet"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/spreadsheet"
+	"sparsemerge/internal/platform/config"
 )
 
 var (

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/provision"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
 )
 
 // RestartNodes calls restart for each node, the leader last, and only while all nodes are healthy.

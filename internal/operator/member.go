@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
 )
 
 // NormalizeName returns the form in which a member's name is stored: NFC, with single spaces between words.

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/provision"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
 )
 
 // attemptLimit ends a call after about a minute without a quorum, even if its context has no deadline.

@@ -10,11 +10,11 @@ import (
 	"strings"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/health"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/platform/config"
 )
 
 // LoadRunSettings returns the default settings, overridden by the TOML file at path (if any) and then by each

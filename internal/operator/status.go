@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/health"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/wait"
-	"sparsemerge/internal/wallclock"
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/platform/wallclock"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 const testTimeout = 60 * time.Second

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
-	"sparsemerge/internal/wait"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 	"sparsemerge/internal/replica/transport"
 	"sparsemerge/internal/replica/wal"

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/replica/blob"
 )
 
 func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"os"
 	"sync/atomic"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
-	"sparsemerge/internal/wait"
 )
 
 // Blob is content that a command refers to.

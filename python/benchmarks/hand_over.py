@@ -13,8 +13,8 @@ from pathlib import Path
 import torch
 from peft import LoraConfig, get_peft_model
 
-from sparsemerge.layout import AdapterLayout
-from sparsemerge.tensor_files import read_tensor, write_tensor
+from sparsemerge.agent.tensor_files import read_tensor, write_tensor
+from sparsemerge.training.layout import AdapterLayout
 
 WIDTH, RANK, REPETITION_COUNT = 4096, 64, 5
 

@@ -12,13 +12,13 @@ from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
+from sparsemerge.documents.sample_contracts import write_contracts
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.hardware import count_cores
-from sparsemerge.models import load_tokenizer
-from sparsemerge.sample_contracts import write_contracts
 from sparsemerge.simulation.dataset import load_dataset
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.runner import run_simulation
+from sparsemerge.training.hardware import count_cores
+from sparsemerge.training.models import load_tokenizer
 
 MEMBER_COUNT, ROUND_COUNT, SAMPLE_CONTRACT_COUNT = 16, 24, 400
 EVALUATION_TOKEN_COUNT = 4096

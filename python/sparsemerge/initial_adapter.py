@@ -11,7 +11,7 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.fingerprints import compute_tokenizer_digest, sample_base_model
+from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model
 
 FORMAT_VERSION = 1
 

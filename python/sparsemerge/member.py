@@ -14,13 +14,13 @@ import torch
 from peft import PeftConfig, PeftModel
 from transformers import PreTrainedTokenizerBase
 
-from sparsemerge.agent import AgentClient, AgentUnavailableError, ObsoleteTaskError, Task
-from sparsemerge.connection import AgentConnection
+from sparsemerge.agent.client import AgentClient, AgentUnavailableError, ObsoleteTaskError, Task
+from sparsemerge.agent.connection import AgentConnection
+from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.fingerprints import check_base_model, check_tokenizer
 from sparsemerge.initial_adapter import TrainerSettings
-from sparsemerge.layout import AdapterLayout
-from sparsemerge.tensor_files import read_tensor, write_tensor
+from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
+from sparsemerge.training.layout import AdapterLayout
 
 logger = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ import torch
 from consortium import REPOSITORY, Consortium
 from tiny_models import save_base_model
 
-from sparsemerge.sample_contracts import write_contracts
+from sparsemerge.documents.sample_contracts import write_contracts
 
 os.environ.setdefault("SPARSEMERGE_BINARY", str(REPOSITORY / "bin" / "sparsemerge"))
 os.environ["OMP_NUM_THREADS"] = "1"  # Several trainers run at once.

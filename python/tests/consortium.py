@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from sparsemerge.binary import find_binary, stop_process
+from sparsemerge.agent.binary import find_binary, stop_process
 
 REPOSITORY = Path(__file__).parents[2]
 TIMEOUT_SECONDS = 240

@@ -10,7 +10,7 @@ from matplotlib import rc_context
 from matplotlib.figure import Figure
 from PIL import Image
 
-from sparsemerge.contracts import Contract, Problem, read_contracts
+from sparsemerge.documents.contracts import Contract, Problem, read_contracts
 from sparsemerge.errors import SparsemergeError
 
 LINES = ["Müller & Söhne shall pay €500 under § 7.", "“Term” means five years."]

@@ -3,7 +3,7 @@ import tracemalloc
 
 import pytest
 
-from sparsemerge.corpus import Corpus, CorpusSummary
+from sparsemerge.documents.corpus import Corpus, CorpusSummary
 from sparsemerge.errors import SparsemergeError
 
 

@@ -16,7 +16,7 @@ from packaging.utils import canonicalize_name
 from peft import PeftModel
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from sparsemerge.sample_contracts import generate_contracts
+from sparsemerge.documents.sample_contracts import generate_contracts
 
 PIP = [sys.executable, "-m", "pip", "--quiet"]
 

@@ -1,9 +1,9 @@
 import torch
 from tiny_models import VOCABULARY_SIZE, create_model
 
-from sparsemerge.layout import AdapterLayout
-from sparsemerge.local_training import ADAM_BETAS, Batch, LocalTrainer, OptimizerState
 from sparsemerge.simulation.shared_model import prepare_shared_model
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.local_training import ADAM_BETAS, Batch, LocalTrainer, OptimizerState
 
 LEARNING_RATE = 1e-2
 

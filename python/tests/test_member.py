@@ -10,7 +10,7 @@ from tiny_models import VOCABULARY_SIZE, create_model, save_base_model
 from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM, Trainer, TrainingArguments
 
 import sparsemerge
-from sparsemerge.layout import AdapterLayout
+from sparsemerge.training.layout import AdapterLayout
 
 TOKENS = torch.randint(VOCABULARY_SIZE, (4, 24), generator=torch.Generator().manual_seed(0))
 

@@ -14,8 +14,8 @@ import torch
 from consortium import TIMEOUT_SECONDS
 from transformers import AutoTokenizer
 
+from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.sample_contracts import generate_contracts
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Examples, load_dataset
 from sparsemerge.simulation.options import ATTACK_NAMES, SimulationOptions

@@ -15,7 +15,7 @@ from tiny_models import create_model
 from transformers import AutoTokenizer
 
 import sparsemerge
-from sparsemerge.binary import stop_process
+from sparsemerge.agent.binary import stop_process
 
 # Logs each name lookup and connection of the Python process and its forks.
 CONNECTION_LOGGER = """

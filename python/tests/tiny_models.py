@@ -7,7 +7,7 @@ from peft import LoraConfig, PeftModel, get_peft_model
 from tokenizers import ByteLevelBPETokenizer
 from transformers import AutoModelForCausalLM, GPT2Config, GPT2LMHeadModel, PreTrainedTokenizerFast
 
-from sparsemerge.sample_contracts import generate_contracts
+from sparsemerge.documents.sample_contracts import generate_contracts
 
 VOCABULARY_SIZE = 512
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/localcluster/clustertest"
 	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
 // runBench runs `sparsemerge bench` on a small workload and returns its report, its diagnostics and its exit code.

@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/bench"
-	"sparsemerge/internal/faults"
-	"sparsemerge/internal/loadgen"
-	"sparsemerge/internal/localcluster/clustertest"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/faults"
+	"sparsemerge/internal/testbed/loadgen"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/faults"
-	"sparsemerge/internal/loadgen"
+	"sparsemerge/internal/testbed/faults"
+	"sparsemerge/internal/testbed/loadgen"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/faults"
-	"sparsemerge/internal/loadgen"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/testbed/faults"
+	"sparsemerge/internal/testbed/loadgen"
 )
 
 func (f fixture) getAgentStatus(agent *faults.Target) protocol.MemberStatus {

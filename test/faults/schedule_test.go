@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/bench"
+	"sparsemerge/internal/testbed/bench"
 )
 
 // runSchedule injects the share of the fault catalog that the seed puts first.

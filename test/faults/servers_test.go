@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/faults"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/wallclock"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/testbed/faults"
 )
 
 // An acknowledged update is durable on a majority, so it survives a power loss of all servers that also destroys the

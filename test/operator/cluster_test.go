@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/localcluster"
-	"sparsemerge/internal/provision"
-	"sparsemerge/internal/wallclock"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/wallclock"
 )
 
 // startCommand starts a long-running command and decodes its first JSON result.

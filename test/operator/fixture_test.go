@@ -19,12 +19,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/adapter"
-	"sparsemerge/internal/health"
-	"sparsemerge/internal/localcluster"
-	"sparsemerge/internal/localcluster/clustertest"
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/adapter"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
 const (

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/evidence"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/operator/evidence"
+	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/replica/wal"
-	"sparsemerge/internal/round"
 )
 
 const (

@@ -15,16 +15,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/digest"
-	"sparsemerge/internal/evidence"
-	"sparsemerge/internal/faults"
-	"sparsemerge/internal/identity"
-	"sparsemerge/internal/localcluster"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/provision"
-	"sparsemerge/internal/weights"
+	"sparsemerge/internal/operator/evidence"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/testbed/faults"
 )
 
 // Paths in an archive of stored formats; testdata/formats/README.md describes them.

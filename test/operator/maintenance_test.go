@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/config"
-	"sparsemerge/internal/health"
-	"sparsemerge/internal/localcluster"
-	"sparsemerge/internal/localcluster/clustertest"
-	"sparsemerge/internal/protocol"
-	"sparsemerge/internal/provision"
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
 )
 
 func TestRenewalReachesRunningNodes(t *testing.T) {

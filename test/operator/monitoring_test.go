@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/health"
-	"sparsemerge/internal/identity"
+	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/identity"
 )
 
 func fetchURL(t require.TestingT, httpClient *http.Client, url string) (status int, body string) {

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/evidence"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/protocol"
+	"sparsemerge/internal/operator/evidence"
 )
 
 func parseCSV(t *testing.T, text string) [][]string {

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-# The values that internal/loadgen/layout.go derives for 40,000,000 parameters.
+# The values that internal/testbed/loadgen/layout.go derives for 40,000,000 parameters.
 LAYER_COUNT, RANK, WIDTH, FEED_FORWARD_WIDTH, HEAD_WIDTH = 32, 16, 4096, 11008, 23040
 MODULE_SHAPES = {
     "self_attn.q_proj": (WIDTH, WIDTH),

@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 // TickInterval is the period at which the driver calls Tick.

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 // The encodings in this file are stored in the log, whose format version covers them.

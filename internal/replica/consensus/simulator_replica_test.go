@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 const (

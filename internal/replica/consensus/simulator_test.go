@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 // violation is the panic value of a broken promise.

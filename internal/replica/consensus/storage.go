@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
 )
 
 // arrival coordinates the local write, the push and the fetch of one blob, so that it is written once.

@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"time"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
 

@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"time"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
 

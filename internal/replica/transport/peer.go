@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/consensus"
-	"sparsemerge/internal/wait"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/consensus"
-	"sparsemerge/internal/wait"
 )
 
 const (

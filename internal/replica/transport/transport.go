@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"sparsemerge/internal/blob"
-	"sparsemerge/internal/digest"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
 

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/replica/consensus"
 )
 

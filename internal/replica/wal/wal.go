@@ -14,7 +14,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"sparsemerge/internal/durable"
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/replica/consensus"
 )
 

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.initial_adapter import TrainerSettings, save_initial_adapter
-from sparsemerge.layout import AdapterLayout
-from sparsemerge.models import create_lora_config, load_model, load_tokenizer
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
 
 
 def create_parser() -> argparse.ArgumentParser:

@@ -8,10 +8,10 @@ import os
 from pathlib import Path
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
-from sparsemerge.contract_training import train_on_corpus
-from sparsemerge.corpus import Corpus
+from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.member import Member
+from sparsemerge.training.contract_training import train_on_corpus
 
 logger = logging.getLogger(__name__)
 

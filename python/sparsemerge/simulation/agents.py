@@ -3,8 +3,8 @@
 import time
 from pathlib import Path
 
-from sparsemerge.agent import AgentClient, AgentUnavailableError, Task, start_agent
-from sparsemerge.binary import run_command
+from sparsemerge.agent.binary import run_command
+from sparsemerge.agent.client import AgentClient, AgentUnavailableError, Task, start_agent
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.population import SimulatedMember
 

@@ -5,10 +5,10 @@ from typing import Any
 
 import torch
 
+from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.workers import TrainingJob
-from sparsemerge.tensor_files import read_tensor, write_tensor
 
 
 @dataclasses.dataclass(frozen=True)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from sparsemerge.binary import find_binary, run_command, stop_process
+from sparsemerge.agent.binary import find_binary, run_command, stop_process
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from transformers import PreTrainedTokenizerBase
 
-from sparsemerge.contracts import Contract, Problem, read_contracts
+from sparsemerge.documents.contracts import Contract, Problem, read_contracts
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)

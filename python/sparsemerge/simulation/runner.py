@@ -12,9 +12,8 @@ import torch
 from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
+from sparsemerge.agent.tensor_files import write_tensor
 from sparsemerge.initial_adapter import save_initial_adapter
-from sparsemerge.layout import AdapterLayout
-from sparsemerge.models import create_lora_config, load_model, load_tokenizer
 from sparsemerge.simulation.baselines import run_baseline
 from sparsemerge.simulation.dataset import Dataset, load_dataset
 from sparsemerge.simulation.experiment import Experiment
@@ -24,7 +23,8 @@ from sparsemerge.simulation.population import create_members
 from sparsemerge.simulation.report import create_report, read_baselines
 from sparsemerge.simulation.sparse import run_sparse_arm
 from sparsemerge.simulation.workers import WorkerPool
-from sparsemerge.tensor_files import write_tensor
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
 
 logger = logging.getLogger(__name__)
 

@@ -10,8 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from sparsemerge.agent import Task
-from sparsemerge.binary import stop_process
+from sparsemerge.agent.binary import stop_process
+from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.agents import SimulatedAgent
 from sparsemerge.simulation.cluster import Cluster, open_cluster

@@ -12,16 +12,16 @@ import numpy as np
 import torch
 from peft import PeftModel
 
-from sparsemerge.hardware import choose_device, choose_dtype, count_cores
-from sparsemerge.layout import AdapterLayout
-from sparsemerge.local_training import Batch, LocalTrainer, OptimizerState
+from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.process_pool import create_process_pool
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.shared_model import prepare_shared_model
-from sparsemerge.tensor_files import read_tensor, write_tensor
+from sparsemerge.training.hardware import choose_device, choose_dtype, count_cores
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.local_training import Batch, LocalTrainer, OptimizerState
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 512, 2048

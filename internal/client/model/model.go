@@ -1,0 +1,147 @@
+// Package model keeps a copy of a run's weights and moves it to a published version, verifying each step
+// against the signed manifests. Agents, exports and coordinators share it.
+package model
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+)
+
+// Source provides the published content of runs.
+type Source interface {
+	// GetManifest returns a verified manifest and its digest.
+	GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error)
+	// GetPlan returns the cheapest way to version for a holder of version *from, or of nothing if from is nil.
+	GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error)
+	OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error)
+	OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error)
+}
+
+// Model is a copy of one version. A caller that restores Values from its own storage sets Version and calls Validate.
+type Model struct {
+	Run          protocol.RunID
+	Partitioning *codec.Partitioning
+	Values       []float32
+	// Valid is true while Values hold exactly Version, whose weights digest is Weights.
+	Valid   bool
+	Version uint32
+	Weights digest.Digest
+}
+
+// New returns a model that holds no version yet.
+func New(run protocol.RunID, parameterCount int) (*Model, error) {
+	partitioning, err := codec.NewPartitioning(parameterCount)
+	if err != nil {
+		return nil, err
+	}
+	return &Model{Run: run, Partitioning: partitioning, Values: make([]float32, parameterCount)}, nil
+}
+
+// Validate marks the model as holding manifest's version if Values have that version's weights digest.
+func (m *Model) Validate(manifest protocol.Manifest) error {
+	return m.setVersion(manifest, weights.ComputeDigest(m.Partitioning, m.Values))
+}
+
+func (m *Model) setVersion(manifest protocol.Manifest, actual digest.Digest) error {
+	m.Valid, m.Version, m.Weights = actual == manifest.Weights, manifest.Version, actual
+	if !m.Valid {
+		return fmt.Errorf("weights digest of version %d is %s, but its manifest states %s", manifest.Version, actual, manifest.Weights)
+	}
+	return nil
+}
+
+// Synchronize moves the model to version by the cheaper of the delta chain and a checkpoint. After an error the model
+// holds an intermediate version or is not Valid, and another call continues from there.
+func (m *Model) Synchronize(ctx context.Context, source Source, version uint32) error {
+	if m.Valid && m.Version == version {
+		return nil
+	}
+	// The delta of the next version is the usual case, and needs no plan.
+	if m.Valid && m.Version+1 == version {
+		if err := m.applyDeltas(ctx, source, version); protocol.GetCode(err) != protocol.CodeGone {
+			return err
+		}
+	}
+	var from *uint32
+	if m.Valid && m.Version < version {
+		from = &m.Version
+	}
+	plan, err := source.GetPlan(ctx, m.Run, version, from)
+	if err != nil {
+		return err
+	}
+	if plan.BaseVersion > version || (plan.Checkpoint.Digest.IsZero() && from == nil) {
+		return fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, version)
+	}
+	if !plan.Checkpoint.Digest.IsZero() {
+		if err := m.loadCheckpoint(ctx, source, plan); err != nil {
+			return fmt.Errorf("load checkpoint of version %d: %w", plan.BaseVersion, err)
+		}
+	}
+	return m.applyDeltas(ctx, source, version)
+}
+
+func (m *Model) loadCheckpoint(ctx context.Context, source Source, plan protocol.DownloadPlan) error {
+	manifest, _, err := source.GetManifest(ctx, m.Run, plan.BaseVersion)
+	if err != nil {
+		return err
+	}
+	reader, err := source.OpenCheckpoint(ctx, m.Run, plan)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	m.Valid = false
+	if err := weights.ReadCheckpoint(reader, m.Values); err != nil {
+		return err
+	}
+	return m.Validate(manifest)
+}
+
+func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) error {
+	var previous digest.Digest
+	for m.Version < version {
+		manifest, manifestDigest, err := source.GetManifest(ctx, m.Run, m.Version+1)
+		if err != nil {
+			return err
+		}
+		if !previous.IsZero() && manifest.Previous != previous {
+			return fmt.Errorf("manifest of version %d follows %s, expected %s", manifest.Version, manifest.Previous, previous)
+		}
+		if err := m.applyDelta(ctx, source, manifest); err != nil {
+			return fmt.Errorf("apply delta of version %d: %w", manifest.Version, err)
+		}
+		previous = manifestDigest
+	}
+	return nil
+}
+
+func (m *Model) applyDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
+	var delta io.ReadCloser
+	if len(manifest.Updates) > 0 {
+		if delta, err = source.OpenDelta(ctx, manifest); err != nil {
+			return err
+		}
+		defer delta.Close()
+	}
+	if err := m.Advance(manifest, delta); err != nil {
+		return err
+	}
+	return m.setVersion(manifest, m.Weights)
+}
+
+// Advance applies the delta of the next version without comparing the result with manifest.Weights, which the
+// publisher does not know yet. delta is not read for an empty round.
+func (m *Model) Advance(manifest protocol.Manifest, delta io.Reader) (err error) {
+	if len(manifest.Updates) > 0 {
+		m.Weights, err = weights.Apply(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor())
+	}
+	m.Valid, m.Version = err == nil, manifest.Version
+	return err
+}

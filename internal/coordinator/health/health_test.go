@@ -1,0 +1,41 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestEachConditionHasOneWarning(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for expected, change := range map[string]func(*protocol.Status){
+		"":                               func(*protocol.Status) {},
+		"warning replica_unreachable":    func(s *protocol.Status) { s.Replicas[0] = protocol.ReplicaStatus{Error: "refused"} },
+		"critical replica_disk_error":    func(s *protocol.Status) { s.Replicas[0].DiskError = "no space" },
+		"warning replica_recovering":     func(s *protocol.Status) { s.Replicas[0].Recovering = true },
+		"warning replica_awaiting_peers": func(s *protocol.Status) { s.Replicas[0].Recovering, s.Replicas[0].AwaitedPeers = true, []uint64{2} },
+		"warning replica_lagging":        func(s *protocol.Status) { s.Replicas[0].AppliedIndex = 1 },
+		"warning certificate_expiring":   func(s *protocol.Status) { s.Replicas[0].CertificateExpiry = now.AddDate(0, 0, 29) },
+		"critical certificate_expiring":  func(s *protocol.Status) { s.Replicas[0].CertificateExpiry = now.AddDate(0, 0, 1) },
+		"warning aggregator_unhealthy":   func(s *protocol.Status) { s.Aggregators[0].Healthy = false },
+		"warning invitation_expired":     func(s *protocol.Status) { s.Members[0].InvitationExpiry = now.Add(-time.Second) },
+		"warning run_waiting":            func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
+	} {
+		replica := protocol.ReplicaStatus{CommitIndex: 9000, AppliedIndex: 8990, CertificateExpiry: now.AddDate(0, 0, 31)}
+		status := protocol.Status{
+			Replicas:    []protocol.ReplicaStatus{replica, replica},
+			Aggregators: []protocol.AggregatorStatus{{Healthy: true}},
+			Members:     []protocol.MemberStatus{{State: protocol.MemberInvited, InvitationExpiry: now.Add(time.Hour)}, {State: protocol.MemberActive}},
+			Runs:        []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.RunSettings{MinimumMembers: 1}}},
+		}
+		change(&status)
+		var actual string
+		for _, warning := range NewReport(status, true, now).Warnings {
+			actual += string(warning.Severity) + " " + warning.Code
+		}
+		require.Equal(t, expected, actual)
+	}
+}

@@ -1,0 +1,137 @@
+package round
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// recordLimit is how many refusals, and how many state losses, are logged per member and round.
+	recordLimit       = 8
+	maximumDetailSize = 1000
+)
+
+// AuditLog is a list of archived blobs followed by the records that are still in the state.
+type AuditLog struct {
+	Archives []AuditArchive         `json:"archives"`
+	Pending  []protocol.AuditRecord `json:"pending"`
+	// LastSequence is the sequence number of the newest record.
+	LastSequence uint64 `json:"last_sequence"`
+
+	RefusalCounts map[protocol.Code]uint64 `json:"refusal_counts"`
+	// UnloggedCounts are the refusals without a record since the last publication.
+	UnloggedCounts map[protocol.Code]uint64 `json:"unlogged_counts"`
+	StaleCount     uint64                   `json:"stale_count"`
+}
+
+// AuditArchive names the blob that holds the records from FirstSequence to LastSequence.
+type AuditArchive struct {
+	FirstSequence uint64        `json:"first_sequence"`
+	LastSequence  uint64        `json:"last_sequence"`
+	Digest        digest.Digest `json:"digest"`
+}
+
+func (a *AuditLog) appendRecord(record protocol.AuditRecord, now time.Time) {
+	a.LastSequence++
+	record.Sequence, record.Time, record.Detail = a.LastSequence, now, truncateDetail(record.Detail)
+	a.Pending = append(a.Pending, record)
+}
+
+func truncateDetail(detail string) string {
+	return strings.ToValidUTF8(detail[:min(len(detail), maximumDetailSize)], "")
+}
+
+// resetAuditLimits logs one record per code for the refusals that were only counted, and renews the members' limits.
+func (s *State) resetAuditLimits(run *Run, log auditor) {
+	for _, code := range slices.Sorted(maps.Keys(s.Audit.UnloggedCounts)) {
+		log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Run: run.ID, Round: run.GetVersion(), Code: code, Count: s.Audit.UnloggedCounts[code]})
+	}
+	clear(s.Audit.UnloggedCounts)
+	for _, member := range s.Members {
+		member.Logged = LoggedCounts{}
+	}
+}
+
+// LogRefusal records a refused update. Beyond the member's limit it is refused itself, and the proposer counts the
+// refusal with CountRefusals instead.
+type LogRefusal struct {
+	Run     protocol.RunID   `json:"run"`
+	Round   uint32           `json:"round"`
+	Member  uint32           `json:"member"`
+	Refusal protocol.Refusal `json:"refusal"`
+}
+
+func (c *LogRefusal) decide(s *State, _ *Command) (decision, error) {
+	member := s.GetMember(c.Member)
+	if member.Logged.Refusals >= recordLimit {
+		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
+	}
+	return decide(func(log auditor) {
+		member.Logged.Refusals++
+		s.Audit.RefusalCounts[c.Refusal.Code]++
+		log(protocol.AuditRecord{Event: protocol.EventRefused, Run: c.Run, Round: c.Round, Member: c.Member, Code: c.Refusal.Code, Detail: c.Refusal.Message})
+	}), nil
+}
+
+// CountRefusals adds the refusals and stale updates that one replica has counted without a record.
+type CountRefusals struct {
+	Counts     map[protocol.Code]uint64 `json:"counts,omitempty"`
+	StaleCount uint64                   `json:"stale_count,omitempty"`
+}
+
+func (c *CountRefusals) decide(s *State, _ *Command) (decision, error) {
+	return decide(func(auditor) {
+		for code, count := range c.Counts {
+			s.Audit.RefusalCounts[code] += count
+			s.Audit.UnloggedCounts[code] += count
+		}
+		s.Audit.StaleCount += c.StaleCount
+	}), nil
+}
+
+// LogStateLoss records that a member's disk was lost or rolled back. A repeated report is ignored.
+type LogStateLoss struct {
+	Run    protocol.RunID     `json:"run"`
+	Member uint32             `json:"member"`
+	Loss   protocol.StateLoss `json:"loss"`
+}
+
+func (c *LogStateLoss) decide(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil {
+		return decision{}, err
+	}
+	member, participant := s.GetMember(c.Member), run.Participants[c.Member]
+	if (participant.StateLossCount > 0 && participant.LastStateLoss == c.Loss) || member.Logged.StateLosses >= recordLimit {
+		return decision{}, nil
+	}
+	return decide(func(log auditor) {
+		member.Logged.StateLosses++
+		participant.StateLossCount++
+		participant.LastStateLoss = c.Loss
+		run.Participants[c.Member] = participant
+		log(protocol.AuditRecord{
+			Event: protocol.EventStateLoss, Run: c.Run, Member: c.Member,
+			Detail: fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", c.Loss.LocalSavedRound, c.Loss.ClusterSavedRound),
+		})
+	}), nil
+}
+
+// ArchiveAudit replaces the oldest pending records with the blob that holds them.
+type ArchiveAudit AuditArchive
+
+func (c *ArchiveAudit) decide(s *State, _ *Command) (decision, error) {
+	if len(s.Audit.Pending) == 0 || s.Audit.Pending[0].Sequence != c.FirstSequence {
+		return decision{}, nil
+	}
+	return decide(func(auditor) {
+		s.Audit.Archives = append(s.Audit.Archives, AuditArchive(*c))
+		s.Audit.Pending = slices.Clone(s.Audit.Pending[c.LastSequence-c.FirstSequence+1:])
+	}), nil
+}

@@ -1,0 +1,137 @@
+package round
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const recentKeyLimit = 256
+
+// Command is one log entry. Exactly one of its pointer fields is set. Applying a command twice equals applying it once,
+// except that counts of refusals may grow.
+type Command struct {
+	FormatVersion int `json:"format_version"`
+	// Time is the proposer's wall clock. It dates audit records and expires invitations, and never affects a round.
+	Time           time.Time `json:"time"`
+	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+
+	Invite       *Invite       `json:"invite,omitempty"`
+	Enrol        *Enrol        `json:"enrol,omitempty"`
+	RotateKey    *RotateKey    `json:"rotate_key,omitempty"`
+	ChangeMember *ChangeMember `json:"change_member,omitempty"`
+
+	CreateRun  *CreateRun  `json:"create_run,omitempty"`
+	ControlRun *ControlRun `json:"control_run,omitempty"`
+	OpenRound  *OpenRound  `json:"open_round,omitempty"`
+	Save       *Save       `json:"save,omitempty"`
+	Tick       *Tick       `json:"tick,omitempty"`
+	Publish    *Publish    `json:"publish,omitempty"`
+
+	AddCheckpoint *AddCheckpoint `json:"add_checkpoint,omitempty"`
+	Evaluate      *Evaluate      `json:"evaluate,omitempty"`
+	Screen        *Screen        `json:"screen,omitempty"`
+
+	LogRefusal    *LogRefusal    `json:"log_refusal,omitempty"`
+	LogStateLoss  *LogStateLoss  `json:"log_state_loss,omitempty"`
+	CountRefusals *CountRefusals `json:"count_refusals,omitempty"`
+	ArchiveAudit  *ArchiveAudit  `json:"archive_audit,omitempty"`
+	Restore       *Restore       `json:"restore,omitempty"`
+}
+
+// Result is the answer to a command.
+type Result struct {
+	Refusal *protocol.Refusal `json:"refusal,omitempty"`
+	// Outcome answers Save.
+	Outcome protocol.Outcome `json:"outcome,omitempty"`
+	// Enrolment answers Enrol.
+	Enrolment protocol.Enrolment `json:"enrolment,omitzero"`
+}
+
+// auditor appends a record to the audit log.
+type auditor func(protocol.AuditRecord)
+
+// decision is the result of a command and its effect. A nil effect leaves the state unchanged.
+type decision struct {
+	result Result
+	effect func(log auditor)
+}
+
+func decide(effect func(log auditor)) decision {
+	return decision{effect: effect}
+}
+
+// operation decides a command without changing the state. Its errors are of type *protocol.Refusal.
+type operation interface {
+	decide(s *State, command *Command) (decision, error)
+}
+
+func (c *Command) getOperation() operation {
+	for _, candidate := range []struct {
+		isSet     bool
+		operation operation
+	}{
+		{c.Save != nil, c.Save},
+		{c.Tick != nil, c.Tick},
+		{c.Evaluate != nil, c.Evaluate},
+		{c.Invite != nil, c.Invite},
+		{c.Enrol != nil, c.Enrol},
+		{c.RotateKey != nil, c.RotateKey},
+		{c.ChangeMember != nil, c.ChangeMember},
+		{c.CreateRun != nil, c.CreateRun},
+		{c.ControlRun != nil, c.ControlRun},
+		{c.OpenRound != nil, c.OpenRound},
+		{c.Publish != nil, c.Publish},
+		{c.AddCheckpoint != nil, c.AddCheckpoint},
+		{c.Screen != nil, c.Screen},
+		{c.LogRefusal != nil, c.LogRefusal},
+		{c.LogStateLoss != nil, c.LogStateLoss},
+		{c.CountRefusals != nil, c.CountRefusals},
+		{c.ArchiveAudit != nil, c.ArchiveAudit},
+		{c.Restore != nil, c.Restore},
+	} {
+		if candidate.isSet {
+			return candidate.operation
+		}
+	}
+	return nil
+}
+
+// IsSupported reports whether this release understands the command. A replica must stop rather than skip one.
+func (c *Command) IsSupported() bool {
+	return c.FormatVersion == FormatVersion && c.getOperation() != nil
+}
+
+func (s *State) decideCommand(command *Command) decision {
+	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
+		return decision{}
+	}
+	outcome, err := command.getOperation().decide(s, command)
+	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
+		return decision{result: Result{Refusal: refusal}}
+	}
+	return outcome
+}
+
+// Preview returns the result that command would have now, and whether it would change the state. After a linearizable
+// read barrier, a command that changes nothing needs no log entry.
+func (s *State) Preview(command *Command) (result Result, changesState bool) {
+	outcome := s.decideCommand(command)
+	return outcome.result, outcome.effect != nil
+}
+
+// Apply executes a supported command.
+func (s *State) Apply(command *Command) Result {
+	outcome := s.decideCommand(command)
+	if outcome.effect == nil {
+		return outcome.result
+	}
+	outcome.effect(func(record protocol.AuditRecord) { s.Audit.appendRecord(record, command.Time) })
+	if command.IdempotencyKey != "" {
+		s.RecentKeys = append(s.RecentKeys, command.IdempotencyKey)
+		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-recentKeyLimit):]
+	}
+	return outcome.result
+}

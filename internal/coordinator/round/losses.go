@@ -1,0 +1,114 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// Losses aggregates the members' evaluations. Reports are accepted for the newest two versions.
+type Losses struct {
+	Final   []protocol.LossPoint `json:"final"`
+	Reports map[uint32]reports   `json:"reports"`
+	// RosterCount is the size of the last published round's roster.
+	RosterCount int `json:"roster_count"`
+}
+
+// reports maps a member to its evaluation of one version.
+type reports map[uint32]protocol.Evaluation
+
+// aggregate adds the typical base loss to the typical change. Members' data differ more than versions do, so the
+// paired change is far less sensitive to which members reported than the loss itself.
+func (l *Losses) aggregate(version uint32) protocol.LossPoint {
+	var baseLosses, changes []float64
+	for _, evaluation := range l.Reports[version] {
+		baseLosses = append(baseLosses, evaluation.BaseLoss)
+		changes = append(changes, evaluation.Loss-evaluation.BaseLoss)
+	}
+	change := computeInterquartileMean(changes)
+	return protocol.LossPoint{
+		Version: version, Loss: computeInterquartileMean(baseLosses) + change, Change: change,
+		ReportCount: len(changes), Representative: 2*len(changes) >= l.RosterCount,
+	}
+}
+
+func computeInterquartileMean(values []float64) float64 {
+	slices.Sort(values)
+	trimmed := (len(values) + 1) / 4
+	var sum float64
+	for _, value := range values[trimmed : len(values)-trimmed] {
+		sum += value
+	}
+	return sum / float64(len(values)-2*trimmed)
+}
+
+// ListPoints returns the aggregate of every evaluated version, oldest first.
+func (l *Losses) ListPoints() []protocol.LossPoint {
+	points := append([]protocol.LossPoint{}, l.Final...)
+	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
+		points = append(points, l.aggregate(version))
+	}
+	return points
+}
+
+// finalize fixes the aggregate of every version below limit.
+func (l *Losses) finalize(limit uint32) {
+	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
+		if version < limit {
+			l.Final = append(l.Final, l.aggregate(version))
+			delete(l.Reports, version)
+		}
+	}
+}
+
+func (l *Losses) advance(newestVersion uint32, rosterCount int) {
+	l.RosterCount = rosterCount
+	l.finalize(newestVersion - 1)
+}
+
+// FindBestVersion returns the representative version that lowered the loss most, or nil.
+func FindBestVersion(points []protocol.LossPoint) *uint32 {
+	var best *protocol.LossPoint
+	for _, point := range points {
+		if point.Representative && (best == nil || point.Change <= best.Change) {
+			best = &point
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return &best.Version
+}
+
+// Evaluate records a member's first evaluation of a recent version, and ignores any other.
+type Evaluate struct {
+	Run        protocol.RunID      `json:"run"`
+	Member     uint32              `json:"member"`
+	Evaluation protocol.Evaluation `json:"evaluation"`
+}
+
+func (c *Evaluate) decide(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil {
+		return decision{}, err
+	}
+	version := c.Evaluation.Version
+	if err := run.CheckPublished(version); err != nil {
+		return decision{}, err
+	}
+	if run != s.GetLastRun() || version+1 < run.GetVersion() || s.GetMember(c.Member).State != protocol.MemberActive {
+		return decision{}, nil
+	}
+	existing := run.Losses.Reports[version]
+	if existing == nil {
+		existing = reports{}
+	}
+	if _, isReported := existing[c.Member]; isReported {
+		return decision{}, nil
+	}
+	return decide(func(auditor) {
+		existing[c.Member] = c.Evaluation
+		run.Losses.Reports[version] = existing
+	}), nil
+}

@@ -1,0 +1,221 @@
+package round
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// rotationLimit bounds the audit records that one member's key rotations add per round.
+const rotationLimit = 10
+
+// Member is one firm. It outlives runs.
+type Member struct {
+	ID            uint32               `json:"id"`
+	Name          string               `json:"name"`
+	State         protocol.MemberState `json:"state"`
+	StateReason   string               `json:"state_reason,omitempty"`
+	ContractCount uint32               `json:"contract_count"`
+	PublicKey     ed25519.PublicKey    `json:"public_key,omitempty"`
+
+	TokenDigest      digest.Digest `json:"token_digest"`
+	InvitationExpiry time.Time     `json:"invitation_expiry"`
+
+	// Logged counts the audit records that the member has caused since the last publication.
+	Logged LoggedCounts `json:"logged,omitzero"`
+}
+
+// LoggedCounts are the quantities behind a member's audit limits.
+type LoggedCounts struct {
+	Refusals    int `json:"refusals,omitempty"`
+	Rotations   int `json:"rotations,omitempty"`
+	StateLosses int `json:"state_losses,omitempty"`
+}
+
+// FindMemberByKey returns the member whose current key is key, or nil. The member may be revoked.
+func (s *State) FindMemberByKey(key ed25519.PublicKey) *Member {
+	return s.membersByKey[string(key)]
+}
+
+// GetMember returns the member with an id that the state has issued.
+func (s *State) GetMember(id uint32) *Member {
+	return s.Members[id-1]
+}
+
+func (s *State) findMemberByName(name string) (*Member, error) {
+	if member := s.membersByName[name]; member != nil {
+		return member, nil
+	}
+	return nil, protocol.Refuse(protocol.CodeNotFound, "member %q does not exist", name)
+}
+
+func (s *State) setKey(member *Member, key ed25519.PublicKey) {
+	delete(s.membersByKey, string(member.PublicKey))
+	member.PublicKey = key
+	if key != nil {
+		s.membersByKey[string(key)] = member
+	}
+}
+
+// Invite registers invitations, all or none.
+type Invite struct {
+	Invitations []protocol.InvitationRequest `json:"invitations"`
+}
+
+func (c *Invite) decide(s *State, _ *Command) (decision, error) {
+	memberCount := len(s.Members)
+	names := map[string]bool{}
+	for _, invitation := range c.Invitations {
+		if err := s.checkInvitation(invitation); err != nil {
+			return decision{}, err
+		}
+		if names[invitation.Name] {
+			return decision{}, protocol.Refuse(protocol.CodeConflict, "member %q is listed twice", invitation.Name)
+		}
+		names[invitation.Name] = true
+		if !invitation.Reinvite {
+			memberCount++
+		}
+	}
+	if memberCount > protocol.MaximumMemberCount {
+		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "%d members exceed the limit of %d", memberCount, protocol.MaximumMemberCount)
+	}
+	return decide(func(log auditor) {
+		for _, invitation := range c.Invitations {
+			member := s.membersByName[invitation.Name]
+			if member == nil {
+				member = &Member{ID: uint32(len(s.Members) + 1), Name: invitation.Name}
+				s.Members = append(s.Members, member)
+				s.membersByName[member.Name] = member
+			}
+			s.setKey(member, nil)
+			member.State, member.StateReason = protocol.MemberInvited, ""
+			member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
+			if invitation.ContractCount > 0 {
+				member.ContractCount = invitation.ContractCount
+			}
+			log(protocol.AuditRecord{
+				Event: protocol.EventInvited, Member: member.ID, Detail: fmt.Sprintf("%s, %d contracts", member.Name, member.ContractCount),
+			})
+		}
+	}), nil
+}
+
+func (s *State) checkInvitation(invitation protocol.InvitationRequest) error {
+	if err := protocol.ValidateName(invitation.Name); err != nil {
+		return err
+	}
+	_, err := s.findMemberByName(invitation.Name)
+	switch {
+	case invitation.Reinvite:
+		return err
+	case err == nil:
+		return protocol.Refuse(protocol.CodeConflict, "member %q already exists; reinvite it to replace its invitation or key", invitation.Name)
+	case invitation.ContractCount == 0:
+		return protocol.Refuse(protocol.CodeMalformed, "contract_count of member %q must be positive", invitation.Name)
+	}
+	return nil
+}
+
+// Enrol binds a key to an invitation.
+type Enrol struct {
+	TokenDigest digest.Digest     `json:"token_digest"`
+	PublicKey   ed25519.PublicKey `json:"public_key"`
+}
+
+func (c *Enrol) decide(s *State, command *Command) (decision, error) {
+	refuse := func(cause string) (decision, error) {
+		return decision{}, protocol.Refuse(protocol.CodeBadInvitation, "the invitation %s; ask the operator for a new one", cause)
+	}
+	index := slices.IndexFunc(s.Members, func(member *Member) bool { return member.TokenDigest == c.TokenDigest })
+	if index < 0 {
+		return refuse("is unknown to this cluster or has been replaced")
+	}
+	member := s.Members[index]
+	result := Result{Enrolment: protocol.Enrolment{Member: member.ID, Name: member.Name}}
+	switch {
+	case member.State == protocol.MemberRevoked:
+		return refuse("has been revoked")
+	case member.PublicKey.Equal(c.PublicKey):
+		return decision{result: result}, nil
+	case member.State != protocol.MemberInvited:
+		return refuse("has already been used")
+	case command.Time.After(member.InvitationExpiry):
+		return refuse("expired at " + member.InvitationExpiry.UTC().Format(time.RFC3339))
+	case s.FindMemberByKey(c.PublicKey) != nil:
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "the key belongs to another member; join with a new member directory")
+	}
+	return decision{result: result, effect: func(log auditor) {
+		s.setKey(member, c.PublicKey)
+		member.State = protocol.MemberActive
+		log(protocol.AuditRecord{Event: protocol.EventEnrolled, Member: member.ID, Detail: fmt.Sprintf("key %x", c.PublicKey)})
+	}}, nil
+}
+
+// RotateKey replaces a member's key.
+type RotateKey struct {
+	OldKey ed25519.PublicKey `json:"old_key"`
+	NewKey ed25519.PublicKey `json:"new_key"`
+}
+
+func (c *RotateKey) decide(s *State, _ *Command) (decision, error) {
+	member := s.FindMemberByKey(c.OldKey)
+	switch {
+	case member == nil || member.State == protocol.MemberRevoked:
+		return decision{}, protocol.Refuse(protocol.CodeUnauthenticated, "the key to rotate is no longer valid")
+	case s.FindMemberByKey(c.NewKey) != nil:
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "new_key is already in use")
+	case member.Logged.Rotations >= rotationLimit:
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
+	}
+	return decide(func(log auditor) {
+		s.setKey(member, c.NewKey)
+		member.Logged.Rotations++
+		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
+	}), nil
+}
+
+// ChangeMember is an operator action on a member.
+type ChangeMember protocol.MemberChange
+
+func (c *ChangeMember) decide(s *State, _ *Command) (decision, error) {
+	member, err := s.findMemberByName(c.Name)
+	if err != nil {
+		return decision{}, err
+	}
+	changed := *member
+	changed.StateReason = truncateDetail(c.Reason)
+	detail := string(c.Action)
+	switch c.Action {
+	case protocol.ActionRevoke:
+		changed.State = protocol.MemberRevoked
+	case protocol.ActionSuspend, protocol.ActionReinstate:
+		if member.State != protocol.MemberActive && member.State != protocol.MemberSuspended {
+			return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
+		}
+		changed.State = protocol.MemberSuspended
+		if c.Action == protocol.ActionReinstate {
+			changed.State, changed.StateReason = protocol.MemberActive, ""
+		}
+	case protocol.ActionSetWeight:
+		if c.ContractCount == 0 {
+			return decision{}, protocol.Refuse(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
+		}
+		changed.ContractCount, changed.StateReason = c.ContractCount, member.StateReason
+		detail = fmt.Sprintf("%s %d", c.Action, c.ContractCount)
+	default:
+		return decision{}, protocol.Refuse(protocol.CodeMalformed, "unknown member action %q", c.Action)
+	}
+	return decide(func(log auditor) {
+		*member = changed
+		if run := s.GetLastRun(); run != nil && c.Action == protocol.ActionReinstate {
+			run.Screening.forgetMember(member.ID)
+		}
+		log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: strings.TrimSuffix(detail+": "+c.Reason, ": ")})
+	}), nil
+}

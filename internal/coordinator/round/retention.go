@@ -1,0 +1,148 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// Retained lists, by version, the blobs of a run that the retention settings still keep.
+type Retained struct {
+	Checkpoints map[uint32]protocol.BlobReference `json:"checkpoints"`
+	// Deltas has a zero reference for an empty round.
+	Deltas   map[uint32]protocol.BlobReference `json:"deltas"`
+	Payloads map[uint32][]protocol.SavedUpdate `json:"payloads"`
+}
+
+func newRetained(initial protocol.BlobReference) Retained {
+	return Retained{
+		Checkpoints: map[uint32]protocol.BlobReference{0: initial},
+		Deltas:      map[uint32]protocol.BlobReference{},
+		Payloads:    map[uint32][]protocol.SavedUpdate{},
+	}
+}
+
+func (r *Run) listBlobs() []digest.Digest {
+	blobs := append(slices.Clone(r.Manifests), r.Specification)
+	for _, references := range []map[uint32]protocol.BlobReference{r.Retained.Checkpoints, r.Retained.Deltas} {
+		for _, reference := range references {
+			blobs = append(blobs, reference.Digest)
+		}
+	}
+	for _, updates := range r.Retained.Payloads {
+		for _, update := range updates {
+			blobs = append(blobs, update.Update)
+		}
+	}
+	if r.Round != nil {
+		for _, saved := range r.Round.Saved {
+			blobs = append(blobs, saved.Digest)
+		}
+	}
+	return blobs
+}
+
+func (r *Run) retainRound(round *Round, delta protocol.BlobReference) {
+	version := r.GetVersion()
+	r.Retained.Deltas[version], r.Retained.Payloads[version] = delta, round.ListUpdates()
+	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool {
+		return version-number >= r.Settings.PayloadRetention
+	})
+	// Only a version whose loss is final is pinned; the others are within VersionRetention.
+	r.Retained.prune(version-min(version, r.Settings.VersionRetention), FindBestVersion(r.Losses.Final))
+}
+
+// archive drops everything that a finished run does not need to export its last and its best version.
+func (r *Run) archive() {
+	r.Losses.finalize(r.GetVersion() + 1)
+	clear(r.Retained.Payloads)
+	clear(r.Participants)
+	r.Screening = Screening{}
+	r.Retained.prune(r.GetVersion(), FindBestVersion(r.Losses.Final))
+}
+
+// findCheckpoint returns the newest version up to limit that has a checkpoint.
+func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
+	for candidate := range r.Checkpoints {
+		if candidate <= limit && candidate >= version {
+			version, found = candidate, true
+		}
+	}
+	return version, found
+}
+
+// prune keeps what rebuilds every version from oldest on, and version *best.
+func (r *Retained) prune(oldest uint32, best *uint32) {
+	base, _ := r.findCheckpoint(oldest)
+	bestBase, bestVersion := base, base
+	if best != nil {
+		bestBase, _ = r.findCheckpoint(*best)
+		bestVersion = *best
+	}
+	maps.DeleteFunc(r.Checkpoints, func(version uint32, _ protocol.BlobReference) bool { return version < base && version != bestBase })
+	maps.DeleteFunc(r.Deltas, func(version uint32, _ protocol.BlobReference) bool {
+		return version <= base && (version <= bestBase || version > bestVersion)
+	})
+}
+
+// getChainSize returns the size of the deltas from version from to version to, if all of them are retained.
+func (r *Retained) getChainSize(from, to uint32) (size int64, isRetained bool) {
+	for version := to; version > from; version-- {
+		delta, found := r.Deltas[version]
+		if !found {
+			return 0, false
+		}
+		size += delta.Size
+	}
+	return size, true
+}
+
+// CheckPublished refuses a version that does not exist.
+func (r *Run) CheckPublished(version uint32) error {
+	if version > r.GetVersion() {
+		return protocol.Refuse(protocol.CodeNotFound, "version %d does not exist; the newest is %d", version, r.GetVersion())
+	}
+	return nil
+}
+
+// PlanDownload returns the cheaper of the delta chain from version *from and the newest usable checkpoint.
+func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	if err := r.CheckPublished(version); err != nil {
+		return protocol.DownloadPlan{}, err
+	}
+	base, hasCheckpoint := r.Retained.findCheckpoint(version)
+	size, hasChain := r.Retained.getChainSize(base, version)
+	plan, isUsable := protocol.DownloadPlan{BaseVersion: base, Checkpoint: r.Retained.Checkpoints[base]}, hasCheckpoint && hasChain
+	if from != nil && *from <= version {
+		if chainSize, isRetained := r.Retained.getChainSize(*from, version); isRetained && (!isUsable || chainSize <= plan.Checkpoint.Size+size) {
+			return protocol.DownloadPlan{BaseVersion: *from}, nil
+		}
+	}
+	if !isUsable {
+		return plan, protocol.Refuse(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)
+	}
+	return plan, nil
+}
+
+// GetLastCheckpoint returns the newest version that has a replicated checkpoint.
+func (r *Run) GetLastCheckpoint() uint32 {
+	version, _ := r.Retained.findCheckpoint(r.GetVersion())
+	return version
+}
+
+// AddCheckpoint replicates a checkpoint, which lets older deltas be dropped.
+type AddCheckpoint struct {
+	Run        protocol.RunID         `json:"run"`
+	Version    uint32                 `json:"version"`
+	Checkpoint protocol.BlobReference `json:"checkpoint"`
+}
+
+func (c *AddCheckpoint) decide(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || c.Version <= run.GetLastCheckpoint() {
+		return decision{}, err
+	}
+	return decide(func(auditor) { run.Retained.Checkpoints[c.Version] = c.Checkpoint }), nil
+}

@@ -1,0 +1,150 @@
+package round
+
+import (
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// Run is one fine-tune.
+type Run struct {
+	ID             protocol.RunID       `json:"id"`
+	Name           string               `json:"name"`
+	Settings       protocol.RunSettings `json:"settings"`
+	ParameterCount int                  `json:"parameter_count"`
+	Specification  digest.Digest        `json:"specification"`
+
+	Paused bool `json:"paused,omitempty"`
+	// Ending is empty, RunStopping, RunFinished or RunRestored.
+	Ending protocol.RunState `json:"ending,omitempty"`
+	// Round is the open or closed round that follows the newest version, or nil.
+	Round *Round `json:"round,omitempty"`
+
+	// Manifests holds the digest of the signed manifest of every version, indexed by version.
+	Manifests         []digest.Digest       `json:"manifests"`
+	TrainedRoundCount int                   `json:"trained_round_count"`
+	LastPublication   *protocol.Publication `json:"last_publication,omitempty"`
+	Retained          Retained              `json:"retained"`
+
+	Participants map[uint32]Participant `json:"participants"`
+	Recipe       recipe.State           `json:"recipe"`
+	Screening    Screening              `json:"screening"`
+	Losses       Losses                 `json:"losses"`
+}
+
+// Participant is what a run remembers about a member.
+type Participant struct {
+	LastSavedRound      uint32 `json:"last_saved_round,omitempty"`
+	SavedCount          int    `json:"saved_count,omitempty"`
+	EligibleCount       int    `json:"eligible_count,omitempty"`
+	MissedStreak        int    `json:"missed_streak,omitempty"`
+	LongestMissedStreak int    `json:"longest_missed_streak,omitempty"`
+
+	// Statistics come from the header of the last saved update.
+	Statistics Statistics `json:"statistics,omitzero"`
+
+	StateLossCount int                `json:"state_loss_count,omitempty"`
+	LastStateLoss  protocol.StateLoss `json:"last_state_loss,omitzero"`
+}
+
+// Statistics are the self-reported values of an update header.
+type Statistics struct {
+	Magnitude    float32 `json:"magnitude"`
+	Norm         float32 `json:"norm"`
+	CycleSeconds float32 `json:"cycle_seconds"`
+}
+
+// GetVersion returns the newest published version.
+func (r *Run) GetVersion() uint32 {
+	return uint32(len(r.Manifests) - 1)
+}
+
+// GetState returns the life-cycle state.
+func (r *Run) GetState() protocol.RunState {
+	switch {
+	case r.Ending != "":
+		return r.Ending
+	case r.Paused:
+		return protocol.RunPaused
+	case r.Round == nil:
+		return protocol.RunWaiting
+	}
+	return protocol.RunRunning
+}
+
+// GetDeadline returns the longest duration of a round.
+func (r *Run) GetDeadline() time.Duration {
+	return protocol.ConvertSeconds(r.Settings.DeadlineSeconds)
+}
+
+func (r *Run) finish(log auditor) {
+	r.Ending = protocol.RunFinished
+	log(protocol.AuditRecord{Event: protocol.EventRunFinished, Run: r.ID, Round: r.GetVersion()})
+}
+
+// CreateRun starts a run at version 0.
+type CreateRun struct {
+	Request        protocol.RunRequest `json:"request"`
+	ParameterCount int                 `json:"parameter_count"`
+	CheckpointSize int64               `json:"checkpoint_size"`
+	Manifest       digest.Digest       `json:"manifest"`
+	Recipe         recipe.State        `json:"recipe"`
+}
+
+func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
+	if _, err := s.FindRun(c.Request.Run); err == nil {
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "run %s already exists", c.Request.Run)
+	}
+	previous := s.GetLastRun()
+	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
+	}
+	return decide(func(log auditor) {
+		if previous != nil {
+			previous.archive()
+		}
+		s.Runs = append(s.Runs, &Run{
+			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
+			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
+			Manifests:    []digest.Digest{c.Manifest},
+			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
+			Participants: map[uint32]Participant{},
+			Losses:       Losses{Reports: map[uint32]reports{}},
+		})
+		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
+	}), nil
+}
+
+// ControlRun is an operator action on a run.
+type ControlRun struct {
+	Run    protocol.RunID     `json:"run"`
+	Action protocol.RunAction `json:"action"`
+}
+
+func (c *ControlRun) decide(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	switch {
+	case err != nil:
+		return decision{}, err
+	case c.Action != protocol.ActionPause && c.Action != protocol.ActionResume && c.Action != protocol.ActionStop:
+		return decision{}, protocol.Refuse(protocol.CodeMalformed, "unknown run action %q", c.Action)
+	case run.Ending != "" && c.Action == protocol.ActionStop:
+		return decision{}, nil
+	case run.Ending != "":
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
+	}
+	return decide(func(log auditor) {
+		log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})
+		switch {
+		case c.Action != protocol.ActionStop:
+			run.Paused = c.Action == protocol.ActionPause
+		case run.Round == nil:
+			run.finish(log)
+		default:
+			// Saved updates must be merged, so the run finishes with the publication of this round.
+			run.Ending, run.Round.Closed = protocol.RunStopping, true
+		}
+	}), nil
+}

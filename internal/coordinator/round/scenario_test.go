@@ -1,0 +1,264 @@
+package round_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/learning/screening"
+)
+
+// TestScenarios runs each file in testdata. After every command the state is replaced by its own snapshot, and the
+// command's preview must equal its result. Regenerate the expected output with -rewrite, and review it.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		runner := &scenario{state: round.NewState(), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
+		datadriven.RunTest(t, path, func(t *testing.T, step *datadriven.TestData) string {
+			runner.t, runner.step = t, step
+			return runner.runStep()
+		})
+	})
+}
+
+type scenario struct {
+	t     *testing.T
+	step  *datadriven.TestData
+	state *round.State
+	now   time.Time
+}
+
+func (s *scenario) getText(name, fallback string) string {
+	s.step.MaybeScanArgs(s.t, name, &fallback)
+	return fallback
+}
+
+func (s *scenario) getNumber(name string, fallback uint32) uint32 {
+	value := int(fallback)
+	s.step.MaybeScanArgs(s.t, name, &value)
+	return uint32(value)
+}
+
+func (s *scenario) getFloat(name string, fallback float64) float64 {
+	s.step.MaybeScanArgs(s.t, name, &fallback)
+	return fallback
+}
+
+func (s *scenario) getSeconds(name string) time.Duration {
+	return time.Duration(s.getNumber(name, 0)) * time.Second
+}
+
+// applyForEachMember applies the command of each listed member, one output line each.
+func (s *scenario) applyForEachMember(build func(member uint32) round.Command) string {
+	var members []int
+	s.step.ScanArgs(s.t, "members", &members)
+	var lines []string
+	for _, member := range members {
+		lines = append(lines, fmt.Sprintf("%d: %s", member, s.applyCommand(build(uint32(member)))))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func computeDigest(parts ...any) digest.Digest {
+	return digest.Compute(fmt.Appendln(nil, parts...))
+}
+
+func createKey(name string) []byte {
+	key := computeDigest("key", name)
+	return key[:]
+}
+
+func (s *scenario) applyCommand(original round.Command) string {
+	original.FormatVersion, original.Time, original.IdempotencyKey = round.FormatVersion, s.now, s.getText("idempotency-key", "")
+	encoded, err := json.Marshal(original)
+	require.NoError(s.t, err)
+	command := new(round.Command)
+	require.NoError(s.t, json.Unmarshal(encoded, command))
+	require.True(s.t, command.IsSupported())
+
+	before := s.encodeState()
+	expected, changesState := s.state.Preview(command)
+	require.Equal(s.t, before, s.encodeState(), "Preview changed the state")
+	result := s.state.Apply(command)
+	require.Equal(s.t, expected, result)
+	s.state, err = round.ParseState([]byte(s.encodeState()))
+	require.NoError(s.t, err)
+
+	text := "ok"
+	if result.Refusal != nil {
+		text = "refused " + result.Refusal.Error()
+	} else if result.Outcome != "" {
+		text = string(result.Outcome)
+	}
+	if !changesState {
+		require.Equal(s.t, before, s.encodeState())
+		text += ", no change"
+	}
+	return text
+}
+
+func (s *scenario) encodeState() string {
+	content, err := s.state.Encode()
+	require.NoError(s.t, err)
+	return string(content)
+}
+
+func (s *scenario) runStep() string {
+	if output, isQuery := s.runQuery(); isQuery {
+		return output
+	}
+	run := s.state.GetLastRun()
+	switch name := s.getText("name", ""); s.step.Cmd {
+	case "add-members":
+		for range s.getNumber("count", 0) {
+			name := strconv.Itoa(len(s.state.Members) + 1)
+			require.Equal(s.t, "ok", s.inviteMember(name, name))
+			require.Equal(s.t, "ok", s.applyCommand(round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}}))
+		}
+		return "ok"
+	case "invite":
+		return s.inviteMember(name, s.getText("token", name))
+	case "enrol":
+		s.now = s.now.Add(s.getSeconds("after-seconds"))
+		return s.applyCommand(round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(s.getText("token", "")), PublicKey: createKey(s.getText("key", ""))}})
+	case "rotate-key":
+		return s.applyCommand(round.Command{RotateKey: &round.RotateKey{OldKey: createKey(s.getText("old", "")), NewKey: createKey(s.getText("new", ""))}})
+	case "change-member":
+		action := protocol.MemberAction(s.getText("action", ""))
+		return s.applyCommand(round.Command{ChangeMember: &round.ChangeMember{Name: name, Action: action, ContractCount: s.getNumber("contracts", 0)}})
+	case "create-run":
+		return s.createRun()
+	case "control-run":
+		return s.applyCommand(round.Command{ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.RunAction(s.getText("action", ""))}})
+	case "restore":
+		backup := s.encodeState()
+		if s.step.HasArg("empty-cluster") {
+			s.state = round.NewState()
+		}
+		return s.applyCommand(round.Command{Restore: &round.Restore{State: []byte(backup)}})
+	}
+	return s.runRoundStep(run, s.getNumber("round", run.GetVersion()+1))
+}
+
+func (s *scenario) inviteMember(name, token string) string {
+	return s.applyCommand(round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{
+		Name: name, ContractCount: s.getNumber("contracts", 100), TokenDigest: computeDigest(token),
+		ExpiresAt: s.now.Add(time.Hour), Reinvite: s.step.HasArg("reinvite"),
+	}}}})
+}
+
+func (s *scenario) createRun() string {
+	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.MinimumMembers = int(s.getNumber("rounds", 100)), int(s.getNumber("minimum-members", 1))
+	settings.VersionRetention, settings.PayloadRetention, settings.WeightCap = 2, 1, 1000
+	id := protocol.RunID{byte(len(s.state.Runs) + 1)}
+	return s.applyCommand(round.Command{CreateRun: &round.CreateRun{
+		Request:        protocol.RunRequest{Run: id, Name: "test", Settings: settings, Specification: computeDigest(id), Checkpoint: computeDigest(id, "checkpoint", 0)},
+		ParameterCount: 1000, CheckpointSize: 25, Manifest: computeDigest(id, "manifest", 0),
+	}})
+}
+
+func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
+	switch s.step.Cmd {
+	case "open":
+		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number}})
+	case "save":
+		return s.applyForEachMember(func(member uint32) round.Command {
+			return round.Command{Save: &round.Save{
+				Run: run.ID, Round: number, Member: member, Weight: s.getNumber("weight", 100),
+				PreviousRound: s.getNumber("previous", run.Participants[member].LastSavedRound),
+				Update:        round.SavedUpdate{Digest: computeDigest(number, member, s.getText("content", ""))},
+				Statistics:    round.Statistics{CycleSeconds: float32(s.getFloat("cycle", 10))},
+			}}
+		})
+	case "tick":
+		return s.applyCommand(round.Command{Tick: &round.Tick{Run: run.ID, Round: number, Elapsed: s.getSeconds("seconds")}})
+	case "publish":
+		command := &round.Publish{Run: run.ID, Round: number, Manifest: computeDigest("manifest", number), NextPlan: &recipe.Plan{}, SinceClose: s.getSeconds("since-close")}
+		if run.Round != nil && len(run.Round.Saved) > 0 {
+			command.Delta = protocol.BlobReference{Digest: computeDigest("delta", number), Size: 10}
+		}
+		return s.applyCommand(round.Command{Publish: command})
+	case "checkpoint":
+		reference := protocol.BlobReference{Digest: computeDigest("checkpoint", run.GetVersion()), Size: 25}
+		return s.applyCommand(round.Command{AddCheckpoint: &round.AddCheckpoint{Run: run.ID, Version: run.GetVersion(), Checkpoint: reference}})
+	case "evaluate":
+		evaluation := protocol.Evaluation{Version: s.getNumber("version", run.GetVersion()), Loss: s.getFloat("loss", 0), BaseLoss: s.getFloat("base-loss", 4)}
+		return s.applyForEachMember(func(member uint32) round.Command {
+			return round.Command{Evaluate: &round.Evaluate{Run: run.ID, Member: member, Evaluation: evaluation}}
+		})
+	case "screen":
+		suspensions := []screening.Suspension{{Member: s.getNumber("suspend", 0), Reason: "opposes the others"}}
+		return s.applyCommand(round.Command{Screen: &round.Screen{Run: run.ID, Revision: uint64(s.getNumber("revision", 0)), Suspensions: suspensions}})
+	case "log-refusal":
+		return s.applyForEachMember(func(member uint32) round.Command {
+			return round.Command{LogRefusal: &round.LogRefusal{Run: run.ID, Round: number, Member: member, Refusal: protocol.Refusal{Code: protocol.CodeNormBound}}}
+		})
+	case "count-refusals":
+		counts := map[protocol.Code]uint64{protocol.CodeNormBound: uint64(s.getNumber("count", 0))}
+		return s.applyCommand(round.Command{CountRefusals: &round.CountRefusals{Counts: counts}})
+	case "log-state-loss":
+		return s.applyForEachMember(func(member uint32) round.Command {
+			return round.Command{LogStateLoss: &round.LogStateLoss{Run: run.ID, Member: member, Loss: protocol.StateLoss{ClusterSavedRound: 1}}}
+		})
+	case "archive-audit":
+		first, last := uint64(s.getNumber("first", 0)), uint64(s.getNumber("last", 0))
+		return s.applyCommand(round.Command{ArchiveAudit: &round.ArchiveAudit{FirstSequence: first, LastSequence: last, Digest: computeDigest(first)}})
+	}
+	s.t.Fatalf("%s: unknown command %q", s.step.Pos, s.step.Cmd)
+	return ""
+}
+
+func (s *scenario) runQuery() (output string, isQuery bool) {
+	run := s.state.GetLastRun()
+	var text strings.Builder
+	switch s.step.Cmd {
+	case "show-run":
+		fmt.Fprintf(&text, "%s, version %d, %d trained\n", run.GetState(), run.GetVersion(), run.TrainedRoundCount)
+		if current := run.Round; current != nil {
+			fmt.Fprintf(&text, "round %d: closed %t, elapsed %s, quorum %d, roster %v, saved %v\n", current.Descriptor.Round, current.Closed,
+				current.Elapsed, current.Descriptor.QuorumCount, current.Roster, slices.Sorted(maps.Keys(current.Saved)))
+		}
+	case "show-views":
+		for _, member := range s.state.Members {
+			view, _ := s.state.GetView(member, s.getSeconds("seconds"))
+			fmt.Fprintf(&text, "%d: %s, run %s, hold %gs\n", member.ID, view.Member.State, view.RunState, view.Member.HoldSeconds)
+		}
+	case "show-retained":
+		run = s.state.Runs[s.getNumber("run", uint32(len(s.state.Runs)))-1]
+		fmt.Fprintf(&text, "checkpoints %v, deltas %v, payloads %v, %d blobs in the state\n", slices.Sorted(maps.Keys(run.Retained.Checkpoints)),
+			slices.Sorted(maps.Keys(run.Retained.Deltas)), slices.Sorted(maps.Keys(run.Retained.Payloads)), len(s.state.ListBlobs()))
+	case "plan":
+		var from *uint32
+		if s.step.HasArg("from") {
+			from = new(s.getNumber("from", 0))
+		}
+		plan, err := run.PlanDownload(s.getNumber("version", run.GetVersion()), from)
+		if err != nil {
+			return err.Error(), true
+		}
+		fmt.Fprintf(&text, "base %d, checkpoint %t\n", plan.BaseVersion, plan.Checkpoint.Size > 0)
+	case "show-losses":
+		status := s.state.GetStatus(0).Runs[0]
+		fmt.Fprintf(&text, "%+v\nbest %d\n", status.Losses, *status.BestVersion)
+	case "show-audit":
+		for _, record := range s.state.Audit.Pending {
+			fmt.Fprintf(&text, "%d %s member=%d code=%s count=%d\n", record.Sequence, record.Event, record.Member, record.Code, record.Count)
+		}
+		fmt.Fprintf(&text, "totals %v\n", s.state.Audit.RefusalCounts)
+	default:
+		return "", false
+	}
+	return text.String(), true
+}

@@ -1,0 +1,120 @@
+// Package round is the replicated state machine: members, runs, rounds and the audit log. It is deterministic and has
+// no I/O, clock or goroutine; time, signatures and every floating-point product arrive inside commands.
+package round
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// FormatVersion is the format version of snapshots and commands.
+const FormatVersion = 1
+
+// State is the whole replicated state. Callers read its fields, and change them only through Apply.
+type State struct {
+	FormatVersion int       `json:"format_version"`
+	Members       []*Member `json:"members"` // a member's id is its index plus 1
+	Runs          []*Run    `json:"runs"`
+	Audit         AuditLog  `json:"audit"`
+	// RecentKeys are the idempotency keys of the latest commands that had one.
+	RecentKeys []string `json:"recent_keys"`
+
+	membersByKey  map[string]*Member
+	membersByName map[string]*Member
+}
+
+// NewState returns the state of a new cluster.
+func NewState() *State {
+	return &State{
+		FormatVersion: FormatVersion,
+		Audit:         AuditLog{RefusalCounts: map[protocol.Code]uint64{}, UnloggedCounts: map[protocol.Code]uint64{}},
+		membersByKey:  map[string]*Member{},
+		membersByName: map[string]*Member{},
+	}
+}
+
+// ParseState decodes a state that Encode returned.
+func ParseState(content []byte) (*State, error) {
+	state := NewState()
+	state.FormatVersion = 0
+	if err := json.Unmarshal(content, state); err != nil {
+		return nil, fmt.Errorf("decode round state: %w", err)
+	}
+	if state.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("round state has format version %d, expected %d", state.FormatVersion, FormatVersion)
+	}
+	for _, member := range state.Members {
+		state.membersByName[member.Name] = member
+		if member.PublicKey != nil {
+			state.membersByKey[string(member.PublicKey)] = member
+		}
+	}
+	return state, nil
+}
+
+// Encode returns the snapshot of the state.
+func (s *State) Encode() ([]byte, error) {
+	return json.Marshal(s)
+}
+
+// ListBlobs returns the digest of every blob that the state refers to, without duplicates.
+func (s *State) ListBlobs() []digest.Digest {
+	blobs := map[digest.Digest]bool{}
+	for _, archive := range s.Audit.Archives {
+		blobs[archive.Digest] = true
+	}
+	for _, run := range s.Runs {
+		for _, name := range run.listBlobs() {
+			blobs[name] = true
+		}
+	}
+	delete(blobs, digest.Digest{}) // An empty round has no delta.
+	return slices.Collect(maps.Keys(blobs))
+}
+
+// GetLastRun returns the newest run, the only one that can be active, or nil.
+func (s *State) GetLastRun() *Run {
+	if len(s.Runs) == 0 {
+		return nil
+	}
+	return s.Runs[len(s.Runs)-1]
+}
+
+// FindRun returns the run with the given id, or a refusal.
+func (s *State) FindRun(id protocol.RunID) (*Run, error) {
+	for _, run := range slices.Backward(s.Runs) {
+		if run.ID == id {
+			return run, nil
+		}
+	}
+	return nil, protocol.Refuse(protocol.CodeNotFound, "run %s does not exist", id)
+}
+
+// Restore replaces the state of an empty cluster with a backup. The backup may predate versions and receipts that
+// members have seen, so none of its runs continues or is shown to members.
+type Restore struct {
+	State json.RawMessage `json:"state"`
+}
+
+func (c *Restore) decide(s *State, _ *Command) (decision, error) {
+	if len(s.Members) > 0 || len(s.Runs) > 0 {
+		return decision{}, protocol.Refuse(protocol.CodeConflict,
+			"the cluster has %d members and %d runs; a backup can be restored only into an empty cluster", len(s.Members), len(s.Runs))
+	}
+	restored, err := ParseState(c.State)
+	if err != nil {
+		return decision{}, protocol.Refuse(protocol.CodeMalformed, "backup: %v", err)
+	}
+	return decide(func(log auditor) {
+		*s = *restored
+		for _, run := range s.Runs {
+			run.Ending, run.Round = protocol.RunRestored, nil
+		}
+		log(protocol.AuditRecord{Event: protocol.EventRestored})
+	}), nil
+}

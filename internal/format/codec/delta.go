@@ -1,0 +1,106 @@
+package codec
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/platform/parallel"
+)
+
+const (
+	deltaFormatVersion = 1
+	// blockHeaderSize is the size of a block's sum count and byte count.
+	blockHeaderSize = 8
+)
+
+// EncodeDelta returns the lossless encoding of sums, which are in flat order. tensorShapes, if given,
+// are the shapes of all tensors in flat order; they make the delta smaller, and decoders do not need them.
+func EncodeDelta(p *Partitioning, sums []int32, tensorShapes ...[]int) ([]byte, error) {
+	if len(sums) != p.parameterCount {
+		return nil, fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
+	}
+	matrices, err := planMatrices(p.parameterCount, tensorShapes)
+	if err != nil {
+		return nil, err
+	}
+	plans := groupMatrices(matrices)
+	blocks := make([][]byte, len(plans))
+	parallel.RunLoop(len(plans), func(index int) {
+		plan := plans[index]
+		block := appendBlock(make([]byte, blockHeaderSize), sums[plan.start:plan.end], plan.matrices)
+		binary.LittleEndian.PutUint32(block, uint32(plan.end-plan.start))
+		binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderSize))
+		blocks[index] = block
+	})
+	return bytes.Join(slices.Insert(blocks, 0, appendHeader(nil, deltaFormatVersion, p)), nil), nil
+}
+
+// ReadDelta reads delta to its end and decodes its blocks on all cores while later ones arrive. It
+// calls visit concurrently with disjoint parts that cover the sums, each with its first flat index;
+// visit must not retain a part. An error can follow calls of visit, and no call follows the return.
+func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []int32)) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	readError := readBlocks(p, delta, func(start, length int, block []byte) bool {
+		group.Go(func() error {
+			if err := decodeBlock(block, length, func(offset int, sums []int32) { visit(start+offset, sums) }); err != nil {
+				return fmt.Errorf("delta block at index %d: %w", start, err)
+			}
+			return nil
+		})
+		return ctx.Err() == nil
+	})
+	return errors.Join(readError, group.Wait())
+}
+
+// readBlocks passes each block to handle until that returns false.
+func readBlocks(p *Partitioning, delta io.Reader, handle func(start, length int, block []byte) bool) error {
+	header, err := readExactly(delta, headerSize)
+	if err != nil {
+		return err
+	}
+	if _, err := removeHeader(header, "delta", deltaFormatVersion, p); err != nil {
+		return err
+	}
+	for start := 0; start < p.parameterCount; {
+		if header, err = readExactly(delta, blockHeaderSize); err != nil {
+			return err
+		}
+		length, size := int64(binary.LittleEndian.Uint32(header)), int64(binary.LittleEndian.Uint32(header[4:]))
+		if length == 0 || length > int64(min(MaximumBlockLength, p.parameterCount-start)) || size > getMaximumSize(length, 1) {
+			return newMalformedError("delta block at index %d declares %d sums in %d bytes", start, length, size)
+		}
+		block, err := readExactly(delta, int(size))
+		if err != nil || !handle(start, int(length), block) {
+			return err
+		}
+		start += int(length)
+	}
+	switch _, err := io.ReadFull(delta, header[:1]); {
+	case err == nil:
+		return newMalformedError("delta has bytes after its last block")
+	case err != io.EOF: // A wrapped io.EOF is a failed download, not the end of the delta.
+		return fmt.Errorf("read end of delta: %w", err)
+	}
+	return nil
+}
+
+func readExactly(delta io.Reader, size int) ([]byte, error) {
+	content := make([]byte, size)
+	_, err := io.ReadFull(delta, content)
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		return nil, fmt.Errorf("%w: delta is truncated: %w", ErrMalformed, io.ErrUnexpectedEOF)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read delta: %w", err)
+	}
+	return content, nil
+}

@@ -1,0 +1,239 @@
+package codec_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/codec/codectest"
+)
+
+func encodeDelta(t require.TestingT, sums []int32, shapes ...[]int) []byte {
+	delta, err := codec.EncodeDelta(newPartitioning(t, len(sums)), sums, shapes...)
+	require.NoError(t, err)
+	return delta
+}
+
+// requireDeltaRoundTrip also requires the same bytes and sums from the portable kernels.
+func requireDeltaRoundTrip(t require.TestingT, sums []int32, shapes ...[]int) {
+	p, expectedDelta := newPartitioning(t, len(sums)), encodeDelta(t, sums, shapes...)
+	require.LessOrEqual(t, int64(len(expectedDelta)), p.GetMaximumEncodedSize())
+	check := func() {
+		decoded, err := codectest.DecodeDelta(p, expectedDelta)
+		require.NoError(t, err)
+		require.True(t, slices.Equal(sums, decoded), "sums differ")
+	}
+	check()
+	codec.RunWithPortableKernels(func() {
+		require.True(t, bytes.Equal(expectedDelta, encodeDelta(t, sums, shapes...)), "bytes differ")
+		check()
+	})
+}
+
+func TestDeltaRoundTrip(t *testing.T) {
+	drawShape := rapid.Custom(func(t *rapid.T) []int {
+		shape := []int{rapid.SampledFrom([]int{1, 2, 7, 8, 16, 33, 64, 67, 130}).Draw(t, "rank"), rapid.IntRange(1, 1500).Draw(t, "width")}
+		if rapid.Bool().Draw(t, "isTransposed") {
+			slices.Reverse(shape)
+		}
+		return shape
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		shapes := rapid.SliceOfN(drawShape, 1, 5).Draw(t, "shapes")
+		sums := codectest.GenerateSums(shapes, rapid.SampledFrom([]float64{0, 0.1, 2, 40, 3000, 1e7}).Draw(t, "scale"), rapid.Uint64().Draw(t, "seed"))
+		for _, outlier := range rapid.SliceOf(rapid.Int32()).Draw(t, "outliers") {
+			sums[rapid.IntRange(0, len(sums)-1).Draw(t, "index")] = outlier
+		}
+		requireDeltaRoundTrip(t, sums, shapes...)
+		requireDeltaRoundTrip(t, sums)
+		decoded := make([]int32, len(sums))
+		require.NoError(t, codec.DecodeBlock(decoded, codec.AppendBlock(nil, sums)))
+		require.True(t, slices.Equal(sums, decoded), "sums differ")
+	})
+}
+
+func TestDeltaRoundTripOfUnusualTensors(t *testing.T) {
+	shapes := [][]int{{}, {0, 5}, {768}, {8, 16, 3, 3}, {16, 64, 3}, {2, codec.MaximumBlockLength + 1}, {3, 1_000_000}, {70_000, 8}, {5000, 1}}
+	length := 1 + 768 + 8*16*9 + 16*64*3 + 2*(codec.MaximumBlockLength+1) + 3_000_000 + 560_000 + 5000
+	requireDeltaRoundTrip(t, codectest.GenerateSums([][]int{{1, length}}, 1, 1), shapes...)
+	for _, sum := range []int32{0, 1, 127, -128, 32767, -32768, 32768, math.MaxInt32, math.MinInt32} {
+		requireDeltaRoundTrip(t, slices.Repeat([]int32{sum}, 4096), []int{4, 1024})
+	}
+}
+
+func TestEncodeDeltaRefusesWrongSizes(t *testing.T) {
+	p := newPartitioning(t, 6)
+	_, err := codec.EncodeDelta(p, make([]int32, 5))
+	require.ErrorContains(t, err, "5 sums, expected 6")
+	for _, shape := range [][]int{{5}, {7}, {-2, -3}, {1 << 20, 1 << 20}} {
+		_, err = codec.EncodeDelta(p, make([]int32, 6), shape)
+		require.ErrorContains(t, err, "tensor shape")
+	}
+}
+
+func computeEntropy(sums []int32) (bitsPerSum float64) {
+	counts := map[int32]float64{}
+	for _, sum := range sums {
+		counts[sum]++
+	}
+	for _, count := range counts {
+		bitsPerSum -= count / float64(len(sums)) * math.Log2(count/float64(len(sums)))
+	}
+	return bitsPerSum
+}
+
+func TestDeltaSizeIsNearTheEntropyOfIndependentSums(t *testing.T) {
+	for _, scale := range []float64{0, 0.12, 0.25, 2, 12} {
+		sums := codectest.GenerateSums([][]int{{1, 1 << 21}}, scale, 1)
+		for _, shapes := range [][][]int{nil, codectest.ListLoRAShapes(16, 16, 4096)} {
+			bitsPerSum, entropy := 8*float64(len(encodeDelta(t, sums, shapes...)))/float64(len(sums)), computeEntropy(sums)
+			t.Logf("scale %v, %d shapes: %.4f bits per sum, entropy %.4f", scale, len(shapes), bitsPerSum, entropy)
+			require.Less(t, bitsPerSum, 1.015*entropy+0.01)
+		}
+	}
+}
+
+func TestDeltaExploitsScalesAndCorrelation(t *testing.T) {
+	shapes := codectest.ListLoRAShapes(8, 16, 4096)
+	sums := codectest.GenerateSums(shapes, 1.5, 1)
+	require.Less(t, 8*float64(len(encodeDelta(t, sums, shapes...)))/float64(len(sums)), 0.96*computeEntropy(sums))
+}
+
+func TestReadDeltaDecodesBeforeTheLastByteArrives(t *testing.T) {
+	sums := make([]int32, codec.MaximumBlockLength+1)
+	delta := encodeDelta(t, sums)
+	reader, writer := io.Pipe()
+	var visitedCount atomic.Int64
+	done := make(chan error)
+	p := newPartitioning(t, len(sums))
+	go func() {
+		done <- codec.ReadDelta(p, reader, func(_ int, part []int32) { visitedCount.Add(int64(len(part))) })
+	}()
+	_, err := writer.Write(delta[:len(delta)-1])
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return visitedCount.Load() == codec.MaximumBlockLength }, time.Minute, time.Millisecond)
+	require.NoError(t, writer.Close())
+	require.ErrorIs(t, <-done, io.ErrUnexpectedEOF)
+}
+
+func listSeedDeltas(t require.TestingT) (deltas [][]byte) {
+	shapes := [][]int{{5, 500}, {625, 4}}
+	sums := codectest.GenerateSums(shapes, 0.7, 1)
+	sums[17] = math.MinInt32
+	return [][]byte{encodeDelta(t, make([]int32, fuzzParameterCount)), encodeDelta(t, sums, shapes...), encodeDelta(t, codectest.GenerateSums(shapes, 0.15, 2))}
+}
+
+// checkDecoder requires that decode has the same outcome with both kernel sets, and refuses with ErrMalformed.
+func checkDecoder(t require.TestingT, decode func() ([]int32, error)) {
+	sums, err := decode()
+	if err != nil {
+		require.ErrorIs(t, err, codec.ErrMalformed)
+	}
+	codec.RunWithPortableKernels(func() {
+		portableSums, portableError := decode()
+		require.Equal(t, portableError == nil, err == nil)
+		require.True(t, slices.Equal(portableSums, sums), "sums differ")
+	})
+}
+
+func TestDamagedDeltasAreRefusedOrDecodedIdentically(t *testing.T) {
+	p := newPartitioning(t, fuzzParameterCount)
+	for _, delta := range listSeedDeltas(t) {
+		_, err := codectest.DecodeDelta(p, append(slices.Clone(delta), 0))
+		require.ErrorContains(t, err, "bytes after its last block")
+		for position := range delta {
+			_, err := codectest.DecodeDelta(p, delta[:position])
+			require.ErrorIs(t, err, codec.ErrMalformed)
+			damaged := slices.Clone(delta)
+			damaged[position] ^= 1 << (position % 8)
+			checkDecoder(t, func() ([]int32, error) { return codectest.DecodeDelta(p, damaged) })
+		}
+	}
+}
+
+func FuzzDelta(f *testing.F) {
+	for _, delta := range listSeedDeltas(f) {
+		f.Add(delta)
+	}
+	p := newPartitioning(f, fuzzParameterCount)
+	f.Fuzz(func(t *testing.T, delta []byte) {
+		checkDecoder(t, func() ([]int32, error) { return codectest.DecodeDelta(p, delta) })
+	})
+}
+
+// FuzzBlock compares the sums also when decoding fails, since most mutations fail only at the end.
+func FuzzBlock(f *testing.F) {
+	const headerSizes = 5 + 8
+	for _, delta := range listSeedDeltas(f) {
+		f.Add(delta[headerSizes:], uint16(fuzzParameterCount))
+	}
+	f.Fuzz(func(t *testing.T, block []byte, length uint16) {
+		checkDecoder(t, func() ([]int32, error) {
+			sums := make([]int32, length)
+			return sums, codec.DecodeBlock(sums, block)
+		})
+	})
+}
+
+func BenchmarkDelta(b *testing.B) {
+	shapes := codectest.ListLoRAShapes(153, 32, 4096)
+	sums := codectest.GenerateSums(shapes, 1.5, 1)
+	p, delta := newPartitioning(b, len(sums)), encodeDelta(b, sums, shapes...)
+	block := codec.AppendBlock(nil, sums[:codec.MaximumPartitionLength])
+	partition := make([]int32, codec.MaximumPartitionLength)
+	for _, operation := range []struct {
+		name     string
+		sumCount int
+		run      func()
+	}{
+		{"encode", len(sums), func() { encodeDelta(b, sums, shapes...) }},
+		{"decode", len(sums), func() { require.NoError(b, codec.ReadDelta(p, bytes.NewReader(delta), func(int, []int32) {})) }},
+		{"encode-partition", len(partition), func() { codec.AppendBlock(block[:0], sums[:len(partition)]) }},
+		{"decode-partition", len(partition), func() { require.NoError(b, codec.DecodeBlock(partition, block)) }},
+		{"checksum-partition", p.GetPartitionLength(0), func() { p.MeasurePartition(0, partition[:p.GetPartitionLength(0)]) }},
+	} {
+		b.Run(operation.name, func(b *testing.B) {
+			for b.Loop() {
+				operation.run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*operation.sumCount), "ns/sum")
+		})
+	}
+}
+
+var recordedSums = flag.String("recorded", "", "glob of int16 sum files of the distilgpt2 rank-32 adapter, for BenchmarkRecordedSums")
+
+// BenchmarkRecordedSums reports the size of the sums that the research simulation writes to its delta_directory.
+func BenchmarkRecordedSums(b *testing.B) {
+	shapes := slices.Repeat([][]int{{32, 768}, {2304, 32}, {32, 768}, {768, 32}, {32, 768}, {3072, 32}, {32, 3072}, {768, 32}}, 6)
+	paths, err := filepath.Glob(*recordedSums)
+	require.NoError(b, err)
+	for _, path := range paths {
+		b.Run(filepath.Base(path), func(b *testing.B) {
+			content, err := os.ReadFile(path)
+			require.NoError(b, err)
+			sums := make([]int32, len(content)/2)
+			for index := range sums {
+				sums[index] = int32(int16(binary.LittleEndian.Uint16(content[2*index:])))
+			}
+			var delta []byte
+			for b.Loop() {
+				delta = encodeDelta(b, sums, shapes...)
+			}
+			b.ReportMetric(8*float64(len(delta))/float64(len(sums)), "bits/sum")
+			b.ReportMetric(computeEntropy(sums), "entropy/sum")
+		})
+	}
+}

@@ -1,0 +1,37 @@
+package protocol
+
+import (
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// CheckUpdateSize refuses a payload size that puts the signed update above the byte limit of plan.
+func CheckUpdateSize(plan recipe.Plan, payloadSize int64) error {
+	if size := int64(UpdateOverhead) + payloadSize; size > int64(plan.ByteLimit) {
+		return Refuse(CodeTooLarge, "update has %d bytes, above the round's limit of %d", size, plan.ByteLimit)
+	}
+	return nil
+}
+
+// CheckBounds is the admission check of a payload, shared by coordinators and agents. It decodes the whole payload
+// and compares it with the limits of plan for a member of the given weight. Errors are of type *Refusal.
+func CheckBounds(partitioning *codec.Partitioning, plan recipe.Plan, weight uint32, payload []byte) (codec.Summary, error) {
+	if err := CheckUpdateSize(plan, int64(len(payload))); err != nil {
+		return codec.Summary{}, err
+	}
+	summary, err := codec.InspectUpdate(partitioning, payload)
+	if err != nil {
+		return summary, Refuse(CodeMalformed, "decode payload: %v", err)
+	}
+	maximumLevel, maximumSquaredNorm := plan.GetLevelLimits(weight)
+	switch {
+	case summary.EntryCount > plan.EntryLimit:
+		return summary, Refuse(CodeTooLarge, "update has %d entries, above the round's limit of %d", summary.EntryCount, plan.EntryLimit)
+	case summary.MaximumLevel > maximumLevel:
+		return summary, Refuse(CodeEntryBound, "largest level is %d, above the limit of %d for weight %d", summary.MaximumLevel, maximumLevel, weight)
+	case summary.SquaredNorm > maximumSquaredNorm:
+		return summary, Refuse(CodeNormBound, "squared norm of the levels is %d, above the limit of %d for weight %d",
+			summary.SquaredNorm, maximumSquaredNorm, weight)
+	}
+	return summary, nil
+}

@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// ManifestFormatVersion is the format version of stored manifests.
+const ManifestFormatVersion = 1
+
+// SavedUpdate is one entry of a round's committed update list.
+type SavedUpdate struct {
+	Member uint32        `json:"member"`
+	Weight uint32        `json:"weight"`
+	Update digest.Digest `json:"update"`
+}
+
+// BlobReference names immutable content.
+type BlobReference struct {
+	Digest digest.Digest `json:"digest"`
+	Size   int64         `json:"size"`
+}
+
+// Manifest defines a version. Version 0 has only Specification and Weights; every later version equals
+//
+//	previous + GetFactor() * sum of the levels of Updates.
+type Manifest struct {
+	FormatVersion int           `json:"format_version"`
+	Run           RunID         `json:"run"`
+	Version       uint32        `json:"version"`
+	Specification digest.Digest `json:"specification"`
+	// Previous is the digest of the previous version's encoded signed manifest.
+	Previous digest.Digest `json:"previous,omitzero"`
+	// Weights is the weights digest of this version.
+	Weights digest.Digest `json:"weights"`
+
+	Plan  recipe.Plan `json:"plan,omitzero"`
+	Scale float64     `json:"scale"`
+	// Updates is sorted by member. An empty round has no Updates and no Delta.
+	Updates []SavedUpdate `json:"updates"`
+	Delta   BlobReference `json:"delta,omitzero"`
+}
+
+func (Manifest) getSigningContext() string { return "sparsemerge manifest\n" }
+
+// ParseManifest verifies and decodes an encoded signed manifest.
+func ParseManifest(key ed25519.PublicKey, content []byte) (Manifest, error) {
+	var signed Signed[Manifest]
+	if err := json.Unmarshal(content, &signed); err != nil {
+		return Manifest{}, fmt.Errorf("decode signed manifest: %w", err)
+	}
+	manifest, err := signed.Verify(key)
+	if err == nil && manifest.FormatVersion != ManifestFormatVersion {
+		err = fmt.Errorf("manifest has format version %d, expected %d; upgrade sparsemerge", manifest.FormatVersion, ManifestFormatVersion)
+	}
+	return manifest, err
+}
+
+// GetSavedWeight returns the sum of the weights of the saved updates.
+func (m Manifest) GetSavedWeight() uint64 {
+	var total uint64
+	for _, update := range m.Updates {
+		total += uint64(update.Weight)
+	}
+	return total
+}
+
+// GetFactor returns the value of one level of the delta: float32(scale * step / saved weight).
+func (m Manifest) GetFactor() float32 {
+	if len(m.Updates) == 0 {
+		return 0
+	}
+	return float32(m.Scale * m.Plan.Step / float64(m.GetSavedWeight()))
+}
+
+// FindUpdate returns the saved update of member.
+func (m Manifest) FindUpdate(member uint32) (SavedUpdate, bool) {
+	index, found := slices.BinarySearchFunc(m.Updates, member, func(update SavedUpdate, member uint32) int {
+		return cmp.Compare(update.Member, member)
+	})
+	if !found {
+		return SavedUpdate{}, false
+	}
+	return m.Updates[index], true
+}
+
+// DownloadPlan is the cheapest way to reach a version: start from BaseVersion, then apply each later delta.
+type DownloadPlan struct {
+	BaseVersion uint32 `json:"base_version"`
+	// Checkpoint holds BaseVersion. It is absent when the client already has that version.
+	Checkpoint BlobReference `json:"checkpoint,omitzero"`
+}

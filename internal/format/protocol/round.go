@@ -1,0 +1,100 @@
+package protocol
+
+import (
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// Descriptor fixes the settings of one round. Round r starts from version r-1 and publishes version r.
+type Descriptor struct {
+	Run          RunID         `json:"run"`
+	Round        uint32        `json:"round"`
+	BaseVersion  uint32        `json:"base_version"`
+	BaseManifest digest.Digest `json:"base_manifest"`
+	RosterCount  int           `json:"roster_count"`
+	QuorumCount  int           `json:"quorum_count"`
+	Plan         recipe.Plan   `json:"plan"`
+
+	DeadlineSeconds float64 `json:"deadline_seconds"`
+	TrainingSeconds float64 `json:"training_seconds"`
+	LocalSteps      int     `json:"local_steps"`
+}
+
+func (Descriptor) getSigningContext() string { return "sparsemerge descriptor\n" }
+
+// Outcome is the final decision about an update.
+type Outcome string
+
+// Outcomes of a valid update.
+const (
+	OutcomeSaved Outcome = "saved" // durable on a majority, and merged into exactly Receipt.Round
+	OutcomeStale Outcome = "stale" // its round closed first; never merged
+)
+
+// Receipt is the cluster's decision about one update. It never changes.
+type Receipt struct {
+	Run     RunID         `json:"run"`
+	Member  uint32        `json:"member"`
+	Round   uint32        `json:"round"`
+	Update  digest.Digest `json:"update"`
+	Outcome Outcome       `json:"outcome"`
+}
+
+func (Receipt) getSigningContext() string { return "sparsemerge receipt\n" }
+
+// View is one member's linearizable view of the current run. Its fields other than Descriptor are protected by TLS only.
+type View struct {
+	// Tag changes when the run state, version, round state, the member's state or its hold changes.
+	Tag          string   `json:"tag"`
+	Coordinators []string `json:"coordinators"`
+
+	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
+	RunState RunState `json:"run_state"`
+	// Version is the newest published version, and Manifest the digest of its signed manifest.
+	Version  uint32        `json:"version"`
+	Manifest digest.Digest `json:"manifest,omitzero"`
+
+	// Descriptor is present from the opening of round Version+1 until its publication.
+	Descriptor       *Signed[Descriptor] `json:"descriptor,omitempty"`
+	RoundOpen        bool                `json:"round_open"`
+	RemainingSeconds float64             `json:"remaining_seconds"`
+
+	Member MemberView `json:"member,omitzero"` // zero for the operator
+}
+
+// MemberView is the part of a View that concerns the requesting member.
+type MemberView struct {
+	ID    uint32      `json:"id"`
+	Name  string      `json:"name"`
+	State MemberState `json:"state"`
+	// Weight is the member's weight in the current round, or 0 if it is not in that round's roster.
+	Weight         uint32 `json:"weight"`
+	LastSavedRound uint32 `json:"last_saved_round"`
+	// HoldSeconds advises how long to delay the upload so that members who missed the last round go first.
+	// It becomes 0, with a new Tag, as soon as those members are saved.
+	HoldSeconds float64 `json:"hold_seconds"`
+}
+
+// Evaluation is a member's loss on its own held-out data.
+type Evaluation struct {
+	Version  uint32  `json:"version"`
+	Loss     float64 `json:"loss"`
+	BaseLoss float64 `json:"base_loss"` // of the base model without the adapter
+}
+
+// maximumLoss keeps sums of losses finite.
+const maximumLoss = 1e9
+
+// Validate refuses losses that are negative or too large.
+func (e Evaluation) Validate() error {
+	if !isFiniteAndNonNegative(e.Loss) || !isFiniteAndNonNegative(e.BaseLoss) || max(e.Loss, e.BaseLoss) > maximumLoss {
+		return Refuse(CodeMalformed, "loss %g and base_loss %g must be between 0 and %g", e.Loss, e.BaseLoss, float64(maximumLoss))
+	}
+	return nil
+}
+
+// StateLoss reports that a member's disk was lost or rolled back.
+type StateLoss struct {
+	LocalSavedRound   uint32 `json:"local_saved_round"`
+	ClusterSavedRound uint32 `json:"cluster_saved_round"`
+}

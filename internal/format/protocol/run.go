@@ -1,0 +1,193 @@
+package protocol
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// RunID identifies a run. Its text form is hexadecimal.
+type RunID [16]byte
+
+// NewRunID returns a random run id.
+func NewRunID() RunID {
+	var id RunID
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.
+	return id
+}
+
+// IsZero reports whether id names no run.
+func (id RunID) IsZero() bool { return id == RunID{} }
+
+func (id RunID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id RunID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *RunID) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(id) {
+		return fmt.Errorf("run id %.40q is not %d hexadecimal digits", text, 2*len(id))
+	}
+	*id = RunID(decoded)
+	return nil
+}
+
+// RunState is the life-cycle state of a run.
+type RunState string
+
+// Run states.
+const (
+	RunNone     RunState = "none"     // no run exists
+	RunWaiting  RunState = "waiting"  // fewer than RunSettings.MinimumMembers are active
+	RunRunning  RunState = "running"  // rounds open one after another
+	RunPaused   RunState = "paused"   // the open round completes; no further round opens
+	RunStopping RunState = "stopping" // the last round is closed and awaits publication
+	RunFinished RunState = "finished"
+	RunRestored RunState = "restored" // read from a backup; only the operator can see and export it
+)
+
+// Tensor describes one tensor of the adapter.
+type Tensor struct {
+	Name  string `json:"name"`
+	Shape []int  `json:"shape"`
+	DType string `json:"dtype"` // safetensors name: F32, F16 or BF16
+}
+
+// SpecificationFormatVersion is the format version of stored specifications.
+const SpecificationFormatVersion = 1
+
+// Specification describes what a run trains. Coordinators interpret only ParameterCount and the shapes.
+type Specification struct {
+	FormatVersion  int      `json:"format_version"`
+	ParameterCount int      `json:"parameter_count"`
+	Tensors        []Tensor `json:"tensors"` // in flat order
+	// AdapterConfig is the PEFT adapter_config.json.
+	AdapterConfig json.RawMessage `json:"adapter_config,omitempty"`
+	// Trainer is the adapter directory's sparsemerge.json: base model and tokenizer fingerprints, and trainer settings.
+	Trainer json.RawMessage `json:"trainer,omitempty"`
+}
+
+// Validate refuses another format version, and shapes that do not add up to ParameterCount.
+func (s Specification) Validate() error {
+	if s.FormatVersion != SpecificationFormatVersion {
+		return Refuse(CodeMalformed, "specification has format version %d, expected %d", s.FormatVersion, SpecificationFormatVersion)
+	}
+	var total float64 // Unlike an int, it cannot wrap around.
+	for _, tensor := range s.Tensors {
+		size := 1.0
+		for _, length := range tensor.Shape {
+			if length < 0 {
+				return Refuse(CodeMalformed, "tensor %q has the negative shape %v", tensor.Name, tensor.Shape)
+			}
+			size *= float64(length)
+		}
+		total += size
+	}
+	if total != float64(s.ParameterCount) {
+		return Refuse(CodeMalformed, "the tensors have %.0f values, but parameter_count is %d", total, s.ParameterCount)
+	}
+	return nil
+}
+
+// RunSettings are the operator's settings of a run.
+type RunSettings struct {
+	// Rounds is the number of rounds with at least one saved update after which the run finishes.
+	Rounds          int     `json:"rounds"           toml:"rounds"`
+	QuorumPercent   int     `json:"quorum_percent"   toml:"quorum_percent"`
+	MinimumMembers  int     `json:"minimum_members"  toml:"minimum_members"`
+	DeadlineSeconds float64 `json:"deadline_seconds" toml:"deadline_seconds"`
+	TrainingSeconds float64 `json:"training_seconds" toml:"training_seconds"`
+	// LocalSteps ends local training before TrainingSeconds; 0 means no step limit.
+	LocalSteps int `json:"local_steps" toml:"local_steps"`
+	// SlowestLinkMbit is the slowest link, in Mbit/s, for which a round waits when its member missed the last one.
+	SlowestLinkMbit float64 `json:"slowest_link_mbit" toml:"slowest_link_mbit"`
+	// WeightCap caps the contract count that becomes a member's weight.
+	WeightCap uint32 `json:"weight_cap" toml:"weight_cap"`
+
+	CheckpointInterval uint32 `json:"checkpoint_interval" toml:"checkpoint_interval"`
+	VersionRetention   uint32 `json:"version_retention"   toml:"version_retention"` // in rounds
+	PayloadRetention   uint32 `json:"payload_retention"   toml:"payload_retention"` // in rounds
+
+	// Screening suspends members whose updates persistently oppose or ignore the others'.
+	Screening bool            `json:"screening" toml:"screening"`
+	Learning  recipe.Settings `json:"learning"  toml:"learning"`
+}
+
+// GetDefaultRunSettings returns the settings of a run that the operator does not adjust.
+func GetDefaultRunSettings() RunSettings {
+	return RunSettings{
+		Rounds: 60, QuorumPercent: 60, MinimumMembers: 1, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
+		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: recipe.GetDefaultSettings(),
+	}
+}
+
+const maximumDeadlineSeconds = 30 * 24 * 3600
+
+// Validate names the first setting that is out of range.
+func (s RunSettings) Validate() error {
+	for _, check := range []struct {
+		name                    string
+		value, minimum, maximum float64
+	}{
+		{"rounds", float64(s.Rounds), 1, 1e6},
+		{"quorum_percent", float64(s.QuorumPercent), 1, 100},
+		{"minimum_members", float64(s.MinimumMembers), 1, MaximumMemberCount},
+		{"deadline_seconds", s.DeadlineSeconds, 0.1, maximumDeadlineSeconds},
+		{"training_seconds", s.TrainingSeconds, 0, s.DeadlineSeconds},
+		{"local_steps", float64(s.LocalSteps), 0, 1e9},
+		{"slowest_link_mbit", s.SlowestLinkMbit, 0.01, 1e6},
+		{"weight_cap", float64(s.WeightCap), 1, 1e9},
+		{"checkpoint_interval", float64(s.CheckpointInterval), 1, 1e6},
+		{"version_retention", float64(s.VersionRetention), 2, 1e6},
+		{"payload_retention", float64(s.PayloadRetention), 1, 1e6},
+	} {
+		if !(check.value >= check.minimum && check.value <= check.maximum) {
+			return Refuse(CodeMalformed, "%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
+		}
+	}
+	if err := s.Learning.Validate(); err != nil {
+		return Refuse(CodeMalformed, "learning settings: %v", err)
+	}
+	return nil
+}
+
+// RunRequest creates a run from two staged blobs: the encoded Specification and the checkpoint of version 0.
+type RunRequest struct {
+	Run           RunID         `json:"run"`
+	Name          string        `json:"name"`
+	Settings      RunSettings   `json:"settings"`
+	Specification digest.Digest `json:"specification"`
+	Checkpoint    digest.Digest `json:"checkpoint"`
+}
+
+// Validate refuses a request with a zero id, an invalid name or invalid settings.
+func (r RunRequest) Validate() error {
+	if r.Run.IsZero() {
+		return Refuse(CodeMalformed, "run id must not be zero")
+	}
+	if err := ValidateName(r.Name); err != nil {
+		return err
+	}
+	return r.Settings.Validate()
+}
+
+// RunAction is an operator action on a run.
+type RunAction string
+
+// Run actions.
+const (
+	ActionPause  RunAction = "pause"
+	ActionResume RunAction = "resume"
+	ActionStop   RunAction = "stop" // closes the open round, publishes it and finishes the run
+)
+
+// RunControl is the body of RouteControlRun.
+type RunControl struct {
+	Action RunAction `json:"action"`
+}

@@ -1,0 +1,167 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+)
+
+// Status is the operator's view of the cluster.
+type Status struct {
+	Runs     []RunStatus     `json:"runs"` // oldest first; only the last can be active
+	Members  []MemberStatus  `json:"members"`
+	Refusals map[Code]uint64 `json:"refusals"`
+	// StaleCount is the number of updates that arrived after their round had closed.
+	StaleCount  uint64             `json:"stale_count"`
+	Replicas    []ReplicaStatus    `json:"replicas"`
+	Aggregators []AggregatorStatus `json:"aggregators"`
+}
+
+// RunStatus summarizes one run.
+type RunStatus struct {
+	ID             RunID       `json:"id"`
+	Name           string      `json:"name"`
+	State          RunState    `json:"state"`
+	Settings       RunSettings `json:"settings"`
+	ParameterCount int         `json:"parameter_count"`
+	Version        uint32      `json:"version"`
+	// TrainedRoundCount counts the published rounds with at least one update.
+	TrainedRoundCount int `json:"trained_round_count"`
+	// OldestPayloadRound is the oldest round whose updates are retained, or 0.
+	OldestPayloadRound uint32       `json:"oldest_payload_round"`
+	Losses             []LossPoint  `json:"losses"`
+	BestVersion        *uint32      `json:"best_version,omitempty"`
+	Round              *RoundStatus `json:"round,omitempty"`
+	LastPublication    *Publication `json:"last_publication,omitempty"`
+}
+
+// LossPoint is the robust aggregate of the members' evaluations of one version.
+type LossPoint struct {
+	Version uint32  `json:"version"`
+	Loss    float64 `json:"loss"`
+	// Change is Loss minus the loss of the base model.
+	Change      float64 `json:"change"`
+	ReportCount int     `json:"report_count"`
+	// Representative is true when at least half of the roster reported; only such a version can be the best.
+	Representative bool `json:"representative"`
+}
+
+// RoundStatus is the progress of the unpublished round.
+type RoundStatus struct {
+	Descriptor     Descriptor `json:"descriptor"`
+	Open           bool       `json:"open"`
+	SavedCount     int        `json:"saved_count"`
+	ElapsedSeconds float64    `json:"elapsed_seconds"`
+}
+
+// Publication describes how a version was merged.
+type Publication struct {
+	SavedCount   int     `json:"saved_count"`
+	Scale        float64 `json:"scale"`
+	DeltaBytes   int64   `json:"delta_bytes"`
+	UploadBytes  int     `json:"upload_bytes_max"`
+	MergeSeconds float64 `json:"merge_seconds"`
+	// EntryCounts is the number of update entries that each aggregator merged.
+	EntryCounts map[string]int64 `json:"entry_counts"`
+}
+
+// MemberStatus summarizes one member. Its round counts refer to the last run.
+type MemberStatus struct {
+	ID            uint32            `json:"id"`
+	Name          string            `json:"name"`
+	State         MemberState       `json:"state"`
+	StateReason   string            `json:"state_reason,omitempty"`
+	PublicKey     ed25519.PublicKey `json:"public_key,omitempty"`
+	ContractCount uint32            `json:"contract_count"`
+	// InvitationExpiry is set while the member is invited.
+	InvitationExpiry time.Time `json:"invitation_expiry,omitzero"`
+
+	SavedCount     int    `json:"saved_count"`
+	EligibleCount  int    `json:"eligible_count"`
+	LastSavedRound uint32 `json:"last_saved_round"`
+	// LongestMissedStreak is the largest number of consecutive rounds that the member missed.
+	LongestMissedStreak int `json:"longest_missed_streak"`
+	StateLossCount      int `json:"state_loss_count"`
+	// LastContactSeconds is absent when no running replica has heard from the member.
+	LastContactSeconds *float64 `json:"last_contact_seconds,omitempty"`
+}
+
+// ReplicaStatus is the health of one coordinator replica.
+type ReplicaStatus struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// Error is set when the replica did not answer; the remaining fields are then zero.
+	Error        string `json:"error,omitempty"`
+	Role         string `json:"role"`
+	Leader       uint64 `json:"leader"`
+	Term         uint64 `json:"term"`
+	CommitIndex  uint64 `json:"commit_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// Recovering is true while the replica may have an old or empty disk; it then waits for AwaitedPeers.
+	Recovering   bool     `json:"recovering"`
+	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
+	// DiskError is the current failure of the replica's disk.
+	DiskError         string    `json:"disk_error,omitempty"`
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+}
+
+// AggregatorStatus is the health of one aggregator.
+type AggregatorStatus struct {
+	Address string `json:"address"`
+	Healthy bool   `json:"healthy"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// ReplicaReport is what one replica knows without a quorum.
+type ReplicaReport struct {
+	Replica     ReplicaStatus      `json:"replica"`
+	Aggregators []AggregatorStatus `json:"aggregators"`
+	// ContactSeconds maps a member id to the time since its last request to this replica.
+	ContactSeconds map[uint32]float64 `json:"contact_seconds"`
+}
+
+// ReplicaReplacement replaces voter OldID with a new voter.
+type ReplicaReplacement struct {
+	OldID   uint64 `json:"old_id"`
+	NewID   uint64 `json:"new_id"`
+	Address string `json:"address"`
+}
+
+// Backup is a consistent copy of the replicated state and the list of blobs that it needs.
+type Backup struct {
+	State json.RawMessage `json:"state"`
+	Blobs []digest.Digest `json:"blobs"`
+}
+
+// AuditRecord is one entry of the audit log.
+type AuditRecord struct {
+	Sequence uint64    `json:"sequence"` // starts at 1, without gaps
+	Time     time.Time `json:"time"`
+	Event    string    `json:"event"`
+	Run      RunID     `json:"run,omitzero"`
+	Round    uint32    `json:"round,omitempty"`
+	Member   uint32    `json:"member,omitempty"`
+	Code     Code      `json:"code,omitempty"`
+	// Count is set on EventRefusalsCounted.
+	Count  uint64 `json:"count,omitempty"`
+	Detail string `json:"detail,omitempty"`
+}
+
+// Audit events.
+const (
+	EventRefused         = "refused"
+	EventRefusalsCounted = "refusals_counted"
+	EventInvited         = "member_invited"
+	EventEnrolled        = "member_enrolled"
+	EventKeyRotated      = "member_key_rotated"
+	EventMemberChanged   = "member_changed"
+	EventScreened        = "member_suspended_by_screening"
+	EventStateLoss       = "member_state_lost"
+	EventRunCreated      = "run_created"
+	EventRunControlled   = "run_controlled"
+	EventRunFinished     = "run_finished"
+	EventPublished       = "version_published"
+	EventRestored        = "backup_restored"
+)

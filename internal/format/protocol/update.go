@@ -1,0 +1,104 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"sparsemerge/internal/format/digest"
+)
+
+const (
+	updateMagic          = "SMU1"
+	updateSigningContext = "sparsemerge update\n"
+	updateSignedSize     = len(updateMagic) + 16 + 4*4 + 3*4 + ed25519.PublicKeySize + 4 + len(digest.Digest{})
+
+	// UpdateOverhead is the size of the header and signature that precede an update's payload.
+	UpdateOverhead = updateSignedSize + ed25519.SignatureSize
+)
+
+// UpdateHeader is the signed, fixed-size, little-endian prefix of an update.
+type UpdateHeader struct {
+	Run    RunID
+	Member uint32
+	Round  uint32
+	// PreviousRound is the last round in which this member was saved in this run, or 0.
+	PreviousRound uint32
+	// Weight is the member's roster weight for Round, on which the levels depend.
+	Weight uint32
+	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries before clipping.
+	Magnitude float32
+	Norm      float32
+	// CycleSeconds is how long the member needs to download a version, train and upload.
+	CycleSeconds float32
+
+	// SignUpdate sets the remaining fields.
+	PublicKey     [ed25519.PublicKeySize]byte
+	PayloadSize   uint32
+	PayloadDigest digest.Digest
+}
+
+// SignUpdate returns the wire form of an update. The digest of these bytes identifies the update.
+func SignUpdate(key ed25519.PrivateKey, header UpdateHeader, payload []byte) ([]byte, error) {
+	copy(header.PublicKey[:], key[ed25519.SeedSize:])
+	header.PayloadSize = uint32(len(payload))
+	header.PayloadDigest = digest.Compute(payload)
+	content := append(make([]byte, 0, UpdateOverhead+len(payload)), updateMagic...)
+	content, err := binary.Append(content, binary.LittleEndian, &header)
+	if err != nil {
+		return nil, fmt.Errorf("encode update header: %w", err)
+	}
+	content = append(content, ed25519.Sign(key, append([]byte(updateSigningContext), content...))...)
+	return append(content, payload...), nil
+}
+
+// ParseUpdateHeader decodes the first UpdateOverhead bytes of content and verifies their signature against the key
+// in the header. The caller checks that the key belongs to the member. Errors are of type *Refusal.
+func ParseUpdateHeader(content []byte) (UpdateHeader, error) {
+	var header UpdateHeader
+	if len(content) < UpdateOverhead {
+		return header, Refuse(CodeMalformed, "update has %d bytes, fewer than its %d-byte header", len(content), UpdateOverhead)
+	}
+	if magic := content[:len(updateMagic)]; string(magic) != updateMagic {
+		return header, Refuse(CodeMalformed, "update format is %q, expected %q", magic, updateMagic)
+	}
+	if _, err := binary.Decode(content[len(updateMagic):], binary.LittleEndian, &header); err != nil {
+		return header, Refuse(CodeMalformed, "decode update header: %v", err)
+	}
+	message := append([]byte(updateSigningContext), content[:updateSignedSize]...)
+	if !ed25519.Verify(header.PublicKey[:], message, content[updateSignedSize:UpdateOverhead]) {
+		return header, Refuse(CodeBadSignature, "update signature does not match its header")
+	}
+	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds} {
+		if !isFiniteAndNonNegative(float64(value)) {
+			return header, Refuse(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g",
+				header.Magnitude, header.Norm, header.CycleSeconds)
+		}
+	}
+	return header, nil
+}
+
+// CheckPayload verifies that payload is the one that the header signs. Errors are of type *Refusal.
+func (h UpdateHeader) CheckPayload(payload []byte) error {
+	if int64(len(payload)) != int64(h.PayloadSize) {
+		return Refuse(CodeMalformed, "payload has %d bytes, but the header declares %d", len(payload), h.PayloadSize)
+	}
+	if digest.Compute(payload) != h.PayloadDigest {
+		return Refuse(CodeBadSignature, "payload does not match the signed digest %s", h.PayloadDigest)
+	}
+	return nil
+}
+
+// ParseUpdate verifies a whole update and returns its header and codec payload.
+func ParseUpdate(content []byte) (UpdateHeader, []byte, error) {
+	header, err := ParseUpdateHeader(content)
+	if err != nil {
+		return header, nil, err
+	}
+	return header, content[UpdateOverhead:], header.CheckPayload(content[UpdateOverhead:])
+}
+
+func isFiniteAndNonNegative(value float64) bool {
+	return value >= 0 && !math.IsInf(value, 1)
+}

@@ -1,0 +1,130 @@
+package recipe
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/codec"
+)
+
+func createInput(memberCount int, magnitude float64) RoundInput {
+	member := Statistics{Weight: 1000, Reported: magnitude > 0, Magnitude: magnitude, Norm: 700 * magnitude}
+	return RoundInput{ParameterCount: 40_000_000, TotalRoundCount: 60, Members: slices.Repeat([]Statistics{member}, memberCount)}
+}
+
+func TestUploadLimitsFollowTheMemberCount(t *testing.T) {
+	for memberCount, expectedBytes := range map[int]int{1: 1_600_000, 20: 1_600_000, 125: 800_000, 200: 533_333, 10_000: 533_333} {
+		plan := PlanRound(GetDefaultSettings(), State{}, createInput(memberCount, 0))
+		require.Equal(t, expectedBytes, plan.ByteLimit, memberCount)
+		require.InDelta(t, 8, float64(8*plan.ByteLimit)/float64(plan.EntryLimit), 1.2, "bits per entry")
+	}
+	settings := GetDefaultSettings()
+	settings.Density = 0.01
+	require.Equal(t, 400_000, PlanRound(settings, State{}, createInput(400, 0)).EntryLimit)
+}
+
+func TestDerivedValuesYieldToSettings(t *testing.T) {
+	state, settings := NewState([]float32{0.02, 0, 0, 0}, []string{"q.lora_A.weight"}), GetDefaultSettings()
+	plan := PlanRound(settings, state, createInput(200, 0))
+	require.InEpsilon(t, 0.0025, plan.LearningRate, 1e-6)
+	require.InEpsilon(t, referenceGain, plan.Gain, 0.02)
+	require.Less(t, PlanRound(settings, state, createInput(20, 0)).Gain, plan.Gain/3)
+	classifier := NewState([]float32{0.02, 0, 0, 0}, []string{"q.lora_A.weight", "classifier.weight"})
+	require.InEpsilon(t, 0.0005, PlanRound(settings, classifier, createInput(200, 0)).LearningRate, 1e-6)
+
+	settings.Gain, settings.LearningRate, settings.Decay = 2, 1e-4, 1
+	require.NoError(t, settings.Validate())
+	plan = PlanRound(settings, state, createInput(200, 0))
+	require.Equal(t, []float64{2, 1e-4, 1}, []float64{plan.Gain, plan.LearningRate, plan.Decay})
+}
+
+func TestAnnealingShrinksTheGainAndTheDeltaBound(t *testing.T) {
+	input := createInput(20, 0.1)
+	first := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
+	for trainedRoundCount, expected := range map[int]float64{0: 1, 24: 1, 42: 0.5, 59: 1.0 / 36} {
+		input.TrainedRoundCount = trainedRoundCount
+		plan := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
+		require.InEpsilon(t, expected, plan.Anneal, 1e-9)
+		require.InEpsilon(t, expected*first.DeltaBound, plan.DeltaBound, 1e-9)
+	}
+}
+
+func TestStepAndBoundsFollowOneRoundOfStatistics(t *testing.T) {
+	for _, magnitude := range []float64{1e-7, 10} {
+		input := createInput(400, 0)
+		copy(input.Members, createInput(240, magnitude).Members)
+		plan := PlanRound(GetDefaultSettings(), State{}, input)
+		require.InEpsilon(t, 2*1000*magnitude, plan.Step, 1e-9)
+		require.InEpsilon(t, 4*magnitude, plan.EntryBound, 1e-9)
+		require.InEpsilon(t, 1.5*700*magnitude, plan.NormBound, 1e-9)
+	}
+}
+
+func TestMinorityWithFalseStatisticsDoesNotMoveThePlan(t *testing.T) {
+	expected := PlanRound(GetDefaultSettings(), State{}, createInput(100, 0.1))
+	for _, falseValue := range []float64{0, math.SmallestNonzeroFloat32, math.MaxFloat32} {
+		input := createInput(100, 0.1)
+		for index := range 40 {
+			input.Members[index].Magnitude, input.Members[index].Norm = falseValue, falseValue
+		}
+		require.Equal(t, expected, PlanRound(GetDefaultSettings(), State{}, input))
+	}
+}
+
+func TestFewReportsDoNotSetTheBounds(t *testing.T) {
+	input := createInput(100, 0)
+	expected := PlanRound(GetDefaultSettings(), State{}, input)
+	input.Members[0] = Statistics{Weight: 1000, Reported: true, Magnitude: 1e30, Norm: 1e30}
+	require.Equal(t, expected, PlanRound(GetDefaultSettings(), State{}, input))
+}
+
+func TestLevelLimitsAdmitLightMembersAndCannotOverflow(t *testing.T) {
+	plan := Plan{Step: 1000, NormBound: 100, EntryBound: 4, EntryLimit: 10_000}
+	level, squaredNorm := plan.GetLevelLimits(50)
+	require.EqualValues(t, 1, level)
+	// 10,000 entries of 1 are each 0.05 steps, so stochastic rounding sends about 500 of them.
+	require.EqualValues(t, 525, squaredNorm)
+
+	plan.Step = 1e-30
+	level, squaredNorm = plan.GetLevelLimits(math.MaxUint32)
+	require.EqualValues(t, codec.MaximumLevel, level)
+	require.EqualValues(t, codec.MaximumLevel*codec.MaximumLevel*10_000, squaredNorm)
+}
+
+func TestScale(t *testing.T) {
+	for name, test := range map[string]struct {
+		savedCount          int
+		sumNorm, deltaBound float64
+		expected            float64
+	}{
+		"ordinary round":        {60, 600, 2, 1},
+		"one update":            {1, 10, 2, 1.0 / 60},
+		"norm above the bound":  {60, 4800, 2, 0.25},
+		"no bound":              {60, 4800, 0, 1},
+		"only empty updates":    {60, 0, 2, 1},
+		"round without updates": {0, 0, 2, 1},
+	} {
+		scale, _ := ComputeScale(GetDefaultSettings(), State{}, MergeOutcome{
+			Plan: Plan{Step: 1, DeltaBound: test.deltaBound}, SumNorm: test.sumNorm, SavedCount: test.savedCount,
+			SavedWeight: uint64(10 * test.savedCount), QuorumCount: 60, RosterCount: 100, RosterWeight: 1000,
+		})
+		require.InEpsilon(t, test.expected, scale, 1e-9, name)
+	}
+}
+
+func TestValidateNamesTheSetting(t *testing.T) {
+	require.NoError(t, GetDefaultSettings().Validate())
+	for name, modify := range map[string]func(*Settings){
+		"decay is 1.5":           func(s *Settings) { s.Decay = 1.5 },
+		"gain is NaN":            func(s *Settings) { s.Gain = math.NaN() },
+		"step_ratio is 0":        func(s *Settings) { s.StepRatio = 0 },
+		"maximum_magnitude is 1": func(s *Settings) { s.MinimumMagnitude, s.MaximumMagnitude = 2, 1 },
+	} {
+		settings := GetDefaultSettings()
+		modify(&settings)
+		require.ErrorContains(t, settings.Validate(), name)
+	}
+}

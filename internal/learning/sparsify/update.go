@@ -1,0 +1,92 @@
+package sparsify
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// shrinkExponent compensates for the longer gaps, and so longer codes, of the entries that remain in a smaller update.
+const shrinkExponent = 1.3
+
+// Update is an admissible update and the statistics for its header.
+type Update struct {
+	Entries codec.Entries
+	Payload []byte
+	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries before clipping.
+	Magnitude, Norm float32
+}
+
+// BuildUpdate selects the plan's EntryLimit largest entries of residual, clips them to the plan's bounds, rounds them
+// to the grid, and drops the smallest until the update passes the coordinator's admission check.
+// It does not modify residual, whose values must be finite.
+func BuildUpdate(partitioning *codec.Partitioning, residual []float32, plan recipe.Plan, weight uint32, random *rand.Rand) (Update, error) {
+	selected := selectLargest(residual, plan.EntryLimit)
+	medianKey, _ := findThreshold(selected.values, (len(selected.values)+1)/2)
+	update := Update{Norm: float32(min(computeNorm(selected.values, math.Inf(1)), math.MaxFloat32))}
+	if len(selected.values) > 0 {
+		update.Magnitude = math.Float32frombits(medianKey)
+	}
+	entries, values := quantize(selected, plan, weight, random)
+	for update.Entries = entries; ; {
+		var err error
+		if update.Payload, err = codec.EncodeUpdate(partitioning, update.Entries); err != nil {
+			return Update{}, err
+		}
+		summary, err := protocol.CheckBounds(partitioning, plan, weight, update.Payload)
+		if err == nil {
+			return update, nil
+		}
+		entryCount := len(update.Entries.Indices)
+		if entryCount == 0 {
+			return Update{}, fmt.Errorf("the round admits not even an empty update: %w", err)
+		}
+		_, maximumSquaredNorm := plan.GetLevelLimits(weight)
+		ratio := min(
+			max(0, float64(plan.ByteLimit-protocol.UpdateOverhead))/float64(len(update.Payload)),
+			float64(maximumSquaredNorm)/float64(max(1, summary.SquaredNorm)), 1)
+		positions := findLargest(values, min(entryCount-1, int(float64(entryCount)*math.Pow(ratio, shrinkExponent))))
+		update.Entries = codec.Entries{Indices: gather(entries.Indices, positions), Levels: gather(entries.Levels, positions)}
+	}
+}
+
+// computeNorm returns the L2 norm of values after clipping each to entryBound.
+func computeNorm(values []float32, entryBound float64) float64 {
+	var squaredNorm float64
+	for _, value := range values {
+		magnitude := min(math.Abs(float64(value)), entryBound)
+		squaredNorm += magnitude * magnitude
+	}
+	return math.Sqrt(squaredNorm)
+}
+
+// quantize returns the non-zero levels of selected, and the unclipped value of each. Entries below half a step are
+// rounded stochastically, because rounding to nearest would always discard a light member's entries.
+func quantize(selected selection, plan recipe.Plan, weight uint32, random *rand.Rand) (codec.Entries, []float32) {
+	levelsPerUnit := 1 / GetLevelValue(plan, weight)
+	if norm := computeNorm(selected.values, plan.EntryBound); norm > plan.NormBound {
+		levelsPerUnit *= plan.NormBound / norm
+	}
+	maximumLevel, _ := plan.GetLevelLimits(weight)
+	count := len(selected.values)
+	entries := codec.Entries{Indices: make([]uint32, 0, count), Levels: make([]int32, 0, count)}
+	values := make([]float32, 0, count)
+	for position, value := range selected.values {
+		magnitude := min(math.Abs(float64(value)), plan.EntryBound) * levelsPerUnit
+		level := min(math.Floor(magnitude+0.5), float64(maximumLevel))
+		if level == 0 {
+			if random.Float64() >= magnitude {
+				continue
+			}
+			level = 1
+		}
+		entries.Indices = append(entries.Indices, selected.indices[position])
+		entries.Levels = append(entries.Levels, int32(math.Copysign(level, float64(value))))
+		values = append(values, value)
+	}
+	return entries, values
+}

@@ -1,0 +1,158 @@
+package evidence
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+)
+
+const downloadConcurrency = 16
+
+// ExportOptions select what Export downloads.
+type ExportOptions struct {
+	Run     protocol.RunID
+	Version uint32
+	// RoundCount is how many of the newest rounds get their deltas and updates, as far as they are retained.
+	RoundCount uint32
+	// IncludesUpdates needs a client with the operator's certificate.
+	IncludesUpdates bool
+	Receipts        []protocol.Signed[protocol.Receipt]
+}
+
+type exporter struct {
+	layout
+	ExportOptions
+	client    *client.Client
+	manifests []protocol.Manifest
+}
+
+// Export writes the evidence for a run up to options.Version to directory. It never replaces a complete export.
+func Export(ctx context.Context, cluster *client.Client, directory string, options ExportOptions) (index Index, err error) {
+	e := &exporter{layout: layout(directory), ExportOptions: options, client: cluster}
+	if _, err := os.Stat(e.getPath(indexFile)); err == nil {
+		return index, fmt.Errorf("%q already holds evidence; choose a new directory", directory)
+	}
+	for _, name := range []string{manifestDirectory, deltaDirectory, updateDirectory} {
+		if err := durable.MakeDirectory(e.getPath(name)); err != nil {
+			return index, err
+		}
+	}
+	if err := e.exportManifests(ctx); err != nil {
+		return index, err
+	}
+	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
+	start := e.Version - min(e.Version, e.RoundCount)
+	// Updates expire first, so they are downloaded first.
+	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
+		return index, err
+	}
+	for ; ; start++ {
+		if index.BaseVersion, err = e.exportVersions(ctx, start); protocol.GetCode(err) != protocol.CodeGone || start == e.Version {
+			break
+		}
+	}
+	if err != nil {
+		return index, err
+	}
+	index.LastUnsummedRound = max(index.LastUnsummedRound, index.BaseVersion)
+	content, err := json.Marshal(index)
+	if err != nil {
+		return index, fmt.Errorf("encode %s: %w", indexFile, err)
+	}
+	return index, durable.WriteFile(e.getPath(indexFile), content)
+}
+
+func (e *exporter) exportManifests(ctx context.Context) error {
+	_, specification, err := e.client.GetSpecification(ctx, e.Run)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(e.getPath(specificationFile), specification); err != nil {
+		return err
+	}
+	e.manifests = make([]protocol.Manifest, e.Version+1)
+	return runDownloads(ctx, len(e.manifests), func(ctx context.Context, index int) error {
+		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, uint32(index))
+		if err != nil {
+			return err
+		}
+		e.manifests[index] = manifest
+		return durable.WriteFile(e.getManifestPath(manifest.Version), encoded)
+	})
+}
+
+// exportUpdates downloads the retained updates of the rounds after start, and returns the newest round without them.
+func (e *exporter) exportUpdates(ctx context.Context, start uint32) (round uint32, err error) {
+	for round = e.Version; e.IncludesUpdates && round > start; round-- {
+		updates := e.manifests[round].Updates
+		err := runDownloads(ctx, len(updates), func(ctx context.Context, index int) error {
+			name := updates[index].Update
+			return saveDownload(e.getUpdatePath(name), func() (io.ReadCloser, error) { return e.client.OpenBlob(ctx, name) })
+		})
+		if protocol.GetCode(err) == protocol.CodeGone {
+			break
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return round, nil
+}
+
+// exportVersions downloads the newest checkpoint up to version start and every later delta. It returns the version
+// of the checkpoint.
+func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, error) {
+	plan, err := e.client.GetPlan(ctx, e.Run, start, nil)
+	if err != nil {
+		return 0, err
+	}
+	if plan.BaseVersion > start {
+		return 0, fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, start)
+	}
+	manifests := e.manifests[plan.BaseVersion:]
+	return plan.BaseVersion, runDownloads(ctx, len(manifests), func(ctx context.Context, index int) error {
+		switch manifest := manifests[index]; {
+		case index == 0:
+			return saveDownload(e.getPath(checkpointFile), func() (io.ReadCloser, error) { return e.client.OpenCheckpoint(ctx, e.Run, plan) })
+		case len(manifest.Updates) > 0:
+			return saveDownload(e.getDeltaPath(manifest.Version), func() (io.ReadCloser, error) { return e.client.OpenDelta(ctx, manifest) })
+		default:
+			return nil
+		}
+	})
+}
+
+func saveDownload(path string, open func() (io.ReadCloser, error)) error {
+	content, err := open()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return durable.WriteStream(path, func(writer io.Writer) error {
+		_, err := io.Copy(writer, content)
+		return err
+	})
+}
+
+// runDownloads calls task for each index below count, several at a time, until one fails or ctx ends.
+func runDownloads(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(downloadConcurrency)
+	for index := range count {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return task(ctx, index)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,182 @@
+package evidence
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// Summary states what a successful verification covered.
+type Summary struct {
+	Run protocol.RunID `json:"run"`
+	// Version is the end of the verified manifest chain. Two parties with the same Manifest share the whole history.
+	Version  uint32        `json:"version"`
+	Manifest digest.Digest `json:"manifest"`
+	Weights  digest.Digest `json:"weights"`
+	// BaseVersion is the checkpoint from which the weights of every later version were recomputed.
+	BaseVersion uint32 `json:"base_version"`
+	// SummedRoundCount is how many of the newest rounds had their delta recomputed from SummedUpdateCount updates.
+	SummedRoundCount  uint32 `json:"summed_round_count"`
+	SummedUpdateCount int    `json:"summed_update_count"`
+
+	SavedReceiptCount int `json:"saved_receipt_count"`
+	StaleReceiptCount int `json:"stale_receipt_count"`
+	// UncoveredReceiptCount counts the receipts for another run, or for a round after Version.
+	UncoveredReceiptCount int `json:"uncovered_receipt_count"`
+}
+
+type verifier struct {
+	layout
+	Index
+	key            ed25519.PublicKey
+	parameterCount int
+	manifests      []protocol.Manifest
+	digests        []digest.Digest
+	// mergedRounds maps each update in the chain to the round that lists it.
+	mergedRounds map[digest.Digest]uint32
+}
+
+// Verify checks the evidence in directory against clusterKey, which must come from a trusted source, and reports the
+// first inconsistency. It uses no network and changes no file.
+func Verify(ctx context.Context, directory string, index Index, clusterKey ed25519.PublicKey) (Summary, error) {
+	if index.BaseVersion > index.LastUnsummedRound || index.LastUnsummedRound > index.Version {
+		return Summary{}, fmt.Errorf("%s has base_version %d, last_unsummed_round %d and version %d, expected them in ascending order",
+			indexFile, index.BaseVersion, index.LastUnsummedRound, index.Version)
+	}
+	v := &verifier{layout: layout(directory), Index: index, key: clusterKey, mergedRounds: map[digest.Digest]uint32{}}
+	for version := uint32(0); len(v.manifests) <= int(index.Version); version++ {
+		if err := v.appendManifest(version); err != nil {
+			return Summary{}, fmt.Errorf("manifest of version %d: %w", version, err)
+		}
+	}
+	if err := v.readSpecification(); err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{
+		Run: v.Run, Version: v.Version, Manifest: v.digests[v.Version], Weights: v.manifests[v.Version].Weights,
+		BaseVersion: v.BaseVersion, SummedRoundCount: v.Version - v.LastUnsummedRound,
+	}
+	if err := v.verifyReceipts(&summary); err != nil {
+		return Summary{}, err
+	}
+	summed := v.manifests[v.LastUnsummedRound+1:]
+	for _, manifest := range summed {
+		summary.SummedUpdateCount += len(manifest.Updates)
+	}
+	if err := v.verifySums(ctx, summed); err != nil {
+		return Summary{}, err
+	}
+	return summary, v.verifyWeights(ctx)
+}
+
+// appendManifest verifies the manifest of version and its link to the previous one.
+func (v *verifier) appendManifest(version uint32) error {
+	content, err := os.ReadFile(v.getManifestPath(version))
+	if err != nil {
+		return err
+	}
+	manifest, err := protocol.ParseManifest(v.key, content)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; the file was changed, or the cluster key is another cluster's", err)
+	case !isCanonical(content):
+		return errors.New("the file is not in the form that coordinators publish, so its digest would differ")
+	case manifest.Run != v.Run || manifest.Version != version:
+		return fmt.Errorf("it is for run %s version %d, expected run %s", manifest.Run, manifest.Version, v.Run)
+	case version > 0 && manifest.Previous != v.digests[version-1]:
+		return fmt.Errorf("it follows manifest %s, but the previous manifest is %s", manifest.Previous, v.digests[version-1])
+	case version > 0 && manifest.Specification != v.manifests[0].Specification:
+		return fmt.Errorf("it names specification %s, but version 0 names %s", manifest.Specification, v.manifests[0].Specification)
+	case version > 0 && len(manifest.Updates) == 0 && manifest.Weights != v.manifests[version-1].Weights:
+		return fmt.Errorf("it changes the weights to %s without any update", manifest.Weights)
+	case len(manifest.Updates) > 0 && (manifest.Scale < 0 || manifest.Scale > 1):
+		return fmt.Errorf("its scale is %g, expected 0 to 1", manifest.Scale)
+	}
+	for index, update := range manifest.Updates {
+		if index > 0 && update.Member <= manifest.Updates[index-1].Member {
+			return fmt.Errorf("member %d is repeated or out of order", update.Member)
+		}
+		if round, found := v.mergedRounds[update.Update]; found {
+			return fmt.Errorf("update %s was already merged in round %d", update.Update, round)
+		}
+		v.mergedRounds[update.Update] = version
+	}
+	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, digest.Compute(content))
+	return nil
+}
+
+// isCanonical reports whether content is exactly the encoding of a signed manifest. Signatures ignore white space.
+func isCanonical(content []byte) bool {
+	var signed protocol.Signed[protocol.Manifest]
+	if json.Unmarshal(content, &signed) != nil {
+		return false
+	}
+	encoded, _, err := signed.Encode()
+	return err == nil && bytes.Equal(encoded, content)
+}
+
+func (v *verifier) readSpecification() error {
+	content, err := readVerifiedFile(v.getPath(specificationFile), v.manifests[0].Specification)
+	if err != nil {
+		return err
+	}
+	var specification protocol.Specification
+	if err := json.Unmarshal(content, &specification); err != nil {
+		return fmt.Errorf("decode %s: %w", specificationFile, err)
+	}
+	v.parameterCount = specification.ParameterCount
+	return nil
+}
+
+// verifyReceipts checks that each saved update is in exactly its round, and that no stale update is in any.
+func (v *verifier) verifyReceipts(summary *Summary) error {
+	seen := map[protocol.Receipt]bool{}
+	for index, signed := range v.Receipts {
+		receipt, err := signed.Verify(v.key)
+		if err != nil {
+			return fmt.Errorf("receipt number %d: %w", index+1, err)
+		}
+		if seen[receipt] {
+			continue
+		}
+		seen[receipt] = true
+		mergedRound, isMerged := v.mergedRounds[receipt.Update]
+		isListed := func(update protocol.SavedUpdate) bool {
+			return update.Member == receipt.Member && update.Update == receipt.Update
+		}
+		switch isSaved := receipt.Outcome == protocol.OutcomeSaved; {
+		case isMerged && (!isSaved || mergedRound != receipt.Round):
+			return fmt.Errorf("update %s of member %d has a %s receipt for round %d, but version %d merges it",
+				receipt.Update, receipt.Member, receipt.Outcome, receipt.Round, mergedRound)
+		case receipt.Run != v.Run || receipt.Round > v.Version:
+			summary.UncoveredReceiptCount++
+		case !isSaved:
+			summary.StaleReceiptCount++
+		case slices.ContainsFunc(v.manifests[receipt.Round].Updates, isListed):
+			summary.SavedReceiptCount++
+		default:
+			return fmt.Errorf("update %s of member %d has a saved receipt for round %d, but that version does not merge it",
+				receipt.Update, receipt.Member, receipt.Round)
+		}
+	}
+	return nil
+}
+
+func readVerifiedFile(path string, expected digest.Digest) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if actual := digest.Compute(content); actual != expected {
+		return nil, fmt.Errorf("%s has digest %s, but the signed manifest states %s", path, actual, expected)
+	}
+	return content, nil
+}

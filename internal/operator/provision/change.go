@@ -1,0 +1,93 @@
+package provision
+
+import (
+	"fmt"
+	"slices"
+
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
+)
+
+// AddAggregator gives server the next id, adds it to the cluster file and writes its directory.
+func AddAggregator(directory string, server config.Server) (Node, error) {
+	cluster, err := LoadCluster(directory)
+	if err != nil {
+		return Node{}, err
+	}
+	server.ID = getNextID(cluster.Aggregators)
+	cluster.Aggregators = append(cluster.Aggregators, server)
+	return describeNode(directory, identity.RoleAggregator, server), saveCluster(directory, cluster)
+}
+
+// RemoveAggregator removes an aggregator from the cluster file. Its directory stays.
+func RemoveAggregator(directory string, id uint64) (Node, error) {
+	cluster, err := LoadCluster(directory)
+	if err != nil {
+		return Node{}, err
+	}
+	index, err := findServer(identity.RoleAggregator, cluster.Aggregators, id)
+	if err != nil {
+		return Node{}, err
+	}
+	node := describeNode(directory, identity.RoleAggregator, cluster.Aggregators[index])
+	cluster.Aggregators = slices.Delete(cluster.Aggregators, index, index+1)
+	return node, writeClusterFile(directory, cluster)
+}
+
+// ReplaceCoordinator puts server, with an id that no coordinator has had, in the place of coordinator oldID.
+// It changes the files only after commit has succeeded, so a failed call can be repeated.
+func ReplaceCoordinator(directory string, oldID uint64, server config.Server, commit func(newID uint64) error) (Node, error) {
+	cluster, err := LoadCluster(directory)
+	if err != nil {
+		return Node{}, err
+	}
+	index, err := findServer(identity.RoleCoordinator, cluster.Coordinators, oldID)
+	if err != nil {
+		return Node{}, err
+	}
+	server.ID, server.Join = getNextID(cluster.Coordinators), true
+	cluster.Coordinators[index] = server
+	// The cluster's first configuration is gone, so no coordinator may form it again after losing its disk.
+	for index := range cluster.Coordinators {
+		cluster.Coordinators[index].Join = true
+	}
+	if err := cluster.Validate(); err != nil {
+		return Node{}, err
+	}
+	if _, err := loadAuthority(directory); err != nil {
+		return Node{}, err
+	}
+	if err := commit(server.ID); err != nil {
+		return Node{}, err
+	}
+	return describeNode(directory, identity.RoleCoordinator, server), saveCluster(directory, cluster)
+}
+
+// FindCoordinator returns the coordinator with the given id.
+func FindCoordinator(cluster config.Cluster, id uint64) (config.Server, error) {
+	index, err := findServer(identity.RoleCoordinator, cluster.Coordinators, id)
+	if err != nil {
+		return config.Server{}, err
+	}
+	return cluster.Coordinators[index], nil
+}
+
+func findServer(role identity.Role, servers []config.Server, id uint64) (int, error) {
+	ids := listIDs(servers)
+	if index := slices.Index(ids, id); index >= 0 {
+		return index, nil
+	}
+	return 0, fmt.Errorf("%s has no %s with id %d; its ids are %v", ClusterFile, role, id, ids)
+}
+
+func getNextID(servers []config.Server) uint64 {
+	return slices.Max(append(listIDs(servers), 0)) + 1
+}
+
+func listIDs(servers []config.Server) []uint64 {
+	ids := make([]uint64, len(servers))
+	for index, server := range servers {
+		ids[index] = server.ID
+	}
+	return ids
+}

@@ -1,0 +1,138 @@
+// Package provision turns one cluster file into a cluster directory, which holds one self-contained directory per node:
+//
+//	cluster.toml      the cluster file
+//	authority/        root secrets, needed only to add nodes and renew certificates
+//	operator/         the operator's credentials
+//	monitor/          read-only credentials for Prometheus and health checks
+//	coordinator-ID/   configuration and credentials of each node
+//	aggregator-ID/
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/identity"
+)
+
+// Entries of a cluster directory.
+const (
+	ClusterFile       = "cluster.toml"
+	OperatorDirectory = string(identity.RoleOperator)
+
+	authorityDirectory = "authority"
+)
+
+// ErrNoCluster reports a directory without a cluster file.
+var ErrNoCluster = errors.New("no cluster")
+
+// Node describes a provisioned node.
+type Node struct {
+	Name      string        `json:"name"`
+	Role      identity.Role `json:"role"`
+	Address   string        `json:"address"`
+	Directory string        `json:"directory"`
+	Server    config.Server `json:"-"`
+}
+
+// ListNodes returns the coordinators and then the aggregators of the cluster in directory.
+func ListNodes(directory string, cluster config.Cluster) []Node {
+	nodes := make([]Node, 0, len(cluster.Coordinators)+len(cluster.Aggregators))
+	for _, server := range cluster.Coordinators {
+		nodes = append(nodes, describeNode(directory, identity.RoleCoordinator, server))
+	}
+	for _, server := range cluster.Aggregators {
+		nodes = append(nodes, describeNode(directory, identity.RoleAggregator, server))
+	}
+	return nodes
+}
+
+func describeNode(directory string, role identity.Role, server config.Server) Node {
+	name := fmt.Sprintf("%s-%d", role, server.ID)
+	return Node{Name: name, Role: role, Address: server.Address, Directory: filepath.Join(directory, name), Server: server}
+}
+
+// LoadCluster reads the cluster file of a cluster directory.
+func LoadCluster(directory string) (config.Cluster, error) {
+	cluster, err := config.LoadCluster(filepath.Join(directory, ClusterFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return cluster, fmt.Errorf("%w in %q: %s is missing; name the cluster directory with --cluster, or create one with `sparsemerge cluster init`",
+			ErrNoCluster, directory, ClusterFile)
+	}
+	return cluster, err
+}
+
+// CreateCluster generates the root secrets and every node's directory. It never overwrites a cluster.
+func CreateCluster(directory string, cluster config.Cluster) error {
+	if err := cluster.Validate(); err != nil {
+		return err
+	}
+	for _, name := range []string{authorityDirectory, OperatorDirectory} {
+		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
+			return fmt.Errorf("%q already holds a cluster; choose another directory, or run `sparsemerge cluster renew` after editing its %s",
+				directory, ClusterFile)
+		}
+	}
+	if err := durable.MakeDirectory(directory); err != nil {
+		return err
+	}
+	if _, err := identity.CreateAuthority(filepath.Join(directory, authorityDirectory)); err != nil {
+		return err
+	}
+	return saveCluster(directory, cluster)
+}
+
+// saveCluster writes every node's directory and then the cluster file.
+func saveCluster(directory string, cluster config.Cluster) error {
+	if err := WriteNodes(directory, cluster); err != nil {
+		return err
+	}
+	return writeClusterFile(directory, cluster)
+}
+
+func writeClusterFile(directory string, cluster config.Cluster) error {
+	return config.WriteCluster(filepath.Join(directory, ClusterFile), cluster)
+}
+
+func loadAuthority(directory string) (*identity.Authority, error) {
+	authority, err := identity.LoadAuthority(filepath.Join(directory, authorityDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
+	}
+	return authority, nil
+}
+
+// WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.
+// Earlier certificates stay valid until they expire, and data directories are not touched.
+func WriteNodes(directory string, cluster config.Cluster) error {
+	if err := cluster.Validate(); err != nil {
+		return err
+	}
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	lifetime := time.Duration(cluster.CertificateDays) * 24 * time.Hour
+	for _, role := range []identity.Role{identity.RoleOperator, identity.RoleMonitor} {
+		subject := identity.Subject{Name: string(role), Role: role, Lifetime: lifetime}
+		if err := authority.IssueCredentials(filepath.Join(directory, string(role)), subject); err != nil {
+			return err
+		}
+	}
+	for _, node := range ListNodes(directory, cluster) {
+		subject := identity.Subject{Name: node.Name, Role: node.Role, Hosts: node.Server.ListHosts(), Lifetime: lifetime}
+		if err := authority.IssueCredentials(node.Directory, subject); err != nil {
+			return err
+		}
+		if err := config.WriteNode(node.Directory, cluster.GetNode(node.Server)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"sparsemerge/internal/platform/durable"
+)
+
+const (
+	defaultCertificateDays = 365
+	maximumCertificateDays = 3650
+)
+
+var dnsNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]*(\.[A-Za-z0-9_][A-Za-z0-9_-]*)*$`)
+
+// Cluster is the one file that describes every node of a cluster.
+type Cluster struct {
+	FormatVersion   int      `toml:"format_version"`
+	CertificateDays int      `toml:"certificate_days"`
+	Coordinators    []Server `toml:"coordinator"`
+	Aggregators     []Server `toml:"aggregator,omitempty"`
+}
+
+// Server is one node in a Cluster. Its fields other than Names mean the same as in Node.
+type Server struct {
+	ID      uint64 `toml:"id"`
+	Address string `toml:"address"`
+	Listen  string `toml:"listen,omitempty"`
+	// Names are further DNS names and IP addresses for the node's certificate.
+	Names            []string `toml:"names,omitempty"`
+	Join             bool     `toml:"join,omitempty"`
+	DataDirectory    string   `toml:"data_directory,omitempty"`
+	RuntimeDirectory string   `toml:"runtime_directory,omitempty"`
+	Proxy            string   `toml:"proxy,omitempty"`
+}
+
+// NewCluster returns a cluster with default settings and no nodes.
+func NewCluster() Cluster {
+	return Cluster{FormatVersion: formatVersion, CertificateDays: defaultCertificateDays}
+}
+
+// LoadCluster reads and validates a cluster file.
+func LoadCluster(path string) (Cluster, error) {
+	cluster := NewCluster()
+	if err := ReadTOML(path, &cluster); err != nil {
+		return Cluster{}, err
+	}
+	if err := cluster.Validate(); err != nil {
+		return Cluster{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return cluster, nil
+}
+
+// WriteCluster replaces a cluster file.
+func WriteCluster(path string, cluster Cluster) error {
+	return WriteTOML(path, cluster)
+}
+
+// Validate names the first setting that is missing, out of range or repeated.
+func (c Cluster) Validate() error {
+	if err := durable.CheckFormatVersion(c.FormatVersion, formatVersion); err != nil {
+		return err
+	}
+	if c.CertificateDays < 1 || c.CertificateDays > maximumCertificateDays {
+		return fmt.Errorf("certificate_days is %d, expected 1 to %d", c.CertificateDays, maximumCertificateDays)
+	}
+	if count := len(c.Coordinators); !slices.Contains([]int{1, 3, 5}, count) {
+		return fmt.Errorf("the cluster has %d coordinators, expected 3 or 5 (or 1, which tolerates no failure)", count)
+	}
+	addresses := map[string]bool{}
+	if err := validateServers("coordinator", c.Coordinators, addresses); err != nil {
+		return err
+	}
+	return validateServers("aggregator", c.Aggregators, addresses)
+}
+
+// GetNode returns the configuration of one of the cluster's servers.
+func (c Cluster) GetNode(server Server) Node {
+	coordinators := make(map[uint64]string, len(c.Coordinators))
+	for _, coordinator := range c.Coordinators {
+		coordinators[coordinator.ID] = coordinator.Address
+	}
+	return Node{
+		ID: server.ID, Address: server.Address, Listen: server.Listen, Join: server.Join, Proxy: server.Proxy,
+		DataDirectory: server.DataDirectory, RuntimeDirectory: server.RuntimeDirectory, Coordinators: coordinators,
+	}
+}
+
+// ListCoordinators returns the coordinators' addresses in the order of their ids.
+func (c Cluster) ListCoordinators() []string {
+	return c.GetNode(Server{}).ListCoordinators()
+}
+
+// ListHosts returns the DNS names and IP addresses of a valid server.
+func (s Server) ListHosts() []string {
+	host, _, _ := net.SplitHostPort(s.Address)
+	return append([]string{host}, s.Names...)
+}
+
+func validateServers(role string, servers []Server, addresses map[string]bool) error {
+	ids := map[uint64]bool{}
+	for index, server := range servers {
+		err := server.validate()
+		switch {
+		case err != nil:
+			return fmt.Errorf("[[%s]] number %d: %w", role, index+1, err)
+		case ids[server.ID]:
+			return fmt.Errorf("two %ss have id %d", role, server.ID)
+		case addresses[server.Address]:
+			return fmt.Errorf("two nodes have address %q", server.Address)
+		}
+		ids[server.ID], addresses[server.Address] = true, true
+	}
+	return nil
+}
+
+func (s Server) validate() error {
+	if s.ID == 0 {
+		return errors.New("id is missing or 0, expected a positive integer")
+	}
+	if err := validateAddress(s.Address); err != nil {
+		return err
+	}
+	if _, _, err := net.SplitHostPort(s.Listen); s.Listen != "" && err != nil {
+		return fmt.Errorf("listen is %q, expected host:port or :port", s.Listen)
+	}
+	if proxy, err := url.Parse(s.Proxy); s.Proxy != "" && (err != nil || proxy.Host == "") {
+		return fmt.Errorf("proxy is %q, expected a URL such as http://proxy.example.org:3128", s.Proxy)
+	}
+	for _, name := range s.Names {
+		if !isHost(name) {
+			return fmt.Errorf("names contains %q, expected a DNS name or an IP address without a port", name)
+		}
+	}
+	return nil
+}
+
+func validateAddress(address string) error {
+	host, portText, splitErr := net.SplitHostPort(address)
+	if port, err := strconv.ParseUint(portText, 10, 16); splitErr != nil || err != nil || port == 0 || !isHost(host) {
+		return fmt.Errorf("address is %q, expected the host:port at which others reach the node, such as node1.example.org:7400", address)
+	}
+	return nil
+}
+
+func isHost(host string) bool {
+	if address := net.ParseIP(host); address != nil {
+		return !address.IsUnspecified()
+	}
+	return dnsNamePattern.MatchString(host)
+}

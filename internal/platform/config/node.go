@@ -1,0 +1,97 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/durable"
+)
+
+const (
+	// NodeFile is the name of the configuration file in a node's directory.
+	NodeFile = "node.toml"
+	// RuntimeDirectoryVariable is the environment variable in which systemd passes a unit's RuntimeDirectory.
+	RuntimeDirectoryVariable = "RUNTIME_DIRECTORY"
+)
+
+// Node is the configuration of one coordinator or aggregator.
+type Node struct {
+	FormatVersion int    `toml:"format_version"`
+	ID            uint64 `toml:"id"`
+	// Address is the host:port at which others reach the node, and Listen the one that it binds.
+	Address string `toml:"address"`
+	Listen  string `toml:"listen,omitempty"`
+	// Join marks a coordinator that enters an existing cluster instead of forming one.
+	Join          bool   `toml:"join,omitempty"`
+	DataDirectory string `toml:"data_directory,omitempty"`
+	// RuntimeDirectory holds the restart marker. It must never be backed up or restored with DataDirectory.
+	RuntimeDirectory string `toml:"runtime_directory,omitempty"`
+	// Proxy is the URL of an HTTP CONNECT proxy for the node's outbound connections.
+	Proxy        string            `toml:"proxy,omitempty"`
+	Coordinators map[uint64]string `toml:"coordinators"`
+}
+
+// LoadNode reads the NodeFile in directory and resolves its defaults and relative paths.
+func LoadNode(directory string) (Node, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return Node{}, err
+	}
+	node := Node{FormatVersion: formatVersion}
+	path := filepath.Join(directory, NodeFile)
+	if err := ReadTOML(path, &node); err != nil {
+		return Node{}, err
+	}
+	if err := node.validate(); err != nil {
+		return Node{}, fmt.Errorf("%s: %w", path, err)
+	}
+	temporaryName := fmt.Sprintf("sparsemerge-%d-%.16s", os.Getuid(), digest.Compute([]byte(directory)))
+	node.Listen = cmp.Or(node.Listen, node.Address)
+	node.DataDirectory = resolvePath(directory, cmp.Or(node.DataDirectory, "data"))
+	node.RuntimeDirectory = resolvePath(directory,
+		cmp.Or(node.RuntimeDirectory, os.Getenv(RuntimeDirectoryVariable), filepath.Join(os.TempDir(), temporaryName)))
+	return node, nil
+}
+
+// WriteNode replaces the NodeFile in directory.
+func WriteNode(directory string, node Node) error {
+	node.FormatVersion = formatVersion
+	return WriteTOML(filepath.Join(directory, NodeFile), node)
+}
+
+// ListCoordinators returns the coordinators' addresses in the order of their ids.
+func (n Node) ListCoordinators() []string {
+	addresses := make([]string, 0, len(n.Coordinators))
+	for _, id := range slices.Sorted(maps.Keys(n.Coordinators)) {
+		addresses = append(addresses, n.Coordinators[id])
+	}
+	return addresses
+}
+
+func (n Node) validate() error {
+	if err := durable.CheckFormatVersion(n.FormatVersion, formatVersion); err != nil {
+		return err
+	}
+	if len(n.Coordinators) == 0 {
+		return errors.New("table [coordinators] is empty")
+	}
+	for id, address := range n.Coordinators {
+		if err := validateAddress(address); err != nil {
+			return fmt.Errorf("coordinator %d: %w", id, err)
+		}
+	}
+	return Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy}.validate()
+}
+
+func resolvePath(directory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(directory, path)
+}

@@ -1,0 +1,140 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/wallclock"
+)
+
+const authorityLifetimeYears = 30
+
+// Authority holds the cluster's root secrets: the certificate authority and the key that signs manifests.
+type Authority struct {
+	certificate *x509.Certificate
+	key         *ecdsa.PrivateKey
+	signingKey  ed25519.PrivateKey
+}
+
+// Subject describes the holder of a certificate.
+type Subject struct {
+	Name string
+	Role Role
+	// Hosts are the DNS names and IP addresses of a server. A client has none.
+	Hosts    []string
+	Lifetime time.Duration
+}
+
+// CreateAuthority generates new root secrets and stores them in directory.
+func CreateAuthority(directory string) (*Authority, error) {
+	key, keyErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	_, signingKey, signingKeyErr := ed25519.GenerateKey(rand.Reader)
+	if err := errors.Join(keyErr, signingKeyErr); err != nil {
+		return nil, fmt.Errorf("generate authority keys: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "sparsemerge cluster authority"},
+		NotBefore: wallclock.Now().Add(-clockTolerance),
+		NotAfter:  wallclock.Now().AddDate(authorityLifetimeYears, 0, 0),
+		KeyUsage:  x509.KeyUsageCertSign,
+		IsCA:      true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	keyPEM, keyErr := EncodePrivateKey(key)
+	signingKeyPEM, signingKeyErr := EncodePrivateKey(signingKey)
+	if err := errors.Join(certificateErr, keyErr, signingKeyErr); err != nil {
+		return nil, fmt.Errorf("encode authority: %w", err)
+	}
+	files := map[string][]byte{AuthorityFile: encodePEM(certificateBlock, certificate), authorityKeyFile: keyPEM, signingKeyFile: signingKeyPEM}
+	if err := writeFiles(directory, files); err != nil {
+		return nil, err
+	}
+	return LoadAuthority(directory)
+}
+
+// LoadAuthority reads the root secrets that CreateAuthority stored.
+func LoadAuthority(directory string) (*Authority, error) {
+	certificate, err := readPEM[*x509.Certificate](filepath.Join(directory, AuthorityFile), x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	key, err := readPEM[*ecdsa.PrivateKey](filepath.Join(directory, authorityKeyFile), x509.ParsePKCS8PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	signingKey, err := ReadPrivateKey(filepath.Join(directory, signingKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{certificate: certificate, key: key, signingKey: signingKey}, nil
+}
+
+// IssueCredentials writes a new key and certificate for subject to directory, replacing earlier ones.
+// Only a coordinator receives the cluster's signing key.
+func (a *Authority) IssueCredentials(directory string, subject Subject) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return fmt.Errorf("generate key of %s: %w", subject.Name, err)
+	}
+	certificate, certificateErr := x509.CreateCertificate(rand.Reader, newTemplate(subject), a.certificate, key.Public(), a.key)
+	keyPEM, keyErr := EncodePrivateKey(key)
+	signingKeyPEM, signingKeyErr := EncodePrivateKey(a.signingKey)
+	clusterKey, clusterKeyErr := x509.MarshalPKIXPublicKey(a.signingKey.Public())
+	if err := errors.Join(certificateErr, keyErr, signingKeyErr, clusterKeyErr); err != nil {
+		return fmt.Errorf("issue certificate of %s: %w", subject.Name, err)
+	}
+	authorityPEM := encodePEM(certificateBlock, a.certificate.Raw)
+	files := map[string][]byte{
+		AuthorityFile:  authorityPEM,
+		ClusterKeyFile: encodePEM(publicKeyBlock, clusterKey),
+		IdentityFile:   slices.Concat(encodePEM(certificateBlock, certificate), authorityPEM, keyPEM),
+	}
+	if subject.Role == RoleCoordinator {
+		files[signingKeyFile] = signingKeyPEM
+	}
+	return writeFiles(directory, files)
+}
+
+func newTemplate(subject Subject) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{string(subject.Role)}},
+		NotBefore:   wallclock.Now().Add(-clockTolerance),
+		NotAfter:    wallclock.Now().Add(subject.Lifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if len(subject.Hosts) > 0 {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range subject.Hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+func writeFiles(directory string, files map[string][]byte) error {
+	if err := durable.MakeDirectory(directory); err != nil {
+		return err
+	}
+	for name, content := range files {
+		if err := durable.WriteFile(filepath.Join(directory, name), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wallclock"
+)
+
+// reloadInterval is how often a process looks for a renewed IdentityFile.
+const reloadInterval = time.Second
+
+// Credentials are the keys and certificates of a node, the operator or a monitor.
+type Credentials struct {
+	Role         Role
+	AuthorityPEM []byte
+	// AuthorityDigest is the digest of the authority certificate's DER form, which invitations pin.
+	AuthorityDigest digest.Digest
+	ClusterKey      ed25519.PublicKey
+	// SigningKey is present only for RoleCoordinator.
+	SigningKey ed25519.PrivateKey
+
+	identityPath string
+	roots        *x509.CertPool
+	// issuedCertificates is the set of DER certificates whose issuer was verified. Only the authority can add to it.
+	issuedCertificates sync.Map
+
+	mutex       sync.Mutex
+	identityPEM []byte
+	certificate *tls.Certificate
+	lastReload  time.Time
+}
+
+// Load reads the credentials that Authority.IssueCredentials wrote to directory.
+func Load(directory string) (*Credentials, error) {
+	authority, err := readPEM[*x509.Certificate](filepath.Join(directory, AuthorityFile), x509.ParseCertificate)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	credentials := &Credentials{
+		AuthorityPEM:    encodePEM(certificateBlock, authority.Raw),
+		AuthorityDigest: digest.Compute(authority.Raw),
+		identityPath:    filepath.Join(directory, IdentityFile),
+		roots:           x509.NewCertPool(),
+	}
+	credentials.roots.AddCert(authority)
+	if credentials.ClusterKey, err = ReadClusterKey(filepath.Join(directory, ClusterKeyFile)); err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	if err := credentials.reloadCertificate(); err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	credentials.Role = getRole(credentials.certificate.Leaf)
+	if credentials.Role == RoleCoordinator {
+		credentials.SigningKey, err = ReadPrivateKey(filepath.Join(directory, signingKeyFile))
+		if err != nil {
+			return nil, fmt.Errorf("load credentials: %w", err)
+		}
+	}
+	return credentials, nil
+}
+
+// GetServerTLS returns a configuration that requires a client certificate. Handlers authorize with IdentifyPeer.
+func (c *Credentials) GetServerTLS() *tls.Config {
+	config := newTLSConfig()
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
+	return config
+}
+
+// GetClientTLS returns a configuration that accepts only servers of this cluster.
+func (c *Credentials) GetClientTLS() *tls.Config {
+	config := newTLSConfig()
+	config.RootCAs = c.roots
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
+	return config
+}
+
+// GetClientTLSForRole is GetClientTLS for servers of one role. A host name alone does not tell a
+// coordinator from an aggregator on the same machine.
+func (c *Credentials) GetClientTLSForRole(role Role) *tls.Config {
+	config := c.GetClientTLS()
+	config.VerifyConnection = func(state tls.ConnectionState) error { return checkServerRole(state.PeerCertificates[0], role) }
+	return config
+}
+
+// GetExpiry returns the end of the current certificate's validity.
+func (c *Credentials) GetExpiry() time.Time {
+	return c.getCertificate().Leaf.NotAfter
+}
+
+// IdentifyPeer returns the role of a connection's client. It verifies each certificate's signature only once.
+func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Peer{}
+	}
+	leaf := state.PeerCertificates[0]
+	if key, ok := leaf.PublicKey.(ed25519.PublicKey); ok {
+		return Peer{Role: RoleMember, MemberKey: key}
+	}
+	if wallclock.Now().After(leaf.NotAfter) {
+		return Peer{}
+	}
+	if _, found := c.issuedCertificates.Load(string(leaf.Raw)); !found {
+		if c.verifyIssuer(leaf) != nil {
+			return Peer{}
+		}
+		c.issuedCertificates.Store(string(leaf.Raw), struct{}{})
+	}
+	return Peer{Role: getRole(leaf)}
+}
+
+func (c *Credentials) verifyIssuer(leaf *x509.Certificate) error {
+	_, err := leaf.Verify(x509.VerifyOptions{
+		Roots: c.roots, CurrentTime: wallclock.Now(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err
+}
+
+// getCertificate returns the newest valid certificate. A partly copied or foreign file does not replace it.
+func (c *Credentials) getCertificate() *tls.Certificate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.lastReload) >= reloadInterval {
+		if err := c.reloadCertificate(); err != nil {
+			slog.Warn("keeping the previous certificate", "error", err)
+		}
+	}
+	return c.certificate
+}
+
+func (c *Credentials) reloadCertificate() error {
+	c.lastReload = time.Now()
+	content, err := os.ReadFile(c.identityPath)
+	if err != nil || (c.certificate != nil && bytes.Equal(content, c.identityPEM)) {
+		return err
+	}
+	certificate, err := tls.X509KeyPair(content, content)
+	if err != nil {
+		return fmt.Errorf("parse %s: %w", c.identityPath, err)
+	}
+	if err := c.verifyIssuer(certificate.Leaf); err != nil {
+		return fmt.Errorf("%s: %w; check the clock, or run `sparsemerge cluster renew` and copy the new file", c.identityPath, err)
+	}
+	if role := getRole(certificate.Leaf); c.certificate != nil && role != c.Role {
+		return fmt.Errorf("%s has role %q, expected %q", c.identityPath, role, c.Role)
+	}
+	c.identityPEM, c.certificate = content, &certificate
+	return nil
+}
+
+func newTLSConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: []string{"http/1.1"}, Time: wallclock.Now}
+}

@@ -1,0 +1,93 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+)
+
+// verificationLifetime is how long OpenFile trusts a verification of an unmodified file, so that
+// hundreds of downloads of one version hash it once.
+const verificationLifetime = 30 * time.Second
+
+var (
+	// ErrNotFound reports a blob that is not present.
+	ErrNotFound = errors.New("blob not found")
+	// ErrCorrupt reports a blob whose file is damaged. The blob is no longer present until it is stored again.
+	ErrCorrupt = errors.New("blob is corrupt")
+
+	errDigestMismatch = errors.New("content does not match the digest")
+)
+
+// Read returns the verified content of a blob.
+func (s *Store) Read(name digest.Digest) ([]byte, error) {
+	defer s.Pin(name)()
+	found := s.findRecord(name)
+	if found == nil {
+		return nil, fmt.Errorf("%w: %s", ErrNotFound, name)
+	}
+	content, err := os.ReadFile(s.getPath(name))
+	if err == nil && digest.Compute(content) != name {
+		err = errDigestMismatch
+	}
+	if err != nil {
+		return nil, s.classifyReadError(name, found, err)
+	}
+	return content, nil
+}
+
+// OpenFile returns the verified file of a blob at offset 0. The file stays readable after Collect.
+func (s *Store) OpenFile(name digest.Digest) (*os.File, error) {
+	defer s.Pin(name)()
+	found := s.findRecord(name)
+	if found == nil {
+		return nil, fmt.Errorf("%w: %s", ErrNotFound, name)
+	}
+	file, err := os.Open(s.getPath(name))
+	if err != nil {
+		return nil, s.classifyReadError(name, found, err)
+	}
+	if err := found.verifyFile(name, file); err != nil {
+		_ = file.Close()
+		return nil, s.classifyReadError(name, found, err)
+	}
+	return file, nil
+}
+
+func (r *record) verifyFile(name digest.Digest, file *os.File) error {
+	r.verification.Lock()
+	defer r.verification.Unlock()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if time.Since(r.verifiedAt) < verificationLifetime && info.ModTime().Equal(r.modifiedAt) && info.Size() == r.size {
+		return nil
+	}
+	actual, _, err := digest.ComputeStream(io.NewSectionReader(file, 0, info.Size()))
+	if err != nil {
+		return err
+	}
+	if actual != name {
+		return errDigestMismatch
+	}
+	r.verifiedAt, r.modifiedAt = time.Now(), info.ModTime()
+	return nil
+}
+
+// classifyReadError marks the record as corrupt if err shows damage. Errors such as EMFILE do not.
+func (s *Store) classifyReadError(name digest.Digest, found *record, err error) error {
+	if !errors.Is(err, errDigestMismatch) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("read blob: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found.corrupt = true
+	return fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
+}

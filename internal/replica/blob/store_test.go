@@ -1,0 +1,133 @@
+package blob
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/format/digest"
+)
+
+var testContent = []byte("content")
+
+func openTestStore(t *testing.T) (*Store, digest.Digest) {
+	store, err := Open(t.TempDir())
+	require.NoError(t, err)
+	name, err := store.Put(testContent)
+	require.NoError(t, err)
+	require.Equal(t, digest.Compute(testContent), name)
+	return store, name
+}
+
+func TestReopenKeepsOnlyCommittedBlobs(t *testing.T) {
+	store, name := openTestStore(t)
+	uncommitted := digest.Compute([]byte("uncommitted"))
+	_, err := store.Stage(uncommitted, strings.NewReader("uncommitted"))
+	require.NoError(t, err)
+	require.False(t, store.Has(uncommitted))
+	_, err = store.Stage(uncommitted, strings.NewReader("truncated"))
+	require.ErrorContains(t, err, "have the digest")
+
+	store, err = Open(store.directory)
+	require.NoError(t, err)
+	content, err := store.Read(name)
+	require.NoError(t, err)
+	require.Equal(t, testContent, content)
+	files, err := filepath.Glob(filepath.Join(store.directory, "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+}
+
+func TestCorruptBlobIsAbsentUntilStoredAgain(t *testing.T) {
+	readers := map[string]func(*Store, digest.Digest) error{
+		"Read":     func(store *Store, name digest.Digest) error { _, err := store.Read(name); return err },
+		"OpenFile": func(store *Store, name digest.Digest) error { _, err := store.OpenFile(name); return err },
+	}
+	for readerName, read := range readers {
+		t.Run(readerName, func(t *testing.T) {
+			store, name := openTestStore(t)
+			require.NoError(t, os.WriteFile(store.getPath(name), []byte("CONTENT"), 0o600))
+			require.NoError(t, os.Chtimes(store.getPath(name), time.Time{}, time.Now().Add(time.Second)))
+			require.ErrorIs(t, read(store, name), ErrCorrupt)
+			require.False(t, store.Has(name))
+			require.ErrorIs(t, read(store, name), ErrNotFound)
+			_, err := store.Put(testContent)
+			require.NoError(t, err)
+			require.NoError(t, read(store, name))
+		})
+	}
+}
+
+func TestCollectRespectsPinsAndGracePeriod(t *testing.T) {
+	store, name := openTestStore(t)
+	releaseFirst, releaseSecond := store.Pin(name), store.Pin(name)
+	releaseFirst()
+	releaseFirst()
+	require.NoError(t, store.Collect(0))
+	require.True(t, store.Has(name))
+	releaseSecond()
+	require.NoError(t, store.Collect(time.Hour))
+	require.True(t, store.Has(name))
+	require.NoError(t, store.Collect(0))
+	require.False(t, store.Has(name))
+	require.NoFileExists(t, store.getPath(name))
+}
+
+func TestPinnedBlobSurvivesConcurrentCollection(t *testing.T) {
+	store, name := openTestStore(t)
+	var isFinished atomic.Bool
+	var collector, writers errgroup.Group
+	collector.Go(func() (err error) {
+		for err == nil && !isFinished.Load() {
+			err = store.Collect(0)
+		}
+		return err
+	})
+	for range 2 {
+		writers.Go(func() (err error) {
+			for iteration := 0; iteration < 100 && err == nil; iteration++ {
+				release := store.Pin(name)
+				if _, err = store.Put(testContent); err == nil {
+					_, err = store.Read(name)
+				}
+				release()
+				time.Sleep(time.Duration(iteration) * time.Microsecond)
+			}
+			return err
+		})
+	}
+	err := writers.Wait()
+	isFinished.Store(true)
+	require.NoError(t, err)
+	require.NoError(t, collector.Wait())
+}
+
+func TestGroupSyncStartsAfterEachCall(t *testing.T) {
+	const callerCount = 100
+	var writeCount, syncedCount, syncCount, earlyCount atomic.Int64
+	group := groupSync{sync: func() error {
+		coveredCount := writeCount.Load()
+		time.Sleep(5 * time.Millisecond)
+		syncedCount.Store(coveredCount)
+		syncCount.Add(1)
+		return nil
+	}}
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			if position := writeCount.Add(1); group.waitForSync() != nil || syncedCount.Load() < position {
+				earlyCount.Add(1)
+			}
+		})
+	}
+	callers.Wait()
+	require.Zero(t, earlyCount.Load())
+	require.Less(t, syncCount.Load(), int64(callerCount))
+}

@@ -1,0 +1,158 @@
+package blob
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/durable"
+)
+
+// ErrWriteFailed reports a failure of the local disk, as opposed to a failure of the content's source.
+var ErrWriteFailed = errors.New("blob write failed")
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+// Staged is content that is written but not yet durable. The caller must call Commit.
+type Staged struct {
+	name  digest.Digest
+	size  int64
+	store *Store
+	file  *durable.Temporary
+}
+
+// Put durably stores content. To keep the blob beyond the grace period of Collect, pin it.
+func (s *Store) Put(content []byte) (digest.Digest, error) {
+	name, _, release, err := s.PutStream(func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	})
+	if err == nil {
+		release()
+	}
+	return name, err
+}
+
+// PutStream durably stores the bytes that write produces. The blob is pinned until release is called.
+func (s *Store) PutStream(write func(io.Writer) error) (name digest.Digest, size int64, release func(), err error) {
+	staged, err := s.stageStream(0, write)
+	if err != nil {
+		return digest.Digest{}, 0, nil, err
+	}
+	release = s.Pin(staged.name)
+	if err := staged.Commit(); err != nil {
+		release()
+		return digest.Digest{}, 0, nil, err
+	}
+	return staged.name, staged.size, release, nil
+}
+
+// Stage copies source and checks that its digest is name, without waiting for the disk. A caller that
+// receives many blobs in sequence stages each one and commits them concurrently.
+func (s *Store) Stage(name digest.Digest, source io.Reader) (*Staged, error) {
+	staged, err := s.stageStream(getSubdirectoryIndex(name), func(writer io.Writer) error {
+		_, err := io.Copy(writer, source)
+		return err
+	})
+	if err == nil && staged.name != name {
+		staged.file.Discard()
+		return nil, fmt.Errorf("%d bytes for blob %s have the digest %s", staged.size, name, staged.name)
+	}
+	return staged, err
+}
+
+func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) (*Staged, error) {
+	file, err := durable.CreateTemporary(s.getSubdirectory(subdirectoryIndex))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrWriteFailed, err)
+	}
+	staged := &Staged{store: s, file: file}
+	hash := sha256.New()
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	defer writeBuffers.Put(buffer)
+	buffer.Reset(io.MultiWriter(stagedWriter{staged}, hash))
+	if err = write(buffer); err == nil {
+		err = buffer.Flush()
+	}
+	if err != nil {
+		file.Discard()
+		return nil, err
+	}
+	staged.name = digest.Digest(hash.Sum(nil))
+	return staged, nil
+}
+
+type stagedWriter struct{ staged *Staged }
+
+func (w stagedWriter) Write(content []byte) (int, error) {
+	byteCount, err := w.staged.file.Write(content)
+	w.staged.size += int64(byteCount)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
+	}
+	return byteCount, err
+}
+
+// Commit makes the blob durable and present. It replaces a corrupt copy.
+func (b *Staged) Commit() error {
+	store := b.store
+	defer b.file.Discard()
+	defer store.Pin(b.name)()
+	if store.Has(b.name) {
+		return nil
+	}
+	info, err := b.file.Stat()
+	if err == nil {
+		err = flushInChunks(b.file.File, b.size)
+	}
+	if err == nil {
+		err = b.file.Sync()
+	}
+	if err == nil {
+		store.nameLocks[b.name[0]].Lock()
+		err = b.file.Rename(store.getPath(b.name))
+		store.nameLocks[b.name[0]].Unlock()
+	}
+	if err == nil {
+		err = store.directorySyncs[getSubdirectoryIndex(b.name)].waitForSync()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrWriteFailed, err)
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.records[b.name] = &record{size: b.size, verifiedAt: time.Now(), modifiedAt: info.ModTime()}
+	return nil
+}
+
+// groupSync lets concurrent callers share one call of sync.
+type groupSync struct {
+	sync func() error
+
+	running sync.Mutex
+	mutex   sync.Mutex
+	next    func() error // the shared call that has not started yet
+}
+
+// waitForSync returns the result of a call of sync that started after waitForSync was called.
+func (g *groupSync) waitForSync() error {
+	g.mutex.Lock()
+	if g.next == nil {
+		g.next = sync.OnceValue(func() error {
+			g.running.Lock()
+			defer g.running.Unlock()
+			g.mutex.Lock()
+			g.next = nil
+			g.mutex.Unlock()
+			return g.sync()
+		})
+	}
+	call := g.next
+	g.mutex.Unlock()
+	return call()
+}

@@ -1,0 +1,73 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/aggregator"
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/platform/httpserver"
+	"sparsemerge/internal/platform/identity"
+)
+
+const frameLengthSize = 4
+
+// ServeWrongSums kills an aggregator and, with its address and credentials, serves one that omits an update from each
+// batch. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process.
+func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal func() error, err error) {
+	credentials, err := identity.Load(target.Node.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	restart, logger := Kill(target), slog.New(slog.DiscardHandler)
+	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{DialContext: b.Network.GetDialer(target.Name)})
+	server := aggregator.NewServer(aggregator.ServerConfig{
+		Address: target.Node.Address, Coordinators: b.Cluster.Operator.Client.GetCoordinators(), Client: httpClient, Logger: logger,
+	})
+	answeredContext, reportAnswer := context.WithCancel(context.Background())
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == aggregator.SumsPath {
+			defer reportAnswer()
+		} else if err := omitFirstUpdate(request); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		server.NewHandler().ServeHTTP(writer, request)
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var group errgroup.Group
+	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error {
+		return httpserver.Serve(ctx, target.Node.Address, credentials.GetServerTLS(), handler, logger)
+	})
+	return answeredContext.Done(), func() error {
+		cancel()
+		reportAnswer()
+		defer httpClient.CloseIdleConnections()
+		return errors.Join(group.Wait(), restart())
+	}, nil
+}
+
+// omitFirstUpdate replaces the first frame of a request to aggregator.UpdatesPath with an empty update.
+func omitFirstUpdate(request *http.Request) error {
+	parameterCount, parseError := strconv.Atoi(request.URL.Query().Get("parameters"))
+	body, readError := io.ReadAll(request.Body)
+	partitioning, err := codec.NewPartitioning(parameterCount)
+	if err := errors.Join(parseError, readError, err); err != nil || len(body) == 0 {
+		return err
+	}
+	empty, err := codec.EncodeUpdate(partitioning, codec.Entries{})
+	body = slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(empty))), empty, body[frameLengthSize+binary.LittleEndian.Uint32(body):])
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return err
+}

@@ -1,0 +1,342 @@
+package history
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+const (
+	testParameterCount = 4096
+	testMemberCount    = 5
+	testQuorumCount    = 3
+	testDeadline       = 10 * time.Second
+)
+
+var testPlan = recipe.Plan{Step: 0.1, NormBound: 1, EntryBound: 0.1, Gain: 2, Anneal: 0.5, Decay: 0.9, EntryLimit: 10, ByteLimit: 4096}
+
+type testUpdate struct {
+	*Submission
+	content []byte
+	entries codec.Entries
+}
+
+// testHistory plays the clients and a cluster whose replies each test chooses.
+type testHistory struct {
+	*Checker
+	t           *testing.T
+	time        time.Time
+	keys        map[uint32]ed25519.PrivateKey
+	savedRounds map[uint32]uint32
+	version     Version
+}
+
+func getWeight(member uint32) uint32 { return 10 * member }
+
+func newTestHistory(t *testing.T) *testHistory {
+	t.Helper()
+	partitioning, err := codec.NewPartitioning(testParameterCount)
+	require.NoError(t, err)
+	h := &testHistory{t: t, time: time.Unix(1, 0), keys: map[uint32]ed25519.PrivateKey{}, savedRounds: map[uint32]uint32{}}
+	config := Config{Run: protocol.RunID{1}, Partitioning: partitioning, QuorumPercent: 60, StartTime: h.time, MaximumOverrun: time.Second}
+	h.Checker = newCheckerWithClock(config, func() time.Time { return h.time })
+	for member := uint32(1); member <= testMemberCount; member++ {
+		publicKey, key, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		h.keys[member] = key
+		h.RegisterMember(Member{ID: member, Weight: getWeight(member), PublicKey: publicKey})
+	}
+	h.version = Version{ManifestDigest: digest.Digest{1}, Values: slices.Repeat([]float32{0.25}, testParameterCount)}
+	require.NoError(t, h.CheckVersion(h.version))
+	h.readView(testDeadline)
+	return h
+}
+
+// readView records a view of the open round.
+func (h *testHistory) readView(remaining time.Duration) {
+	view := protocol.View{Version: h.version.Manifest.Version, Manifest: h.version.ManifestDigest, RoundOpen: true, RemainingSeconds: remaining.Seconds()}
+	h.RecordView(h.BeginRead(), view, &protocol.Descriptor{
+		Round: view.Version + 1, RosterCount: testMemberCount, QuorumCount: testQuorumCount, Plan: testPlan, DeadlineSeconds: testDeadline.Seconds(),
+	})
+}
+
+func (h *testHistory) sendLevel(member uint32, level int32, expectedRefusals ...protocol.Code) testUpdate {
+	entries := codec.Entries{Indices: []uint32{0, 100, testParameterCount - 1}, Levels: []int32{1, level, -2}}
+	payload, err := codec.EncodeUpdate(h.config.Partitioning, entries)
+	require.NoError(h.t, err)
+	header := protocol.UpdateHeader{
+		Run: h.config.Run, Member: member, Round: h.version.Manifest.Version + 1, PreviousRound: h.savedRounds[member], Weight: getWeight(member),
+	}
+	content, err := protocol.SignUpdate(h.keys[member], header, payload)
+	require.NoError(h.t, err)
+	submission := NewSubmission(Update{
+		Member: member, Round: header.Round, Content: content, Fingerprint: ComputeFingerprint(entries), ExpectedRefusals: expectedRefusals,
+	})
+	h.BeginSubmission(submission)
+	return testUpdate{submission, content, entries}
+}
+
+func (h *testHistory) reply(update testUpdate, outcome protocol.Outcome) testUpdate {
+	h.RecordReceipt(update.Submission, protocol.Receipt{
+		Run: h.config.Run, Member: update.update.Member, Round: update.update.Round, Update: update.digest, Outcome: outcome,
+	})
+	return update
+}
+
+func (h *testHistory) send(member uint32) testUpdate { return h.sendLevel(member, 3) }
+
+func (h *testHistory) save(members ...uint32) (updates []testUpdate) {
+	for _, member := range members {
+		updates = append(updates, h.reply(h.send(member), protocol.OutcomeSaved))
+	}
+	return updates
+}
+
+// buildVersion returns the next version, whose manifest has the listed updates and whose values have the merged ones.
+func (h *testHistory) buildVersion(listed, merged []testUpdate) Version {
+	manifest := protocol.Manifest{Run: h.config.Run, Version: h.version.Manifest.Version + 1, Previous: h.version.ManifestDigest, Plan: testPlan, Scale: 1}
+	for _, update := range listed {
+		member := update.update.Member
+		manifest.Updates = append(manifest.Updates, protocol.SavedUpdate{Member: member, Weight: getWeight(member), Update: update.digest})
+		h.savedRounds[member] = manifest.Version
+	}
+	sums := make([]int32, testParameterCount)
+	for _, update := range merged {
+		for position, index := range update.entries.Indices {
+			sums[index] += update.entries.Levels[position]
+		}
+	}
+	values := slices.Clone(h.version.Values)
+	for index, sum := range sums {
+		values[index] += float32(manifest.GetFactor() * float32(sum))
+	}
+	encoded, err := json.Marshal(manifest)
+	require.NoError(h.t, err)
+	return Version{Manifest: manifest, ManifestDigest: digest.Compute(encoded), Values: values}
+}
+
+func (h *testHistory) publishVersion(version Version) {
+	require.NoError(h.t, h.CheckVersion(version))
+	h.version = version
+	h.readView(testDeadline)
+}
+
+func (h *testHistory) publish(updates ...testUpdate) {
+	h.publishVersion(h.buildVersion(updates, updates))
+}
+
+func (h *testHistory) checkAuditRecords(records ...protocol.AuditRecord) {
+	summary := NewAuditSummary(h.config.Run)
+	for index, record := range records {
+		record.Sequence, record.Run = record.Sequence+uint64(index+1), h.config.Run
+		summary.AddRecord(record)
+	}
+	h.CheckAudit(summary)
+}
+
+func TestCheckerAcceptsCorrectHistory(t *testing.T) {
+	h := newTestHistory(t)
+	unacknowledged := h.send(3)
+	saved := append(h.save(1, 2), unacknowledged)
+	late := h.reply(h.send(4), protocol.OutcomeStale)
+	h.RecordRefusal(h.sendLevel(5, 1000, protocol.CodeEntryBound).Submission, protocol.Refuse(protocol.CodeEntryBound, ""))
+	h.publish(saved...)
+	for _, members := range [][]uint32{{4}, {}} {
+		saved := h.save(members...)
+		h.time = h.time.Add(testDeadline)
+		h.publish(saved...)
+	}
+	h.reply(unacknowledged, protocol.OutcomeSaved)
+	h.reply(late, protocol.OutcomeStale)
+	h.checkAuditRecords(
+		protocol.AuditRecord{Event: protocol.EventRefused, Member: 5, Code: protocol.CodeEntryBound},
+		protocol.AuditRecord{Event: protocol.EventPublished, Round: 1},
+		protocol.AuditRecord{Event: protocol.EventPublished, Round: 2},
+		protocol.AuditRecord{Event: protocol.EventPublished, Round: 3},
+	)
+	violations, _ := h.GetViolations()
+	require.Empty(t, violations)
+}
+
+// In float64, 3*0.1 - 0.1 - 2*0.1 is not 0, and the tolerance of a zero weight leaves no room for that error.
+func TestCheckerAcceptsLevelsThatCancelAtZeroWeight(t *testing.T) {
+	h := newTestHistory(t)
+	clear(h.version.Values)
+	require.NoError(t, h.CheckVersion(h.version))
+	h.publish(h.sendLevel(1, 3), h.sendLevel(2, -1), h.sendLevel(3, -2))
+	violations, _ := h.GetViolations()
+	require.Empty(t, violations)
+}
+
+func TestCheckerReleasesCheckedRounds(t *testing.T) {
+	h := newTestHistory(t)
+	for range 100 {
+		saved := h.save(1, 2, 3)
+		h.publish(saved...)
+		require.Nil(t, saved[0].update.Content)
+		require.Len(t, h.rounds, 2)
+	}
+	violations, _ := h.GetViolations()
+	require.Empty(t, violations)
+}
+
+func TestCheckerRejectsIncorrectHistories(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected Guarantee
+		play     func(h *testHistory)
+	}{
+		{"update lost from the manifest", ExactlyOnce, func(h *testHistory) { h.publish(h.save(1, 2, 3, 4)[:3]...) }},
+		{"update lost from the sum", WeightedSum, func(h *testHistory) {
+			saved := h.save(1, 2, 3)
+			h.publishVersion(h.buildVersion(saved, saved[1:]))
+		}},
+		{"lost update acknowledged after publication", ExactlyOnce, func(h *testHistory) {
+			lost := h.send(4)
+			h.publish(h.save(1, 2, 3)...)
+			h.reply(lost, protocol.OutcomeSaved)
+		}},
+		{"update doubled in the sum", WeightedSum, func(h *testHistory) {
+			saved := h.save(1, 2, 3)
+			h.publishVersion(h.buildVersion(saved, append(saved[:3:3], saved[0])))
+		}},
+		{"update doubled in the manifest", ExactlyOnce, func(h *testHistory) {
+			saved := h.save(1, 2)
+			h.publish(saved[0], saved[0], saved[1])
+		}},
+		{"update merged into two rounds", ExactlyOnce, func(h *testHistory) {
+			saved := h.save(1, 2, 3)
+			h.publish(saved...)
+			h.publish(append(saved[:1], h.save(4, 5)...)...)
+		}},
+		{"stale update merged", LateUpdates, func(h *testHistory) {
+			h.publish(append(h.save(1, 2), h.reply(h.send(3), protocol.OutcomeStale))...)
+		}},
+		{"update sent after the close merged", LateUpdates, func(h *testHistory) {
+			saved := h.save(1, 2)
+			h.reply(h.send(3), protocol.OutcomeStale)
+			h.publish(append(saved, h.save(4)...)...)
+		}},
+		{"late update in the next round's sum", WeightedSum, func(h *testHistory) {
+			saved := h.save(1, 2, 3)
+			late := h.reply(h.send(4), protocol.OutcomeStale)
+			h.publish(saved...)
+			saved = h.save(1, 2, 3)
+			h.publishVersion(h.buildVersion(saved, append(saved[:3:3], late)))
+		}},
+		{"receipt changes", StableReceipts, func(h *testHistory) { h.reply(h.save(1)[0], protocol.OutcomeStale) }},
+		{"receipt names another round", StableReceipts, func(h *testHistory) {
+			update := h.send(1)
+			h.RecordReceipt(update.Submission, protocol.Receipt{Run: h.config.Run, Member: 1, Round: 2, Update: update.digest, Outcome: protocol.OutcomeSaved})
+		}},
+		{"resend refused", StableReceipts, func(h *testHistory) {
+			h.RecordRefusal(h.save(1)[0].Submission, protocol.Refuse(protocol.CodeReplay, ""))
+		}},
+		{"version regresses", VersionOrder, func(h *testHistory) {
+			previous := h.version
+			h.publish(h.save(1, 2, 3)...)
+			h.version = previous
+			h.readView(testDeadline)
+		}},
+		{"version forks", VersionOrder, func(h *testHistory) { h.RecordManifest(0, digest.Digest{2}) }},
+		{"manifest chain breaks", VersionOrder, func(h *testHistory) {
+			h.version.ManifestDigest = digest.Digest{2}
+			h.publish(h.save(1, 2, 3)...)
+		}},
+		{"value is off by four units in the last place", WeightedSum, func(h *testHistory) {
+			saved := h.save(1, 2, 3)
+			version := h.buildVersion(saved, saved)
+			version.Values[7] = math.Float32frombits(math.Float32bits(version.Values[7]) + 4)
+			h.publishVersion(version)
+		}},
+		{"full round scaled down without cause", WeightedSum, func(h *testHistory) {
+			version := h.buildVersion(h.save(1, 2, 3), nil)
+			version.Manifest.Scale = 1e-30
+			h.publishVersion(version)
+		}},
+		{"value is NaN", WeightedSum, func(h *testHistory) {
+			saved := h.save(1, 2, 3)
+			version := h.buildVersion(saved, saved)
+			version.Values[7] = float32(math.NaN())
+			h.publishVersion(version)
+		}},
+		{"round closes early", RoundClose, func(h *testHistory) {
+			h.time = h.time.Add(testDeadline - time.Second)
+			h.publish(h.save(1, 2)...)
+		}},
+		{"round stays open past its quorum", RoundClose, func(h *testHistory) { h.publish(h.save(1, 2, 3, 4)...) }},
+		{"round stays open past its deadline", RoundClose, func(h *testHistory) {
+			h.time = h.time.Add(2 * testDeadline)
+			h.publish(h.save(1, 2, 3)...)
+		}},
+		{"round restarts", RoundClose, func(h *testHistory) {
+			h.readView(testDeadline / 2)
+			h.readView(testDeadline)
+		}},
+		{"round reopens", RoundClose, func(h *testHistory) {
+			h.reply(h.send(1), protocol.OutcomeStale)
+			h.readView(testDeadline)
+		}},
+		{"invalid update acknowledged", Admission, func(h *testHistory) {
+			h.reply(h.sendLevel(1, 1000, protocol.CodeEntryBound), protocol.OutcomeSaved)
+		}},
+		{"update out of bounds merged", Admission, func(h *testHistory) { h.publish(append(h.save(1, 2), h.sendLevel(3, 1000))...) }},
+		{"forged update of an agent merged", Admission, func(h *testHistory) {
+			h.members[3].IsOpaque, h.keys[3] = true, h.keys[4]
+			saved := h.save(1, 2, 3)
+			version := h.buildVersion(saved, saved)
+			version.ReadUpdate = func(digest.Digest) ([]byte, error) { return saved[2].content, nil }
+			h.publishVersion(version)
+		}},
+		{"rolled-back member saved", Conservation, func(h *testHistory) {
+			h.publish(h.save(1, 2, 3)...)
+			h.savedRounds[1] = 0
+			h.publish(h.save(1, 2, 3)...)
+		}},
+		{"refusal not logged", AuditLog, func(h *testHistory) {
+			h.RecordRefusal(h.sendLevel(1, 1000, protocol.CodeEntryBound).Submission, protocol.Refuse(protocol.CodeEntryBound, ""))
+			h.checkAuditRecords()
+		}},
+		{"audit log has a gap", AuditLog, func(h *testHistory) { h.checkAuditRecords(protocol.AuditRecord{Sequence: 1}) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newTestHistory(t)
+			test.play(h)
+			violations, _ := h.GetViolations()
+			require.NotEmpty(t, violations)
+			require.Equal(t, test.expected, violations[0].Guarantee, violations[0].Detail)
+		})
+	}
+}
+
+func TestLedgerDetectsLostAndDuplicatedMass(t *testing.T) {
+	// With Gain*Anneal = 1, Decay = 0.9 and one saved level of 0.05: 0.9*([1 -2] - [0.05 0]) + [0.5 0.5].
+	for name, test := range map[string]struct {
+		residual    []float32
+		isConserved bool
+	}{
+		"conserved":               {[]float32{1.355, -1.3}, true},
+		"residual lost":           {[]float32{0.5, 0.5}, false},
+		"delta accepted twice":    {[]float32{1.7195, -0.67}, false},
+		"saved update returned":   {[]float32{1.4, -1.3}, false},
+		"update subtracted twice": {[]float32{1.31, -1.3}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledger := NewLedger(2)
+			ledger.AddDelta(testPlan, []float32{1, -2})
+			ledger.SubtractUpdate(testPlan, 2, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
+			ledger.AddDelta(testPlan, []float32{0.5, 0.5})
+			require.Equal(t, test.isConserved, ledger.CompareResidual(test.residual) == nil)
+		})
+	}
+}

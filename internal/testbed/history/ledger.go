@@ -1,0 +1,56 @@
+package history
+
+import (
+	"fmt"
+	"math"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// Ledger accounts for one member's gradient mass in float64. For every coordinate,
+//
+//	accepted deltas = saved updates + residual + declared decay
+//
+// must hold whenever the member's outbox is empty. A Ledger is not safe for concurrent use.
+type Ledger struct {
+	residual []float64
+	// tolerances bound the rounding error that the agent's float32 arithmetic has accumulated.
+	tolerances []float64
+}
+
+// NewLedger returns the ledger of a member with a zero residual.
+func NewLedger(parameterCount int) *Ledger {
+	return &Ledger{residual: make([]float64, parameterCount), tolerances: make([]float64, parameterCount)}
+}
+
+// AddDelta records a local delta that the agent accepted under plan.
+func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
+	for index, value := range delta {
+		kept, added := plan.Decay*l.residual[index], plan.Gain*plan.Anneal*float64(value)
+		l.residual[index] = kept + added
+		l.tolerances[index] = plan.Decay*l.tolerances[index] + 2*float32Epsilon*(math.Abs(kept)+math.Abs(added))
+	}
+}
+
+// SubtractUpdate records a saved update.
+func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.Entries) {
+	for position, index := range entries.Indices {
+		value := float64(entries.Levels[position]) * plan.Step / float64(weight)
+		l.residual[index] -= value
+		l.tolerances[index] += 2 * float32Epsilon * math.Abs(value)
+	}
+}
+
+// CompareResidual reports the first coordinate at which residual differs from the ledger by more than the rounding error.
+// It then adopts residual, so that rounding errors do not accumulate.
+func (l *Ledger) CompareResidual(residual []float32) (err error) {
+	for index, value := range residual {
+		actual, tolerance := float64(value), l.tolerances[index]+math.SmallestNonzeroFloat32
+		if difference := math.Abs(actual - l.residual[index]); err == nil && (difference > tolerance || math.IsNaN(difference)) {
+			err = fmt.Errorf("residual is %g at index %d, expected %g within %g", actual, index, l.residual[index], tolerance)
+		}
+		l.residual[index], l.tolerances[index] = actual, 0
+	}
+	return err
+}

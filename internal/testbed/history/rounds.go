@@ -1,0 +1,148 @@
+package history
+
+import (
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// clockTolerance allows for the rate difference between the clocks of the checker and of the replicas.
+	clockTolerance = 50 * time.Millisecond
+	// maximumClockRollback is the uncommitted round time that a failover or a restart may lose.
+	maximumClockRollback = 2 * time.Second
+)
+
+// roundRecord is what clients have observed about one round.
+type roundRecord struct {
+	descriptor  *protocol.Descriptor
+	submissions map[digest.Digest]*Submission
+	// The round opened before openedBefore, and closed between openAfter and closedBefore. A zero time is no bound.
+	openedBefore, openAfter, closedBefore time.Time
+	// minimumRemaining is the smallest remaining time in any view of the open round.
+	minimumRemaining float64
+}
+
+// getRound requires c.mutex.
+func (c *Checker) getRound(round uint32) *roundRecord {
+	record := c.rounds[round]
+	if record == nil {
+		record = &roundRecord{submissions: map[digest.Digest]*Submission{}}
+		c.rounds[round] = record
+	}
+	return record
+}
+
+func (r *roundRecord) observeOpen(requestTime time.Time) {
+	if requestTime.After(r.openAfter) {
+		r.openAfter = requestTime
+	}
+}
+
+func (r *roundRecord) observeClosed(responseTime time.Time) {
+	if r.closedBefore.IsZero() {
+		r.closedBefore = responseTime
+	}
+}
+
+// Read is a view request in flight. It holds what any client had seen when the request started.
+type Read struct {
+	startTime        time.Time
+	version          uint32
+	isRoundClosed    bool
+	minimumRemaining float64 // 0 if no view of round version+1 has completed
+}
+
+// BeginRead must be called before a view request is sent.
+func (c *Checker) BeginRead() Read {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := c.getRound(c.newestVersion + 1)
+	return Read{c.now(), c.newestVersion, !record.closedBefore.IsZero(), record.minimumRemaining}
+}
+
+// RecordView records the response to read. descriptor is the verified content of view.Descriptor, or nil.
+func (c *Checker) RecordView(read Read, view protocol.View, descriptor *protocol.Descriptor) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view.Version < read.version {
+		c.addViolation(VersionOrder, "member %d read version %d after a client had seen version %d", view.Member.ID, view.Version, read.version)
+		return
+	}
+	c.observeManifest(view.Version, view.Manifest)
+	round := view.Version + 1
+	if view.RoundOpen && view.Version == read.version {
+		if read.isRoundClosed {
+			c.addViolation(RoundClose, "member %d saw round %d open after a client had seen it closed", view.Member.ID, round)
+		}
+		if read.minimumRemaining > 0 && view.RemainingSeconds > read.minimumRemaining+maximumClockRollback.Seconds() {
+			c.addViolation(RoundClose, "remaining time of round %d rose from %.2f s to %.2f s", round, read.minimumRemaining, view.RemainingSeconds)
+		}
+	}
+	if descriptor == nil || round <= c.checkedVersion {
+		return
+	}
+	record := c.getRound(round)
+	if record.descriptor == nil {
+		record.descriptor, record.openedBefore, record.minimumRemaining = descriptor, c.now(), descriptor.DeadlineSeconds
+	} else if *record.descriptor != *descriptor {
+		c.addViolation(RoundClose, "round %d has two descriptors: %+v and %+v", round, *record.descriptor, *descriptor)
+	}
+	if !view.RoundOpen {
+		record.observeClosed(c.now())
+		return
+	}
+	record.observeOpen(read.startTime)
+	record.minimumRemaining = min(record.minimumRemaining, view.RemainingSeconds)
+}
+
+// RecordManifest records that a client received the manifest of version with the given digest.
+func (c *Checker) RecordManifest(version uint32, manifest digest.Digest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.observeManifest(version, manifest)
+}
+
+// observeManifest requires c.mutex.
+func (c *Checker) observeManifest(version uint32, manifest digest.Digest) {
+	if known, found := c.manifests[version]; found && known != manifest {
+		c.addViolation(VersionOrder, "version %d has two manifests: %s and %s", version, known, manifest)
+		return
+	}
+	c.manifests[version] = manifest
+	for c.newestVersion < version {
+		c.newestVersion++
+		c.getRound(c.newestVersion).observeClosed(c.now())
+	}
+}
+
+// checkRoundClose verifies that the round closed at its quorum or at its deadline. It requires c.mutex.
+func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
+	round, savedCount := manifest.Version, len(manifest.Updates)
+	record, previous := c.getRound(round), c.getRound(round-1)
+	record.observeOpen(previous.openAfter)
+	descriptor := record.descriptor
+	if descriptor == nil {
+		return // No client was connected during the round.
+	}
+	if descriptor.Plan != manifest.Plan {
+		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
+	}
+	if expected := (descriptor.RosterCount*c.config.QuorumPercent + 99) / 100; descriptor.QuorumCount != expected {
+		c.addViolation(RoundClose, "round %d has quorum %d for %d members, expected %d", round, descriptor.QuorumCount, descriptor.RosterCount, expected)
+	}
+	if savedCount > descriptor.QuorumCount {
+		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", round, savedCount, descriptor.QuorumCount)
+	}
+	// The period runs from the close of the previous round to the close of this one.
+	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)
+	isCutShort := savedCount < descriptor.QuorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
+	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
+		c.addViolation(RoundClose, "round %d closed with %d of %d updates after at most %s, before its deadline of %s",
+			round, savedCount, descriptor.QuorumCount, longest, deadline)
+	}
+	if shortest := record.openAfter.Sub(record.openedBefore); c.config.MaximumOverrun > 0 && shortest > deadline+c.config.MaximumOverrun {
+		c.addViolation(RoundClose, "round %d was open for at least %s, beyond its deadline of %s", round, shortest, deadline)
+	}
+}

@@ -1,0 +1,235 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// float32Epsilon is twice the largest relative error of one float32 operation.
+	float32Epsilon = 0x1p-23
+	// scaleTolerance is the relative error allowed in the norm from which the leader derives the scale.
+	scaleTolerance = 1e-5
+)
+
+// Version is a published version as a client downloaded it.
+type Version struct {
+	Manifest       protocol.Manifest
+	ManifestDigest digest.Digest
+	Values         []float32
+	// ReadUpdate returns the bytes of a saved update of an opaque member.
+	ReadUpdate func(digest.Digest) ([]byte, error)
+	// OnUpdate, if set, receives the entries of each saved update. Calls are concurrent.
+	OnUpdate func(protocol.SavedUpdate, codec.Entries)
+}
+
+// savedUpdate is an entry of a manifest with the bytes that it names.
+type savedUpdate struct {
+	protocol.SavedUpdate
+	member        Member
+	previousRound uint32
+	content       []byte
+	fingerprint   uint64
+}
+
+// CheckVersion checks the next version, starting at 0, and releases the record of its round. Calls must not overlap.
+// An error means that version.ReadUpdate failed; violations are not errors.
+func (c *Checker) CheckVersion(version Version) error {
+	manifest := version.Manifest
+	if manifest.Version == 0 {
+		c.RecordManifest(0, version.ManifestDigest)
+		c.previousValues, c.sums = slices.Clone(version.Values), make([]float64, len(version.Values))
+		return nil
+	}
+	updates := c.checkManifest(manifest, version.ManifestDigest)
+	for index := range updates {
+		if update := &updates[index]; update.member.IsOpaque {
+			var err error
+			if update.content, err = version.ReadUpdate(update.Update); err != nil {
+				return fmt.Errorf("read the update of member %d in version %d: %w", update.Member, manifest.Version, err)
+			}
+		}
+	}
+	clear(c.sums)
+	for batch := range slices.Chunk(updates, runtime.GOMAXPROCS(0)) {
+		c.accumulateBatch(version, batch)
+	}
+	c.compareValues(manifest, version.Values)
+	c.checkScale(manifest)
+	copy(c.previousValues, version.Values)
+	return nil
+}
+
+// checkManifest compares the committed update list with the receipts, and returns the updates whose bytes are known.
+func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest digest.Digest) []savedUpdate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	round := manifest.Version
+	if round != c.checkedVersion+1 || manifest.Run != c.config.Run || manifest.Previous != c.manifests[round-1] {
+		c.addViolation(VersionOrder, "version %d of run %s with previous manifest %s does not follow version %d with manifest %s",
+			round, manifest.Run, manifest.Previous, c.checkedVersion, c.manifests[c.checkedVersion])
+	}
+	c.observeManifest(round, manifestDigest)
+	c.checkRoundClose(manifest)
+
+	record := c.getRound(round)
+	var updates []savedUpdate
+	for _, saved := range manifest.Updates {
+		member, submission := c.members[saved.Member], record.submissions[saved.Update]
+		switch {
+		case member == nil:
+			c.addViolation(Admission, "version %d has an update of unknown member %d", round, saved.Member)
+		case member.lastSavedRound == round:
+			c.addViolation(ExactlyOnce, "version %d has two updates of member %d", round, saved.Member)
+		case submission == nil && !member.IsOpaque:
+			c.addViolation(ExactlyOnce, "version %d has update %s, which member %d did not send as a valid update for that round", round, saved.Update, saved.Member)
+		default:
+			update := savedUpdate{SavedUpdate: saved, member: member.Member, previousRound: member.lastSavedRound}
+			if submission != nil {
+				submission.isInManifest = true
+				update.content, update.fingerprint = submission.update.Content, submission.update.Fingerprint
+			}
+			member.lastSavedRound = round
+			updates = append(updates, update)
+		}
+	}
+	for _, submission := range record.submissions {
+		c.compareOutcome(submission)
+		submission.isChecked, submission.update.Content = true, nil
+	}
+	record.submissions = nil
+	delete(c.rounds, round-1)
+	c.checkedVersion = round
+	return updates
+}
+
+// accumulateBatch adds the levels of batch to c.sums, which is exact. An entry of an update is level * step / weight, so
+// the weighted sum is c.sums times the step.
+func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) {
+	manifest, decoded := version.Manifest, make([]codec.Entries, len(batch))
+	var group sync.WaitGroup
+	for position, update := range batch {
+		group.Go(func() {
+			if decoded[position] = c.decodeUpdate(manifest, update); version.OnUpdate != nil {
+				version.OnUpdate(update.SavedUpdate, decoded[position])
+			}
+		})
+	}
+	group.Wait()
+	runOnRanges(len(c.sums), func(start, end int) {
+		for _, entries := range decoded {
+			position, _ := slices.BinarySearch(entries.Indices, uint32(start))
+			for ; position < len(entries.Indices) && int(entries.Indices[position]) < end; position++ {
+				c.sums[entries.Indices[position]] += float64(entries.Levels[position])
+			}
+		}
+	})
+}
+
+// decodeUpdate verifies that a saved update was admissible, and returns its entries.
+func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) codec.Entries {
+	subject := fmt.Sprintf("update %s of member %d in version %d", update.Update, update.Member, manifest.Version)
+	header, payload, err := protocol.ParseUpdate(update.content)
+	var entries codec.Entries
+	if err == nil {
+		entries, err = codec.DecodeUpdate(c.config.Partitioning, payload)
+	}
+	if err != nil {
+		c.ReportViolation(Admission, "%s is invalid: %v", subject, err)
+		return codec.Entries{}
+	}
+	switch {
+	case header.Run != manifest.Run || header.Member != update.Member || !bytes.Equal(header.PublicKey[:], update.member.PublicKey):
+		c.ReportViolation(Admission, "%s is signed for run %s and member %d with key %x", subject, header.Run, header.Member, header.PublicKey)
+	case header.Round != manifest.Version:
+		c.ReportViolation(LateUpdates, "%s is signed for round %d", subject, header.Round)
+	case header.PreviousRound != update.previousRound:
+		c.ReportViolation(Conservation, "%s names previous round %d, but the member was last saved in round %d", subject, header.PreviousRound, update.previousRound)
+	case header.Weight != update.Weight || update.Weight != update.member.Weight:
+		c.ReportViolation(WeightedSum, "%s has weight %d in its header and %d in the manifest, expected %d", subject, header.Weight, update.Weight, update.member.Weight)
+	case !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint:
+		c.ReportViolation(WeightedSum, "%s decodes to other entries than the member encoded", subject)
+	}
+	var maximumLevel, squaredNorm float64
+	for _, level := range entries.Levels {
+		maximumLevel, squaredNorm = max(maximumLevel, math.Abs(float64(level))), squaredNorm+float64(level)*float64(level)
+	}
+	plan := manifest.Plan
+	levelLimit, squaredNormLimit := plan.GetLevelLimits(update.Weight)
+	if maximumLevel > float64(levelLimit) || squaredNorm > float64(squaredNormLimit) || len(entries.Levels) > plan.EntryLimit || len(update.content) > plan.ByteLimit {
+		c.ReportViolation(Admission, "%s has largest level %g, squared norm %g, %d entries and %d bytes; the limits are %d, %d, %d and %d", subject,
+			maximumLevel, squaredNorm, len(entries.Levels), len(update.content), levelLimit, squaredNormLimit, plan.EntryLimit, plan.ByteLimit)
+	}
+	return entries
+}
+
+// checkScale verifies the rule in docs/learning.md: the scale is 1 unless the round is short of its quorum or the mean
+// update exceeds the plan's delta bound.
+func (c *Checker) checkScale(manifest protocol.Manifest) {
+	if len(manifest.Updates) == 0 {
+		return
+	}
+	var squaredNorm float64
+	for _, sum := range c.sums {
+		squaredNorm += sum * sum
+	}
+	savedWeight, maximum := float64(manifest.GetSavedWeight()), 1.0
+	if bound := manifest.Plan.DeltaBound; bound > 0 {
+		maximum = min(1, bound*savedWeight/(manifest.Plan.Step*math.Sqrt(squaredNorm)))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Suspensions change the roster, so its weight is known only to be at most that of all members.
+	var totalWeight float64
+	for _, member := range c.members {
+		totalWeight += float64(member.Weight)
+	}
+	minimum := min(maximum, savedWeight/totalWeight)
+	if descriptor := c.getRound(manifest.Version).descriptor; descriptor != nil && len(manifest.Updates) >= descriptor.QuorumCount {
+		minimum = maximum
+	}
+	if isValid := manifest.Scale >= minimum*(1-scaleTolerance) && manifest.Scale <= min(1, maximum*(1+scaleTolerance)); !isValid {
+		c.addViolation(WeightedSum, "version %d has scale %g, expected %g to %g", manifest.Version, manifest.Scale, minimum, maximum)
+	}
+}
+
+// compareValues compares values with the previous version plus the float64 weighted mean, within float32 rounding.
+func (c *Checker) compareValues(manifest protocol.Manifest, values []float32) {
+	var totalWeight float64
+	for _, update := range manifest.Updates {
+		totalWeight += float64(update.Weight)
+	}
+	factor := manifest.Scale * manifest.Plan.Step / max(totalWeight, 1)
+	var once sync.Once
+	runOnRanges(len(values), func(start, end int) {
+		for index := start; index < end; index++ {
+			increment := factor * c.sums[index]
+			expected := float64(c.previousValues[index]) + increment
+			tolerance := float32Epsilon*(math.Abs(expected)+2*math.Abs(increment)) + math.SmallestNonzeroFloat32
+			if difference := math.Abs(float64(values[index]) - expected); difference > tolerance || math.IsNaN(difference) {
+				once.Do(func() {
+					c.ReportViolation(WeightedSum, "version %d has %g at index %d, expected %g within %g", manifest.Version, values[index], index, expected, tolerance)
+				})
+				return
+			}
+		}
+	})
+}
+
+// runOnRanges splits [0, count) into one range per processor and visits them concurrently.
+func runOnRanges(count int, visit func(start, end int)) {
+	var group sync.WaitGroup
+	size := count/runtime.GOMAXPROCS(0) + 1
+	for start := 0; start < count; start += size {
+		group.Go(func() { visit(start, min(start+size, count)) })
+	}
+	group.Wait()
+}

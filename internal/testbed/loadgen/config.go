@@ -1,0 +1,79 @@
+// Package loadgen runs simulated members against a cluster over the real protocol, measures the rounds, and records
+// everything that the members send and receive in a history.Checker.
+package loadgen
+
+import (
+	"fmt"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+)
+
+// Config describes a workload.
+type Config struct {
+	// MemberCount is the size of the roster. It includes HostileCount and AgentCount.
+	MemberCount int
+	// HostileCount members send invalid input continuously.
+	HostileCount int
+	// AgentCount members are agent processes, which the caller starts with Workload.AgentInvitations.
+	AgentCount     int
+	ParameterCount int
+	Seed           uint64
+	Links          LinkRange
+
+	// TrainingSeconds selects the mode. With 0, rounds run in lockstep: all updates are generated, then all members
+	// upload at once and download the version, then the version is checked. Otherwise each member runs on its own: it
+	// trains for a quarter of TrainingSeconds to all of it, and follows the coordinator's advisory hold.
+	TrainingSeconds float64
+	DeadlineSeconds float64
+	// Compression is how many times smaller than float32 an update is.
+	Compression float64
+	// MaximumOverrunSeconds, if positive, makes a round that stays open this long after its deadline a violation.
+	MaximumOverrunSeconds float64
+	// ProbeReplicas reads a view from every replica 20 times a second, so that the history shows a replica that answers
+	// while it is cut off or behind. Members leave such a replica at its first error.
+	ProbeReplicas bool
+
+	// DialContext, if set, opens the members' connections.
+	DialContext DialFunc
+}
+
+// Validate names the first setting that is out of range.
+func (c Config) Validate() error {
+	// The honest simulated members alone must be able to reach the quorum.
+	spareCount := c.MemberCount - (c.MemberCount*protocol.GetDefaultRunSettings().QuorumPercent+99)/100
+	for _, check := range []struct {
+		name                    string
+		value, minimum, maximum int
+	}{
+		{"member count", c.MemberCount, 1, protocol.MaximumMemberCount},
+		{"parameter count", c.ParameterCount, MinimumParameterCount, codec.MaximumParameterCount},
+		{"agent count", c.AgentCount, 0, spareCount},
+		{"hostile member count", c.HostileCount, 0, spareCount - c.AgentCount},
+	} {
+		if check.value < check.minimum || check.value > check.maximum {
+			return fmt.Errorf("%s is %d, expected %d to %d", check.name, check.value, check.minimum, check.maximum)
+		}
+	}
+	if c.Compression < 1 {
+		return fmt.Errorf("compression is %g, expected at least 1", c.Compression)
+	}
+	return c.getRunSettings().Validate()
+}
+
+func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.HostileCount }
+
+// getRunSettings returns the default settings, except for a round count that the workload never reaches.
+func (c Config) getRunSettings() protocol.RunSettings {
+	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, c.DeadlineSeconds, c.TrainingSeconds
+	settings.Learning.Compression = c.Compression
+	if c.Links.Minimum > 0 {
+		settings.SlowestLinkMbit = c.Links.Minimum
+	}
+	if c.AgentCount > 0 {
+		// The checker reads the agents' updates from the cluster, and may be a few versions behind.
+		settings.PayloadRetention = settings.VersionRetention
+	}
+	return settings
+}

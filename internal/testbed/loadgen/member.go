@@ -1,0 +1,243 @@
+package loadgen
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/testbed/history"
+)
+
+const (
+	// maximumDownloadAttempts bounds the downloads of one version that end in wrong bytes or a conclusive refusal.
+	maximumDownloadAttempts = 20
+	downloadRetryInterval   = 500 * time.Millisecond
+	// The first resenderCount members keep their first update and resend it in about one round of resendPeriod.
+	resenderCount = 8
+	resendPeriod  = 10
+)
+
+// member is a simulated member. It has no residual: each update is drawn from the round's profile.
+type member struct {
+	workload *Workload
+	index    int
+	id       uint32
+	key      ed25519.PrivateKey
+	http     *http.Client
+	client   *client.Client
+	random   *rand.Rand
+
+	magnitudeRatio float64
+	trainingTime   time.Duration
+	// model is nil for a member that verifies the digests of its downloads and discards the bytes.
+	model *model.Model
+
+	version                  uint32
+	lastSavedRound           uint32
+	downloadTime, uploadTime time.Duration
+	firstUpload              *upload
+}
+
+// upload is a signed update with its record in the history.
+type upload struct {
+	round      uint32
+	content    []byte
+	submission *history.Submission
+}
+
+// readView reads a view through reader and records it.
+func (w *Workload) readView(ctx context.Context, reader *client.Client, tag string) (client.View, error) {
+	read := w.Checker.BeginRead()
+	view, err := reader.GetView(ctx, tag)
+	if err != nil {
+		return view, fmt.Errorf("read the view: %w", err)
+	}
+	w.Checker.RecordView(read, view.View, view.Round)
+	w.recorder.recordView(view)
+	reader.SetCoordinators(view.Coordinators)
+	return view, nil
+}
+
+// waitForView returns the first view that satisfies condition.
+func (w *Workload) waitForView(ctx context.Context, reader *client.Client, condition func(client.View) bool) (view client.View, err error) {
+	for {
+		if view, err = w.readView(ctx, reader, view.Tag); err != nil || condition(view) {
+			return view, err
+		}
+	}
+}
+
+// canContribute reports whether view shows an open round with the member in its roster.
+func canContribute(view client.View) bool { return view.RoundOpen && view.Member.Weight > 0 }
+
+func (m *member) generateUpdate(view client.View) (syntheticUpdate, protocol.UpdateHeader, error) {
+	w, descriptor := m.workload, view.Round
+	w.generatorSlots <- struct{}{}
+	defer func() { <-w.generatorSlots }()
+	shared, magnitude := w.getProfile(descriptor)
+	update, err := generateUpdate(updateRequest{w.partitioning, shared, descriptor.Plan, view.Member.Weight, magnitude * m.magnitudeRatio}, m.random)
+	return update, protocol.UpdateHeader{
+		Run: w.Run, Member: m.id, Round: descriptor.Round, PreviousRound: m.lastSavedRound, Weight: view.Member.Weight,
+		Magnitude: float32(update.magnitude), Norm: float32(update.norm), CycleSeconds: float32((m.downloadTime + m.trainingTime + m.uploadTime).Seconds()),
+	}, err
+}
+
+// prepareUpload generates and signs the member's update for the open round of view.
+func (m *member) prepareUpload(view client.View) (*upload, error) {
+	update, header, err := m.generateUpdate(view)
+	if err != nil {
+		return nil, err
+	}
+	content, err := protocol.SignUpdate(m.key, header, update.payload)
+	return &upload{header.Round, content, history.NewSubmission(history.Update{
+		Member: m.id, Round: header.Round, Content: content, Fingerprint: history.ComputeFingerprint(update.entries),
+	})}, err
+}
+
+// sendUpload sends the update until it gets a receipt or a conclusive refusal, and records the reply.
+// The outcome is empty after a refusal.
+func (m *member) sendUpload(ctx context.Context, update *upload) (protocol.Outcome, error) {
+	checker := m.workload.Checker
+	checker.BeginSubmission(update.submission)
+	receipt, _, err := m.client.SubmitUpdate(ctx, m.workload.Run, update.content)
+	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && !errors.Is(err, client.ErrUnreachable) {
+		checker.RecordRefusal(update.submission, refusal)
+		m.workload.recorder.addCount(countRefusals)
+		return "", nil
+	} else if err != nil {
+		return "", fmt.Errorf("submit the update of member %d for round %d: %w", m.id, update.round, err)
+	}
+	checker.RecordReceipt(update.submission, receipt)
+	if receipt.Outcome == protocol.OutcomeSaved {
+		m.lastSavedRound = max(m.lastSavedRound, receipt.Round)
+	}
+	return receipt.Outcome, nil
+}
+
+// sendTimedUpload is sendUpload with measurements.
+func (m *member) sendTimedUpload(ctx context.Context, update *upload) error {
+	recorder, startTime := m.workload.recorder, time.Now()
+	var sentTime atomic.Pointer[time.Time] // of the last byte of the first complete attempt
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) {
+		if info.Err == nil {
+			sentTime.CompareAndSwap(nil, new(time.Now()))
+		}
+	}})
+	recorder.beginUpload(update)
+	outcome, err := m.sendUpload(ctx, update)
+	if err != nil {
+		recorder.abandonUpload(update)
+		return err
+	}
+	m.uploadTime = time.Since(startTime)
+	recorder.endUpload(update, outcome, sentTime.Load())
+	if m.firstUpload == nil && m.index < resenderCount {
+		m.firstUpload = update
+	}
+	return nil
+}
+
+// resendFirstUpload sends the member's first update again. The history checks that its receipt has not changed.
+func (m *member) resendFirstUpload(ctx context.Context) error {
+	if m.firstUpload == nil {
+		return nil
+	}
+	m.workload.recorder.addCount(countResends)
+	_, err := m.sendUpload(ctx, m.firstUpload)
+	return err
+}
+
+// downloadVersion brings the member to version.
+func (m *member) downloadVersion(ctx context.Context, version uint32) error {
+	startTime := time.Now()
+	err := m.workload.retryDownload(ctx, version, func() error {
+		if m.model != nil {
+			return m.model.Synchronize(ctx, recordingSource{m.client, m.workload.Checker}, version)
+		}
+		return m.discardVersions(ctx, version)
+	})
+	if err != nil {
+		return err
+	}
+	m.version, m.downloadTime = version, time.Since(startTime)
+	m.workload.recorder.recordDownload(version, m.downloadTime, m.model != nil)
+	return nil
+}
+
+// retryDownload repeats a download that received wrong bytes, as an agent does.
+func (w *Workload) retryDownload(ctx context.Context, version uint32, download func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := download()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		w.recorder.addCount(countFailedDownloads)
+		slog.Warn("download failed", "version", version, "error", err)
+		if attemptCount == maximumDownloadAttempts {
+			return fmt.Errorf("download version %d, attempt %d: %w", version, attemptCount, err)
+		}
+		wait.Sleep(ctx, downloadRetryInterval)
+	}
+}
+
+// discardVersions makes the requests of model.Synchronize and verifies the digests, but keeps no bytes.
+func (m *member) discardVersions(ctx context.Context, version uint32) error {
+	run := m.workload.Run
+	if version > m.version+1 {
+		plan, err := m.client.GetPlan(ctx, run, version, &m.version)
+		if err == nil && !plan.Checkpoint.Digest.IsZero() {
+			if err = discardDownload(m.client.OpenCheckpoint(ctx, run, plan)); err == nil {
+				m.version = plan.BaseVersion
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for ; m.version < version; m.version++ {
+		manifest, _, err := recordingSource{m.client, m.workload.Checker}.GetManifest(ctx, run, m.version+1)
+		if err == nil && len(manifest.Updates) > 0 {
+			err = discardDownload(m.client.OpenDelta(ctx, manifest))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func discardDownload(reader io.ReadCloser, err error) error {
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, reader)
+	return errors.Join(err, reader.Close())
+}
+
+// recordingSource records the manifests that a client receives.
+type recordingSource struct {
+	*client.Client
+	checker *history.Checker
+}
+
+// GetManifest implements model.Source.
+func (s recordingSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
+	manifest, manifestDigest, err := s.Client.GetManifest(ctx, run, version)
+	if err == nil {
+		s.checker.RecordManifest(version, manifestDigest)
+	}
+	return manifest, manifestDigest, err
+}

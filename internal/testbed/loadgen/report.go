@@ -1,0 +1,81 @@
+package loadgen
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"sparsemerge/internal/testbed/history"
+)
+
+// Report holds the results of a workload. docs/load-generator.md defines each key.
+type Report struct {
+	ViolationCount         int     `json:"violation_count"`
+	RoundsPublished        int     `json:"rounds_published"`
+	UploadBytesMax         int     `json:"upload_bytes_max"`
+	DownloadBytesMedian    int64   `json:"download_bytes_median"`
+	TurnaroundP99Seconds   float64 `json:"turnaround_p99_seconds"`
+	SlowestTransferSeconds float64 `json:"slowest_transfer_seconds,omitempty"`
+	AcknowledgementP99     float64 `json:"ack_p99_seconds"`
+	PublishMedianSeconds   float64 `json:"publish_median_seconds"`
+	PauseMaxSeconds        float64 `json:"pause_max_seconds"`
+	ShardImbalance         float64 `json:"shard_imbalance"`
+	InclusionRateMin       float64 `json:"inclusion_rate_min"`
+	LongestMissedStreak    int     `json:"longest_missed_streak"`
+
+	Counts     map[string]int          `json:"counts"`
+	Stages     map[string]Distribution `json:"stages"`
+	Violations []history.Violation     `json:"violations,omitempty"`
+}
+
+// Distribution summarizes durations in seconds. Percentiles are by nearest rank.
+type Distribution struct {
+	Count  int     `json:"count"`
+	Median float64 `json:"median"`
+	P99    float64 `json:"p99"`
+	Max    float64 `json:"max"`
+}
+
+func summarizeSamples(samples []float32) Distribution {
+	if len(samples) == 0 {
+		return Distribution{}
+	}
+	slices.Sort(samples)
+	getPercentile := func(percent int) float64 {
+		return math.Round(1e4*float64(samples[(percent*len(samples)+99)/100-1])) / 1e4
+	}
+	return Distribution{len(samples), getPercentile(50), getPercentile(99), getPercentile(100)}
+}
+
+// GetUploadCount returns the number of updates that got a receipt.
+func (r Report) GetUploadCount() int { return r.Counts[countSaved] + r.Counts[countStale] }
+
+// GetMergedCount returns the number of updates in the checked versions.
+func (r Report) GetMergedCount() int { return r.Counts[countMergedUpdates] }
+
+// BuildReport returns the results so far.
+func (w *Workload) BuildReport() Report {
+	r := w.recorder
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	deltaSizes := summarizeSamples(r.deltaSizes)
+	report := Report{
+		RoundsPublished: r.roundCount, UploadBytesMax: r.maximumUploadSize, DownloadBytesMedian: int64(deltaSizes.Median),
+		PauseMaxSeconds: r.overallLongestPause.Seconds(), ShardImbalance: r.imbalance, InclusionRateMin: 1, LongestMissedStreak: r.longestMissedStreak,
+		Counts: maps.Clone(r.counts), Stages: map[string]Distribution{},
+	}
+	report.Violations, report.ViolationCount = w.Checker.GetViolations()
+	for stage, samples := range r.samples {
+		report.Stages[stage] = summarizeSamples(samples)
+	}
+	report.TurnaroundP99Seconds = report.Stages[stageTurnaround].P99
+	report.AcknowledgementP99 = report.Stages[stageAcknowledgement].P99
+	report.PublishMedianSeconds = report.Stages[stagePublication].Median
+	if speed := w.config.Links.Minimum * bytesPerMegabit; speed > 0 {
+		report.SlowestTransferSeconds = (float64(r.maximumUploadSize) + deltaSizes.Max) / speed
+	}
+	for _, m := range w.members {
+		report.InclusionRateMin = min(report.InclusionRateMin, float64(r.savedCounts[m.id])/float64(max(1, r.roundCount)))
+	}
+	return report
+}

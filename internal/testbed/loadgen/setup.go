@@ -1,0 +1,206 @@
+package loadgen
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/testbed/history"
+)
+
+const (
+	// namePrefix starts the name of every run and member that a workload creates.
+	namePrefix = "sparsemerge-bench-"
+
+	minimumContractCount, maximumContractCount = 50_000, 2_000_000
+	computeSpread                              = 4
+	// applierCount members, the one with the slowest link among them, hold the weights and apply each delta.
+	applierCount       = 3
+	invitationLifetime = 24 * time.Hour
+	setupConcurrency   = 64
+)
+
+// Enrol registers config.MemberCount members with the cluster, which must have no other active run or member.
+// The caller then enrols the agents, if any, and calls CreateRun.
+func Enrol(ctx context.Context, cluster *operator.Operator, config Config) (*Workload, error) {
+	partitioning, err := codec.NewPartitioning(config.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	w := &Workload{
+		config: config, operator: cluster, partitioning: partitioning, tensors: buildLayout(config.ParameterCount), recorder: newRecorder(),
+		contractCounts: map[string]uint32{}, generatorSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
+	if err := w.ReleaseCluster(ctx); err != nil {
+		return nil, err
+	}
+	invitations, err := w.inviteMembers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("invite members: %w", err)
+	}
+	members := make([]*member, config.MemberCount-config.AgentCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for index := range members {
+		group.Go(func() (err error) {
+			members[index], err = w.enrolMember(ctx, index, invitations[index])
+			return err
+		})
+	}
+	honestCount := config.getHonestCount()
+	w.members, w.hostileMembers, w.AgentInvitations = members[:honestCount], members[honestCount:], invitations[len(members):]
+	return w, group.Wait()
+}
+
+// ReleaseCluster stops the run and revokes the members of any workload. It fails, without a change, if the cluster has
+// another active run or member.
+func (w *Workload) ReleaseCluster(ctx context.Context) error {
+	status, err := w.operator.Client.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("read the cluster status: %w", err)
+	}
+	runs := slices.DeleteFunc(status.Runs, func(run protocol.RunStatus) bool {
+		return run.State == protocol.RunFinished || run.State == protocol.RunRestored
+	})
+	members := slices.DeleteFunc(status.Members, func(member protocol.MemberStatus) bool { return member.State == protocol.MemberRevoked })
+	if slices.ContainsFunc(runs, func(run protocol.RunStatus) bool { return !strings.HasPrefix(run.Name, namePrefix) }) ||
+		slices.ContainsFunc(members, func(member protocol.MemberStatus) bool { return !strings.HasPrefix(member.Name, namePrefix) }) {
+		return fmt.Errorf("the cluster has an active run or member whose name does not start with %q; use a cluster that is set up for benchmarks", namePrefix)
+	}
+	if len(runs) > 0 {
+		if _, err := w.operator.ControlRun(ctx, protocol.ActionStop); err != nil {
+			return fmt.Errorf("stop run %s: %w", runs[0].ID, err)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for _, member := range members {
+		group.Go(func() error {
+			return w.operator.Client.ChangeMember(ctx, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke, Reason: "benchmark ended"})
+		})
+	}
+	return group.Wait()
+}
+
+// inviteMembers returns one invitation per member. Contract counts are log-uniform, and independent of the link speeds.
+func (w *Workload) inviteMembers(ctx context.Context) (invitations []protocol.Invitation, err error) {
+	var invitees []operator.Invitee
+	prefix := fmt.Sprintf("%s%08x", namePrefix, rand.Uint32()) // The names of revoked members stay taken.
+	for index, rank := range rand.New(rand.NewPCG(w.config.Seed, 0)).Perm(w.config.MemberCount) {
+		name := fmt.Sprintf("%s-%d", prefix, index)
+		w.contractCounts[name] = computeContractCount(rank, w.config.MemberCount)
+		invitees = append(invitees, operator.Invitee{Name: name, ContractCount: w.contractCounts[name]})
+	}
+	issued, err := w.operator.InviteMembers(ctx, invitees, operator.InvitationOptions{Lifetime: invitationLifetime})
+	for _, entry := range issued {
+		invitation, err := protocol.ParseInvitation(entry.Text)
+		if err != nil {
+			return nil, err
+		}
+		invitations = append(invitations, invitation)
+	}
+	return invitations, err
+}
+
+func computeContractCount(rank, memberCount int) uint32 {
+	return uint32(minimumContractCount * math.Pow(maximumContractCount/minimumContractCount, float64(rank)/float64(max(1, memberCount-1))))
+}
+
+// enrolMember creates a member.
+func (w *Workload) enrolMember(ctx context.Context, index int, invitation protocol.Invitation) (*member, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := identity.NewMemberTLS(key, invitation.Authority)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
+	m := &member{
+		workload: w, index: index, key: key, random: random, trainingTime: protocol.ConvertSeconds(w.config.TrainingSeconds),
+	}
+	if index > 0 { // Member 0 has both the slowest link and the longest training time.
+		m.trainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
+	}
+	options := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
+	m.http = client.NewHTTPClient(tlsConfig, options)
+	m.client = client.New(client.Config{
+		HTTP: m.http, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,
+		OnFailure: func(string, error) { w.recorder.addCount(countRetries) },
+	})
+	enrolment, err := m.client.Enrol(ctx, invitation.Token)
+	if err != nil {
+		return nil, fmt.Errorf("enrol member %d: %w", index, err)
+	}
+	m.id, m.magnitudeRatio = enrolment.Member, drawMagnitudeRatio(w.contractCounts[enrolment.Name], random)
+	return m, nil
+}
+
+// CreateRun starts the run, and gives version 0 to the checker and to the members that hold weights.
+func (w *Workload) CreateRun(ctx context.Context) (err error) {
+	w.values = make([]float32, w.config.ParameterCount)
+	random := rand.New(rand.NewPCG(w.config.Seed, 1<<33))
+	for index := range w.values {
+		w.values[index] = (random.Float32() - 0.5) / 32
+	}
+	settings, startTime := w.config.getRunSettings(), time.Now()
+	if w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, buildSpecification(w.tensors), w.values); err != nil {
+		return fmt.Errorf("create the run: %w", err)
+	}
+	w.Checker = history.NewChecker(history.Config{
+		Run: w.Run, Partitioning: w.partitioning, QuorumPercent: settings.QuorumPercent, StartTime: startTime,
+		MaximumOverrun: protocol.ConvertSeconds(w.config.MaximumOverrunSeconds),
+		OnViolation:    func(v history.Violation) { slog.Error("violation", "guarantee", v.Guarantee, "detail", v.Detail) },
+	})
+	if err := errors.Join(w.registerRoster(ctx), w.checkVersion(ctx, 0, false)); err != nil {
+		return err
+	}
+	defer w.isShaped.Store(true)
+	return w.runOnMembers(ctx, func(ctx context.Context, m *member) (err error) {
+		if m.index%((len(w.members)+applierCount-1)/applierCount) != 0 {
+			return nil
+		}
+		if m.model, err = model.New(w.Run, w.config.ParameterCount); err != nil {
+			return err
+		}
+		return m.model.Synchronize(ctx, m.client, 0)
+	})
+}
+
+func (w *Workload) registerRoster(ctx context.Context) error {
+	status, err := w.operator.Client.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("read the cluster status: %w", err)
+	}
+	keys := map[uint32]ed25519.PublicKey{}
+	for _, m := range slices.Concat(w.members, w.hostileMembers) {
+		keys[m.id] = ed25519.PublicKey(m.key[ed25519.SeedSize:])
+	}
+	for _, entry := range status.Members {
+		if contractCount, found := w.contractCounts[entry.Name]; found {
+			key, isSimulated := keys[entry.ID]
+			if !isSimulated {
+				key = entry.PublicKey
+			}
+			w.Checker.RegisterMember(history.Member{ID: entry.ID, Weight: contractCount, PublicKey: key, IsOpaque: !isSimulated})
+		}
+	}
+	return nil
+}

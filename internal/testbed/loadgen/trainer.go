@@ -1,0 +1,258 @@
+package loadgen
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	agent "sparsemerge/internal/member"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/testbed/history"
+)
+
+const (
+	trainerRetryInterval = 50 * time.Millisecond
+	// lossReportTaskCount is the number of tasks within which an agent must notice a rolled-back disk. An upload that was
+	// in flight when the disk was replaced can be saved after the first of them.
+	lossReportTaskCount = 2
+)
+
+// Trainer drives an agent process through its socket with synthetic deltas. At each task, when the agent's outbox is
+// empty, it compares the agent's residual with its own ledger of the deltas it handed over and the updates in the
+// cluster's manifests. Crash, Pause and ExpectStateLoss must not be called concurrently.
+type Trainer struct {
+	workload  *Workload
+	member    uint32
+	directory string
+	client    *agent.TrainerClient
+	// Stop ends the trainer and waits for it.
+	Stop       func()
+	pauseMutex sync.Mutex
+
+	savedMutex sync.Mutex
+	// savedUpdates are in checked versions, and not yet in the ledger.
+	savedUpdates []agentUpdate
+	checkedRound atomic.Uint32
+
+	// The remaining fields are the checker's record, which survives a Crash.
+	ledger         *history.Ledger
+	task           agent.Task
+	isConfirmed    bool
+	lastSavedRound uint32
+	// knownLossCount is the number of loss declarations in the agent's database at the last task.
+	knownLossCount     int
+	lossToleranceCount int
+	// lossRounds holds the last saved round of each declared loss. The cluster logs a repeated report once.
+	lossRounds map[uint32]bool
+}
+
+// agentUpdate is an agent's update in a published version.
+type agentUpdate struct {
+	manifest protocol.Manifest
+	weight   uint32
+	entries  codec.Entries
+}
+
+// StartTrainer starts the trainer of the agent in directory. Call it after CreateRun and before the first round.
+func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
+	t := &Trainer{
+		workload: w, member: member, directory: directory, client: agent.NewTrainerClient(directory),
+		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{},
+	}
+	w.trainers = append(w.trainers, t)
+	t.start()
+	return t
+}
+
+func (t *Trainer) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	t.Stop = func() { cancel(); group.Wait() }
+	group.Go(func() {
+		for previousID := ""; ctx.Err() == nil; {
+			var err error
+			if previousID, err = t.runTask(ctx, previousID); err != nil {
+				slog.Debug("trainer step failed", "member", t.member, "error", err)
+				wait.Sleep(ctx, trainerRetryInterval)
+			}
+		}
+	})
+}
+
+// Crash abandons the request in flight and forgets the current task.
+func (t *Trainer) Crash() (restart func()) {
+	t.Stop()
+	return t.start
+}
+
+// Pause holds the next delta back, so that it misses its round.
+func (t *Trainer) Pause() (resume func()) {
+	t.pauseMutex.Lock()
+	return t.pauseMutex.Unlock
+}
+
+// ExpectStateLoss permits the agent to declare its residual lost. Call it while the trainer is crashed.
+func (t *Trainer) ExpectStateLoss() { t.lossToleranceCount, t.task.ID = lossReportTaskCount, "" }
+
+// GetCheckedRound returns the round of the last task at which the residual was checked.
+func (t *Trainer) GetCheckedRound() uint32 { return t.checkedRound.Load() }
+
+// runTask returns the id of the task that it completed.
+func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error) {
+	task, err := t.client.GetTask(ctx, previousID)
+	switch {
+	case err != nil:
+		return "", err
+	case task == nil:
+		return previousID, nil
+	case task.State == agent.TaskFinished:
+		return task.ID, nil
+	case task.ID != t.task.ID:
+		if err := t.checkTask(ctx, task); err != nil {
+			return "", err
+		}
+	}
+	wait.Sleep(ctx, protocol.ConvertSeconds(task.TrainingSeconds/computeSpread))
+	content, err := binary.Append(nil, binary.LittleEndian, t.generateDelta(task))
+	t.pauseMutex.Lock()
+	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.
+	if err := errors.Join(err, os.WriteFile(task.ResultPath, content, 0o600)); err != nil {
+		return "", err
+	}
+	if err := t.client.SubmitDelta(ctx, task, 1); err != nil {
+		return "", err
+	}
+	t.isConfirmed = true
+	return task.ID, nil
+}
+
+// generateDelta returns the same delta for every attempt at a task.
+func (t *Trainer) generateDelta(task *agent.Task) []float32 {
+	random := rand.New(rand.NewPCG(t.workload.config.Seed+uint64(t.member)<<32, uint64(task.Round)<<32+task.Sequence))
+	delta := make([]float32, t.workload.config.ParameterCount)
+	for index := range delta {
+		delta[index] = float32(task.LearningRate * random.NormFloat64())
+	}
+	return delta
+}
+
+// checkTask checks the agent's version and residual. After an error it has changed nothing.
+func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
+	w := t.workload
+	state, err := agent.ReadLedger(t.directory)
+	if err != nil {
+		return err
+	}
+	values, err := readTensor(task.VersionPath, w.config.ParameterCount)
+	if err != nil {
+		return err
+	}
+	manifest, _, err := w.operator.Client.GetManifest(ctx, w.Run, task.Version)
+	if err != nil {
+		return err
+	}
+	isAccepted, previous := task.Sequence == t.task.Sequence+1 && t.task.Round < task.Round, protocol.Manifest{}
+	if isAccepted {
+		if previous, _, err = w.operator.Client.GetManifest(ctx, w.Run, t.task.Round); err != nil {
+			return err
+		}
+	}
+	for w.checkedVersion.Load() < task.Version {
+		if !wait.Sleep(ctx, checkPollPeriod) {
+			return ctx.Err()
+		}
+	}
+
+	if task.Version < t.task.Version || weights.ComputeDigest(w.partitioning, values) != manifest.Weights {
+		w.Checker.ReportViolation(history.VersionOrder, "agent %d offered version %d after version %d; its weights must have digest %s",
+			t.member, task.Version, t.task.Version, manifest.Weights)
+	}
+	if isAccepted {
+		t.ledger.AddDelta(previous.Plan, t.generateDelta(&t.task))
+	}
+	t.subtractSavedUpdates(task.Version)
+	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
+		w.Checker.ReportViolation(guarantee, "agent %d at the task of round %d: %v", t.member, task.Round, err)
+	}
+	w.recorder.addCount(countResidualChecks)
+	t.task, t.isConfirmed = *task, false
+	t.checkedRound.Store(task.Round)
+	return nil
+}
+
+func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
+	var lossCount int
+	var lastRecord agent.LedgerRecord
+	var knownSavedRound uint32
+	for _, lastRecord = range state.Records {
+		switch lastRecord.Event {
+		case agent.EventLost:
+			lossCount++
+			knownSavedRound = max(knownSavedRound, lastRecord.Round)
+		case agent.EventSaved:
+			knownSavedRound = max(knownSavedRound, lastRecord.Round)
+		default:
+		}
+	}
+	isAfterRestore, isLossTolerated := t.lossToleranceCount == lossReportTaskCount, t.lossToleranceCount > 0
+	isLossDeclared := lastRecord.Event == agent.EventLost && (isAfterRestore || lossCount > t.knownLossCount)
+	t.knownLossCount, t.lossToleranceCount = lossCount, max(0, t.lossToleranceCount-1)
+	if isLossDeclared {
+		t.lossRounds[lastRecord.Round] = true
+		t.workload.recorder.addCount(countDeclaredLosses)
+		t.ledger = history.NewLedger(len(state.Residual))
+	}
+	difference := t.ledger.CompareResidual(state.Residual)
+	switch {
+	case isLossDeclared && !isLossTolerated:
+		return history.Conservation, fmt.Errorf("it discarded its residual although its disk was intact: %s", lastRecord.Reason)
+	case isLossDeclared:
+		return history.Conservation, difference
+	case isAfterRestore && (knownSavedRound != t.lastSavedRound || len(state.Records) == 0):
+		return history.StateLossReport, fmt.Errorf("it did not report that its disk knows saved round %d, but the cluster round %d", knownSavedRound, t.lastSavedRound)
+	case isAfterRestore:
+		// The copy knows every saved update, so neither the cluster nor the agent can tell that it is a copy.
+		t.workload.recorder.addCount(countUndetectableRollbacks)
+		return history.Conservation, nil
+	case !isAccepted && (t.isConfirmed || task.Sequence != t.task.Sequence):
+		return history.Conservation, fmt.Errorf("its sequence is %d after %d, whose confirmation was %t", task.Sequence, t.task.Sequence, t.isConfirmed)
+	default:
+		return history.Conservation, difference
+	}
+}
+
+func (t *Trainer) addSavedUpdate(update agentUpdate) {
+	t.savedMutex.Lock()
+	defer t.savedMutex.Unlock()
+	t.savedUpdates = append(t.savedUpdates, update)
+}
+
+func (t *Trainer) subtractSavedUpdates(version uint32) {
+	t.savedMutex.Lock()
+	defer t.savedMutex.Unlock()
+	for ; len(t.savedUpdates) > 0 && t.savedUpdates[0].manifest.Version <= version; t.savedUpdates = t.savedUpdates[1:] {
+		update := t.savedUpdates[0]
+		t.ledger.SubtractUpdate(update.manifest.Plan, update.weight, update.entries)
+		t.lastSavedRound = update.manifest.Version
+	}
+}
+
+func readTensor(path string, parameterCount int) ([]float32, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]float32, parameterCount)
+	_, err = binary.Decode(content, binary.LittleEndian, values)
+	return values, err
+}

@@ -1,0 +1,1 @@
+"""Starts the member's agent and exchanges tasks and tensors with it."""

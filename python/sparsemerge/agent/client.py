@@ -1,0 +1,98 @@
+"""The client of a member agent's local socket, and the agent's process. docs/agent.md describes the API."""
+
+import dataclasses
+import subprocess
+from pathlib import Path
+from typing import IO, Any
+
+import httpx2
+
+from sparsemerge.agent.binary import find_binary
+from sparsemerge.errors import RevokedError, SparsemergeError
+
+# Exceeds the agent's 20 s long poll, and its time to commit a large delta to a slow disk.
+REQUEST_TIMEOUT_SECONDS = 300
+
+
+class AgentUnavailableError(SparsemergeError):
+    """The agent did not answer, or asked for a retry. Repeating the request is safe."""
+
+
+class ObsoleteTaskError(SparsemergeError):
+    """The agent no longer accepts results for the task."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Task:
+    """One round of local training, or the final version if `state` is "finished"."""
+
+    id: str
+    state: str
+    run_id: str
+    version: int
+    specification_path: str
+    version_path: str
+    round: int
+    sequence: int
+    start_path: str
+    result_path: str
+    training_seconds: float
+    local_steps: int
+    learning_rate: float
+
+
+def start_agent(member_directory: Path, log_file: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
+    """Starts an agent that exits when this process does. Without `log_file`, only its warnings go to stderr."""
+    command = [find_binary(), "member", "agent", "--directory", str(member_directory), "--exit-with-stdin"]
+    if log_file is None:
+        command.append("--log-level=warn")
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file)
+
+
+class AgentClient:
+    """Sends single requests to the agent of one member directory."""
+
+    def __init__(self, member_directory: Path) -> None:
+        self.member_directory = member_directory
+
+    def get_task(self, previous: Task | None) -> Task | None:
+        """Returns a task other than `previous`, or None if there is none within the long poll."""
+        response = self._send_request("GET", "/v1/task", params={"after": previous.id if previous else ""})
+        if response.status_code == httpx2.codes.NO_CONTENT:
+            return None
+        content = response.json()
+        return Task(**{field.name: content[field.name] for field in dataclasses.fields(Task)})
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the agent's view of the round, and its counters."""
+        return self._send_request("GET", "/v1/status").json()
+
+    def submit_delta(self, task: Task, step_count: int) -> None:
+        """Hands over the file at `task.result_path`. The agent accepts it once, however often this is called."""
+        body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
+        self._send_request("POST", "/v1/delta", json=body)
+
+    def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
+        """Reports the held-out loss of `task.version` and of the base model."""
+        body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
+        self._send_request("POST", "/v1/evaluation", json=body)
+
+    def _send_request(self, method: str, path: str, **options: Any) -> httpx2.Response:
+        try:
+            # A restarted agent can listen at another path. The socket carries plain HTTP, so no CA bundle is loaded.
+            socket_path = (self.member_directory / "agent.address").read_text().strip()
+            transport = httpx2.HTTPTransport(uds=socket_path, verify=False)
+            with httpx2.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client:
+                response = client.request(method, f"http://agent{path}", **options)
+        except (FileNotFoundError, httpx2.TransportError) as error:
+            raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
+        if response.is_success:
+            return response
+        message = f"the agent of {self.member_directory} refused {path}: {response.json()['message']}"
+        if response.is_server_error:
+            raise AgentUnavailableError(message)
+        if response.status_code == httpx2.codes.CONFLICT:
+            raise ObsoleteTaskError(message)
+        if response.status_code == httpx2.codes.FORBIDDEN:
+            raise RevokedError(message)
+        raise SparsemergeError(message)

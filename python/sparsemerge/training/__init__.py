@@ -1,0 +1,1 @@
+"""Loads, checks and trains the run's model."""
