@@ -5,22 +5,32 @@ GOLANGCI_LINT_VERSION := v2.16.0
 
 VENV := .venv
 BINARY := bin/sparsemerge
+TEST_BINARY := bin/test/sparsemerge
 LINTER := bin/golangci-lint
 # Each package's tests start several server processes, so one package runs per four cores.
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+# The packages whose code, apart from tests, imports sync or golang.org/x/sync.
+CONCURRENT_PACKAGES = $(shell go list -f '{{.ImportPath}} {{join .Imports " "}}' ./internal/... | awk '/[ \/]sync/ { print $$1 }')
 
 # A static binary; the same setting lets the build, the linter and the tests share compiled packages.
 export CGO_ENABLED := 0
 export SPARSEMERGE_BINARY := $(CURDIR)/$(BINARY)
-export SPARSEMERGE_TEST_BINARY := $(CURDIR)/$(BINARY)
+export SPARSEMERGE_TEST_BINARY := $(CURDIR)/$(TEST_BINARY)
 
 # Without cached bytecode, every Python process of the demo and the tests compiles PyTorch again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: build setup demo test test-go test-python lint lint-go lint-python format clean
+.PHONY: build build-faults $(TEST_BINARY) setup demo test test-go test-race test-python lint lint-go lint-python format clean
 
 build:
 	go build -o $(BINARY) ./cmd/sparsemerge
+
+# Adds `bench --faults` and SPARSEMERGE_CLOCK_OFFSET. Never deploy this binary; `make build` replaces it.
+build-faults:
+	go build -tags faults -o $(BINARY) ./cmd/sparsemerge
+
+$(TEST_BINARY):
+	go build -tags faults -o $@ ./cmd/sparsemerge
 
 setup: build $(VENV)/installed
 
@@ -29,8 +39,12 @@ demo: setup
 
 test: test-go test-python
 
-test-go: build
+test-go: $(TEST_BINARY)
 	go test -count=1 -p $(TEST_PARALLELISM) -timeout 15m ./...
+
+# The race detector needs a C compiler.
+test-race: $(TEST_BINARY)
+	CGO_ENABLED=1 go test -race -count=1 -p $(TEST_PARALLELISM) -timeout 15m $(CONCURRENT_PACKAGES)
 
 test-python: setup
 	$(VENV)/bin/pytest

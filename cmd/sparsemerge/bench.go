@@ -21,7 +21,7 @@ const faultAgentCount, faultAgentRosterCount = 2, 5
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
-	var extent bench.Extent
+	var condition bench.StopCondition
 	var keepFiles bool
 	command := &cobra.Command{
 		Use:   "bench",
@@ -32,7 +32,8 @@ guarantees. The command starts its own local cluster unless --cluster names one.
 By default rounds run in lockstep: all members upload at once, and updates are generated and versions checked outside the
 timed phase. With --training-seconds each member runs on its own and follows the coordinator's advisory hold.
 
-Power loss and full disks in --faults need root on Linux; without it the report names them as unavailable.`,
+--faults needs the binary of "make build-faults". Its power loss and full disks need root on Linux; without it the report
+names them as unavailable.`,
 		Example: `  sparsemerge bench --members 400 --parameters 40000000 --rounds 3 --links 5-50 --json
   sparsemerge bench --members 100 --parameters 200000 --training-seconds 0.05 --deadline-seconds 5 --faults --fault-count 60`,
 		Args: cobra.NoArgs,
@@ -40,7 +41,7 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	flags := command.Flags()
 	flags.IntVar(&options.MemberCount, "members", 400, "size of the roster, including agents and hostile members")
 	flags.IntVar(&options.ParameterCount, "parameters", 40_000_000, "parameters of the adapter")
-	flags.IntVar(&extent.RoundCount, "rounds", 3, "rounds to publish")
+	flags.IntVar(&condition.RoundCount, "rounds", 3, "rounds to publish")
 	flags.Var(&options.Links, "links", "range of the members' link speeds in Mbit/s, such as 5-50 (default unshaped)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and of the fault schedule")
 	flags.Float64Var(&options.Compression, "compression", 300, "how many times smaller than float32 an update is")
@@ -48,10 +49,10 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	flags.Float64Var(&options.DeadlineSeconds, "deadline-seconds", protocol.GetDefaultRunSettings().DeadlineSeconds, "deadline of a round")
 	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
-	flags.BoolVar(&options.UseTestbed, "faults", false, "inject faults into the local cluster and the agents, one at a time")
+	flags.BoolVar(&condition.HasFaults, "faults", false, "inject faults into the local cluster and the agents, one at a time")
 	flags.BoolVar(&options.ProbeReplicas, "probe", false, "also read from every replica 20 times a second, to find stale answers; --faults implies it")
-	flags.IntVar(&extent.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
-	flags.DurationVar(&extent.Duration, "duration", 0, "continue beyond --rounds for at least this long")
+	flags.IntVar(&condition.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
+	flags.DurationVar(&condition.Duration, "duration", 0, "continue beyond --rounds for at least this long")
 	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of the local cluster")
 	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster")
@@ -63,14 +64,19 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	}
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
-		extent.HasFaults, options.ProbeReplicas = options.UseTestbed, options.ProbeReplicas || options.UseTestbed
-		if extent.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
+		if condition.HasFaults {
+			if options.Injector, err = newFaultInjector(); err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			options.ProbeReplicas = true
+		}
+		if condition.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
 			options.AgentCount = faultAgentCount
 		}
-		if err := errors.Join(options.Validate(), extent.Validate()); err != nil {
+		if err := errors.Join(options.Validate(), condition.Validate()); err != nil {
 			return withExitCode(exitUsage, err)
 		}
-		if extent.HasFaults && options.CoordinatorCount < 3 {
+		if condition.HasFaults && options.CoordinatorCount < 3 {
 			return withExitCode(exitUsage, fmt.Errorf("--coordinators is %d, but --faults needs at least 3", options.CoordinatorCount))
 		}
 		if options.Directory, err = os.MkdirTemp(options.Directory, "sparsemerge-bench-"); err != nil {
@@ -79,7 +85,7 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 		if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 			return err
 		}
-		if err = runBench(command, options, extent); keepFiles || getExitCode(err) == exitCheckFailed {
+		if err = runBench(command, options, condition); keepFiles || getExitCode(err) == exitCheckFailed {
 			slog.Info("logs and data are kept", "directory", options.Directory)
 			return err
 		}
@@ -88,18 +94,18 @@ Power loss and full disks in --faults need root on Linux; without it the report 
 	return command
 }
 
-func runBench(command *cobra.Command, options bench.Options, extent bench.Extent) (err error) {
+func runBench(command *cobra.Command, options bench.Options, condition bench.StopCondition) (err error) {
 	ctx := command.Context()
 	session, err := bench.Start(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, session.Close()) }()
-	session.Run(ctx, extent)
+	session.RunRounds(ctx, condition)
 	if ctx.Err() != nil {
 		return errors.New("the benchmark was interrupted")
 	}
-	report := session.Finish(ctx)
+	report := session.FinishRun(ctx)
 	if err := printResult(command, report, func(output io.Writer) { printBenchReport(output, report) }); err != nil {
 		return err
 	}

@@ -12,8 +12,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"sparsemerge/internal/platform/wallclock"
 )
 
 const version = "0.1.0"
@@ -27,7 +25,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("sparsemerge", "Federated fine-tuning of a LoRA adapter from sparse, signed updates")
 	root.Long = root.Short + ".\n\nResults go to standard output and diagnostics to standard error.\n\n" + exitCodeHelp
-	root.Version = version
+	root.Version = version + versionSuffix
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
 	root.PersistentFlags().String(logFormatFlag, "text", "log format: text or json")
@@ -70,7 +68,7 @@ func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.W
 
 // prepareCommand checks the flags and installs the default logger.
 func prepareCommand(command *cobra.Command) error {
-	for _, check := range []func() error{command.ValidateRequiredFlags, command.ValidateFlagGroups, wallclock.CheckOffset} {
+	for _, check := range []func() error{command.ValidateRequiredFlags, command.ValidateFlagGroups} {
 		if err := check(); err != nil {
 			return err
 		}

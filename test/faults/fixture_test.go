@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 func getOptions(memberCount int) bench.Options {
 	return bench.Options{
 		Config:           loadgen.Config{MemberCount: memberCount, ParameterCount: 50_000, Seed: 1, DeadlineSeconds: 600, Compression: 100, ProbeReplicas: true},
-		CoordinatorCount: 3, AggregatorCount: 2, UseTestbed: true,
+		CoordinatorCount: 3, AggregatorCount: 2,
 	}
 }
 
@@ -50,41 +50,41 @@ func getFreeOptions(memberCount int) bench.Options {
 
 type fixture struct {
 	*bench.Session
+	*faults.Injector
 	t *testing.T
 }
 
 func startFixture(t *testing.T, options bench.Options) fixture {
 	t.Helper()
 	t.Parallel()
-	options.Directory, options.Binary = t.TempDir(), clustertest.GetBinary(t)
+	injector := new(faults.Injector)
+	options.Directory, options.Binary, options.Injector = t.TempDir(), clustertest.GetBinary(t), injector
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
 	session, err := bench.Start(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
-			for _, target := range session.Testbed.ListTargets() {
+			for _, target := range injector.Testbed.ListTargets() {
 				t.Logf("log of %s:\n%s", target.Name, target.ReadLogTail())
 			}
 		}
 		require.NoError(t, session.Close())
 	})
-	return fixture{session, t}
+	return fixture{session, injector, t}
 }
 
 // requireNoViolation ends the run and checks its history.
 func (f fixture) requireNoViolation() bench.Report {
 	f.t.Helper()
 	require.NoError(f.t, f.Testbed.WaitForRecovery(f.t.Context()))
-	report := f.Finish(f.t.Context())
+	report := f.FinishRun(f.t.Context())
 	require.Empty(f.t, report.Violations)
 	return report
 }
 
 func (f fixture) skipWithoutLoopDisks() {
-	if err := f.Testbed.DiskError; err != nil {
-		f.t.Skipf("power loss needs root on Linux: %v", err)
-	}
+	clustertest.SkipIfUnavailable(f.t, "power loss needs root on Linux", f.Testbed.DiskError)
 }
 
 func (f fixture) waitUntil(description string, condition func() bool) {

@@ -14,9 +14,9 @@ func runSchedule(t *testing.T, replicaCount int, seed uint64, share float64) {
 	options := getFreeOptions(10)
 	options.CoordinatorCount, options.Seed, options.HostileCount = replicaCount, seed, 1
 	f := startFixture(t, options)
-	faultCount := int(share * float64(f.GetSchedule().CountFaults()))
-	f.Run(t.Context(), bench.Extent{RoundCount: 1, HasFaults: true, FaultCount: faultCount})
-	report := f.Finish(t.Context())
+	faultCount := int(share * float64(f.CountFaults()))
+	f.RunRounds(t.Context(), bench.StopCondition{RoundCount: 1, HasFaults: true, FaultCount: faultCount})
+	report := f.FinishRun(t.Context())
 	require.Empty(t, report.Violations)
 	require.GreaterOrEqual(t, len(report.Faults), faultCount)
 	t.Logf("%d rounds, %d faults, counts %v. %s", report.RoundsPublished, report.FaultCount, report.Counts, report.FaultsUnavailable)

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/testbed/faults"
 	"sparsemerge/internal/testbed/history"
 	"sparsemerge/internal/testbed/loadgen"
 )
@@ -27,50 +26,39 @@ type Report struct {
 	AuditRecordCount uint64 `json:"audit_record_count"`
 }
 
-// FaultReport gives the embedded faults.Report its own field name.
-type FaultReport = faults.Report
-
-// Extent says how long a benchmark runs: until it has reached all three values.
-type Extent struct {
+// StopCondition ends a benchmark once it has reached RoundCount, FaultCount and Duration.
+type StopCondition struct {
 	RoundCount int
 	FaultCount int
 	Duration   time.Duration
-	// HasFaults injects faults for the whole benchmark. It needs Options.UseTestbed.
+	// HasFaults injects faults for the whole benchmark. It needs Options.Injector.
 	HasFaults bool
 }
 
 // Validate names the first value that is out of range.
-func (e Extent) Validate() error {
+func (c StopCondition) Validate() error {
 	switch {
-	case e.RoundCount < 1:
-		return fmt.Errorf("round count is %d, expected at least 1", e.RoundCount)
-	case e.FaultCount < 0 || (e.FaultCount > 0 && !e.HasFaults):
-		return fmt.Errorf("fault count is %d, expected 0 without faults and at least 0 with faults", e.FaultCount)
+	case c.RoundCount < 1:
+		return fmt.Errorf("round count is %d, expected at least 1", c.RoundCount)
+	case c.FaultCount < 0 || (c.FaultCount > 0 && !c.HasFaults):
+		return fmt.Errorf("fault count is %d, expected 0 without faults and at least 0 with faults", c.FaultCount)
 	default:
 		return nil
 	}
 }
 
-// GetSchedule returns the seeded fault schedule of a session with a Testbed.
-func (s *Session) GetSchedule() *faults.Schedule {
-	if s.schedule == nil {
-		s.schedule = faults.NewSchedule(s.Testbed, s.Workload, s.options.Seed)
-	}
-	return s.schedule
-}
-
-// Run runs rounds for the given extent. A failure of the cluster is recorded as a violation of availability.
-func (s *Session) Run(ctx context.Context, extent Extent) {
+// RunRounds runs rounds until condition is met. A failure of the cluster is recorded as a violation of availability.
+func (s *Session) RunRounds(ctx context.Context, condition StopCondition) {
 	startTime := time.Now()
 	isComplete := func() bool {
-		return s.Workload.GetRoundCount() >= extent.RoundCount && time.Since(startTime) >= extent.Duration &&
-			(extent.FaultCount == 0 || s.schedule.GetReport().FaultCount >= extent.FaultCount)
+		return s.Workload.GetRoundCount() >= condition.RoundCount && time.Since(startTime) >= condition.Duration &&
+			(condition.FaultCount == 0 || s.options.Injector.GetReport().FaultCount >= condition.FaultCount)
 	}
 	var err error
-	if !extent.HasFaults {
+	if !condition.HasFaults {
 		err = s.Workload.RunRounds(ctx, isComplete)
 	} else {
-		err = s.runWithFaults(ctx, s.GetSchedule(), isComplete)
+		err = s.runWithFaults(ctx, isComplete)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.Workload.Checker.ReportViolation(history.Availability, "%v", err)
@@ -78,11 +66,11 @@ func (s *Session) Run(ctx context.Context, extent Extent) {
 }
 
 // runWithFaults ends the schedule when the benchmark is complete, and lets it heal its last fault.
-func (s *Session) runWithFaults(ctx context.Context, schedule *faults.Schedule, isComplete func() bool) error {
+func (s *Session) runWithFaults(ctx context.Context, isComplete func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	scheduleContext, endSchedule := context.WithCancel(ctx)
 	defer endSchedule()
-	group.Go(func() error { return schedule.Run(scheduleContext) })
+	group.Go(func() error { return s.options.Injector.RunSchedule(scheduleContext) })
 	group.Go(func() error {
 		defer endSchedule()
 		return s.Workload.RunRounds(ctx, isComplete)
@@ -90,14 +78,14 @@ func (s *Session) runWithFaults(ctx context.Context, schedule *faults.Schedule, 
 	return group.Wait()
 }
 
-// Finish runs the last checks and returns the report. The session's run is then over.
-func (s *Session) Finish(ctx context.Context) Report {
+// FinishRun runs the last checks and returns the report. The session's run is then over.
+func (s *Session) FinishRun(ctx context.Context) Report {
 	ctx, cancel := context.WithTimeout(ctx, finalCheckTimeout)
 	defer cancel()
 	var report Report
 	report.ResourceReport = s.sampler.buildReport(ctx, s.Workload.BuildReport())
-	if s.schedule != nil {
-		report.FaultReport = s.schedule.GetReport()
+	if s.options.Injector != nil {
+		report.FaultReport = s.options.Injector.GetReport()
 	}
 	err := s.waitForAgents(ctx)
 	if err == nil {

@@ -15,16 +15,7 @@ import (
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster"
-	"sparsemerge/internal/testbed/faults"
 	"sparsemerge/internal/testbed/loadgen"
-)
-
-// A testbed's disks are sparse files of baseDiskSize plus diskSizePerUpdateByte times the uploads of one round, plus
-// diskSizePerParameter for checkpoints and deltas.
-const (
-	baseDiskSize          = 2 << 30
-	diskSizePerUpdateByte = 30
-	diskSizePerParameter  = 64
 )
 
 // Options describe a benchmark.
@@ -39,24 +30,22 @@ type Options struct {
 	ServerCoreCount int
 	// Binary is the sparsemerge executable. The default is the running executable.
 	Binary string
-	// UseTestbed puts the links and disks of the local cluster under the control of the fault injector.
-	UseTestbed bool
+	// Injector, unless nil, controls the links and disks of the local cluster.
+	Injector FaultInjector
 }
 
 // Session is a cluster with an enrolled workload whose run has been created.
 type Session struct {
 	Workload *loadgen.Workload
 	Operator *operator.Operator
-	// Cluster is nil if the cluster was given, and Testbed is nil without Options.UseTestbed.
+	// Cluster is nil if the cluster was given.
 	Cluster *localcluster.Cluster
-	Testbed *faults.Testbed
 	// Trainers drive the agent processes.
 	Trainers []*loadgen.Trainer
 
-	options  Options
-	agents   []*localcluster.Process
-	sampler  *sampler
-	schedule *faults.Schedule
+	options Options
+	agents  []*localcluster.Process
+	sampler *sampler
 }
 
 // Start sets a benchmark up. The caller must call Close.
@@ -78,6 +67,9 @@ func Start(ctx context.Context, options Options) (_ *Session, err error) {
 	if s.Workload, err = loadgen.Enrol(ctx, s.Operator, s.options.Config); err != nil {
 		return nil, err
 	}
+	if options.Injector != nil {
+		options.Injector.AttachWorkload(s.Workload)
+	}
 	var trainerStarts []func()
 	for index, invitation := range s.Workload.AgentInvitations {
 		startTrainer, err := s.startAgent(ctx, fmt.Sprintf("agent-%d", index+1), invitation)
@@ -91,6 +83,9 @@ func Start(ctx context.Context, options Options) (_ *Session, err error) {
 	}
 	for _, startTrainer := range trainerStarts {
 		startTrainer()
+	}
+	if options.Injector != nil {
+		options.Injector.AttachTrainers(s.Trainers)
 	}
 	s.sampler = startSampler(ctx, s)
 	return s, nil
@@ -113,13 +108,10 @@ func (s *Session) startCluster(ctx context.Context) (err error) {
 			node.Binary, node.Arguments = "taskset", append([]string{"--cpu-list", cores, node.Binary}, node.Arguments...)
 		}
 	}
-	if options.UseTestbed {
-		updateSize := int64(4 * float64(options.ParameterCount) / options.Compression)
-		diskSize := baseDiskSize + diskSizePerUpdateByte*int64(options.MemberCount)*updateSize + diskSizePerParameter*int64(options.ParameterCount)
-		if s.Testbed, err = faults.NewTestbed(s.Cluster, filepath.Join(options.Directory, "disks"), diskSize); err != nil {
+	if options.Injector != nil {
+		if options.DialContext, err = options.Injector.AttachCluster(s.Cluster, *options); err != nil {
 			return err
 		}
-		options.DialContext = s.Testbed.Network.GetDialer(faults.SimulatedMembers)
 	}
 	return s.Cluster.Start(ctx)
 }
@@ -131,23 +123,20 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 		return nil, err
 	}
 	process := &localcluster.Process{Name: name, Binary: cmp.Or(s.options.Binary, executable), LogPath: filepath.Join(s.options.Directory, name+".log")}
-	target, proxy := &faults.Target{DataDirectory: filepath.Join(s.options.Directory, name)}, ""
-	if s.Testbed != nil {
-		target = s.Testbed.AddAgent(process)
-		// An agent behind a proxy gets the slowest link.
-		if proxy, err = s.Testbed.Network.StartProxy(s.Workload.ShapeLink(s.Testbed.Network.GetDialer(name), 0)); err != nil {
+	dataDirectory, proxy := filepath.Join(s.options.Directory, name), ""
+	if s.options.Injector != nil {
+		if dataDirectory, proxy, err = s.options.Injector.AttachAgent(process); err != nil {
 			return nil, err
 		}
 	}
-	identity, err := member.Join(ctx, target.DataDirectory, invitation, proxy)
+	identity, err := member.Join(ctx, dataDirectory, invitation, proxy)
 	if err != nil {
 		return nil, fmt.Errorf("enrol %s: %w", name, err)
 	}
-	process.Arguments = []string{"member", "agent", "--directory", target.DataDirectory, "--exit-with-stdin"}
+	process.Arguments = []string{"member", "agent", "--directory", dataDirectory, "--exit-with-stdin"}
 	s.agents = append(s.agents, process)
 	return func() {
-		trainer := s.Workload.StartTrainer(target.DataDirectory, identity.Member)
-		s.Trainers, target.Trainer = append(s.Trainers, trainer), trainer
+		s.Trainers = append(s.Trainers, s.Workload.StartTrainer(dataDirectory, identity.Member))
 	}, process.Start()
 }
 
@@ -165,8 +154,8 @@ func (s *Session) Close() (err error) {
 	if s.Cluster != nil {
 		err = s.Cluster.Close()
 	}
-	if s.Testbed != nil {
-		err = errors.Join(err, s.Testbed.Close())
+	if s.options.Injector != nil {
+		err = errors.Join(err, s.options.Injector.Close())
 	}
 	return err
 }

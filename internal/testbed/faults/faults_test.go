@@ -11,15 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/platform/durable"
 )
 
 func mountTestDisk(t *testing.T) *loopDisk {
 	t.Helper()
 	disk, err := createLoopDisk(filepath.Join(t.TempDir(), "disk"), 64<<20)
-	if err != nil {
-		t.Skipf("a loop device needs root on Linux: %v", err)
-	}
+	clustertest.SkipIfUnavailable(t, "a loop device needs root on Linux", err)
 	t.Cleanup(func() { require.NoError(t, disk.unmount()) })
 	return disk
 }

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"sparsemerge/internal/testbed/bench"
 )
 
 const (
@@ -28,23 +30,6 @@ type Load interface {
 	TakeLongestPause() time.Duration
 }
 
-// Outcome summarizes the injections of one kind of fault into one role.
-type Outcome struct {
-	Count int `json:"count"`
-	// PauseMaxSeconds is the longest pause in acknowledgements and publication from injection to recovery.
-	PauseMaxSeconds float64 `json:"pause_max_seconds"`
-}
-
-// Report summarizes a schedule.
-type Report struct {
-	FaultCount int `json:"fault_count"`
-	// FailoverMaxSeconds is the longest pause after the loss of one server. It is nil if no server was lost.
-	FailoverMaxSeconds *float64           `json:"failover_max_seconds"`
-	Faults             map[string]Outcome `json:"faults,omitempty"`
-	// FaultsUnavailable names the faults that need root on Linux, and why this user cannot inject them.
-	FaultsUnavailable string `json:"faults_unavailable,omitempty"`
-}
-
 type fault struct {
 	*kind
 	role Role
@@ -60,12 +45,12 @@ type Schedule struct {
 	faults  []fault
 
 	mutex  sync.Mutex
-	report Report
+	report bench.FaultReport
 }
 
 // NewSchedule returns the schedule of seed. The seed fixes the faults and their order; the timing varies between runs.
 func NewSchedule(testbed *Testbed, load Load, seed uint64) *Schedule {
-	s := &Schedule{testbed: testbed, load: load, random: rand.New(rand.NewPCG(seed, 0)), report: Report{Faults: map[string]Outcome{}}}
+	s := &Schedule{testbed: testbed, load: load, random: rand.New(rand.NewPCG(seed, 0)), report: bench.FaultReport{Faults: map[string]bench.FaultOutcome{}}}
 	if testbed.DiskError != nil {
 		s.report.FaultsUnavailable = fmt.Sprintf("power_loss and full_disk need root on Linux, mkfs.ext4 and a loop device: %v", testbed.DiskError)
 		slog.Warn(s.report.FaultsUnavailable)
@@ -87,9 +72,9 @@ func NewSchedule(testbed *Testbed, load Load, seed uint64) *Schedule {
 // CountFaults returns the number of faults after which each has been injected once.
 func (s *Schedule) CountFaults() int { return len(s.faults) }
 
-// Run injects faults until ctx ends, and returns with the last one healed. An error means that a process exited by
+// RunSchedule injects faults until ctx ends, and returns with the last one healed. An error means that a process exited by
 // itself, that the cluster did not recover, or that a fault could not be injected.
-func (s *Schedule) Run(ctx context.Context) error {
+func (s *Schedule) RunSchedule(ctx context.Context) error {
 	for {
 		// The first fault stays first, so that even the shortest run loses its leader.
 		others := s.faults[1:]
@@ -155,7 +140,7 @@ func (s *Schedule) recordOutcome(finished fault, target *Target, pauseSeconds fl
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.report.Faults[finished.String()]
-	s.report.Faults[finished.String()] = Outcome{previous.Count + 1, max(previous.PauseMaxSeconds, pauseSeconds)}
+	s.report.Faults[finished.String()] = bench.FaultOutcome{Count: previous.Count + 1, PauseMaxSeconds: max(previous.PauseMaxSeconds, pauseSeconds)}
 	s.report.FaultCount++
 	if longest := s.report.FailoverMaxSeconds; finished.isNodeLoss && target.Node != nil && (longest == nil || pauseSeconds > *longest) {
 		s.report.FailoverMaxSeconds = &pauseSeconds
@@ -163,7 +148,7 @@ func (s *Schedule) recordOutcome(finished fault, target *Target, pauseSeconds fl
 }
 
 // GetReport returns the results of the faults that have been healed so far.
-func (s *Schedule) GetReport() Report {
+func (s *Schedule) GetReport() bench.FaultReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.report

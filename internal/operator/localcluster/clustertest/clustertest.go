@@ -31,7 +31,7 @@ var (
 			return "", fmt.Errorf("the package's TestMain must call clustertest.RunTests, or %s must be set", BinaryVariable)
 		}
 		path := filepath.Join(buildDirectory, "sparsemerge")
-		if output, err := exec.Command("go", "build", "-o", path, "sparsemerge/cmd/sparsemerge").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-tags=faults", "-o", path, "sparsemerge/cmd/sparsemerge").CombinedOutput(); err != nil {
 			return "", fmt.Errorf("build sparsemerge: %w\n%s", err, output)
 		}
 		return path, nil
@@ -50,7 +50,7 @@ func RunTests(m *testing.M) {
 	}
 }
 
-// GetBinary returns the path of the sparsemerge binary, which is built once per test process.
+// GetBinary returns the path of the sparsemerge binary with the build tag "faults", which is built once per test process.
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()
@@ -90,4 +90,14 @@ func StartNodes(t testing.TB, cluster *localcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	require.NoError(t, cluster.Start(ctx))
+}
+
+// SkipIfUnavailable skips the test if err, the result of acquiring a privilege or a tool, is not nil. If the environment
+// variable CI is set, the test fails instead.
+func SkipIfUnavailable(t testing.TB, requirement string, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skipf("%s: %v", requirement, err)
+	}
+	require.NoError(t, err, requirement)
 }

@@ -1,0 +1,5 @@
+//go:build !faults
+
+package wallclock
+
+const offset = 0

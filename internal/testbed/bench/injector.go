@@ -1,0 +1,41 @@
+package bench
+
+import (
+	"context"
+
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/testbed/loadgen"
+)
+
+// FaultInjector controls the links, disks and processes of a local cluster. Package faults implements it, and is linked
+// only into a binary with the build tag "faults". A Session calls the methods in this order.
+type FaultInjector interface {
+	// AttachCluster takes control of cluster before its nodes start, and returns the dialer of the simulated members.
+	AttachCluster(cluster *localcluster.Cluster, options Options) (loadgen.DialFunc, error)
+	AttachWorkload(workload *loadgen.Workload)
+	// AttachAgent returns the data directory and the proxy URL with which the agent must be enrolled.
+	AttachAgent(agent *localcluster.Process) (dataDirectory, proxy string, err error)
+	// AttachTrainers receives one trainer for each call of AttachAgent, in the same order.
+	AttachTrainers(trainers []*loadgen.Trainer)
+	// RunSchedule injects faults until ctx ends, and returns with the last one healed.
+	RunSchedule(ctx context.Context) error
+	GetReport() FaultReport
+	Close() error
+}
+
+// FaultReport summarizes the faults that have been healed.
+type FaultReport struct {
+	FaultCount int `json:"fault_count"`
+	// FailoverMaxSeconds is the longest pause after the loss of one server. It is nil if no server was lost.
+	FailoverMaxSeconds *float64                `json:"failover_max_seconds"`
+	Faults             map[string]FaultOutcome `json:"faults,omitempty"`
+	// FaultsUnavailable names the faults that need root on Linux, and why this user cannot inject them.
+	FaultsUnavailable string `json:"faults_unavailable,omitempty"`
+}
+
+// FaultOutcome summarizes the injections of one kind of fault into one role.
+type FaultOutcome struct {
+	Count int `json:"count"`
+	// PauseMaxSeconds is the longest pause in acknowledgements and publication from injection to recovery.
+	PauseMaxSeconds float64 `json:"pause_max_seconds"`
+}

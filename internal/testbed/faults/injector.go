@@ -1,0 +1,62 @@
+package faults
+
+import (
+	"path/filepath"
+
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/loadgen"
+)
+
+// A disk is a sparse file of baseDiskSize plus diskSizePerUpdateByte times the uploads of one round, plus
+// diskSizePerParameter for checkpoints and deltas.
+const (
+	baseDiskSize          = 2 << 30
+	diskSizePerUpdateByte = 30
+	diskSizePerParameter  = 64
+)
+
+// Injector implements bench.FaultInjector. Its fields are set once bench.Start has returned.
+type Injector struct {
+	*Schedule
+	Testbed *Testbed
+
+	workload *loadgen.Workload
+	seed     uint64
+}
+
+// AttachCluster creates the Testbed.
+func (i *Injector) AttachCluster(cluster *localcluster.Cluster, options bench.Options) (_ loadgen.DialFunc, err error) {
+	updateSize := int64(4 * float64(options.ParameterCount) / options.Compression)
+	diskSize := baseDiskSize + diskSizePerUpdateByte*int64(options.MemberCount)*updateSize + diskSizePerParameter*int64(options.ParameterCount)
+	if i.Testbed, err = NewTestbed(cluster, filepath.Join(options.Directory, "disks"), diskSize); err != nil {
+		return nil, err
+	}
+	i.seed = options.Seed
+	return i.Testbed.Network.GetDialer(SimulatedMembers), nil
+}
+
+// AttachWorkload sets the workload under which faults are injected.
+func (i *Injector) AttachWorkload(workload *loadgen.Workload) { i.workload = workload }
+
+// AttachAgent gives agent a disk, and a proxy with the slowest link.
+func (i *Injector) AttachAgent(agent *localcluster.Process) (dataDirectory, proxy string, err error) {
+	proxy, err = i.Testbed.Network.StartProxy(i.workload.ShapeLink(i.Testbed.Network.GetDialer(agent.Name), 0))
+	return i.Testbed.AddAgent(agent).DataDirectory, proxy, err
+}
+
+// AttachTrainers completes the targets and creates the Schedule.
+func (i *Injector) AttachTrainers(trainers []*loadgen.Trainer) {
+	for index, trainer := range trainers {
+		i.Testbed.Agents[index].Trainer = trainer
+	}
+	i.Schedule = NewSchedule(i.Testbed, i.workload, i.seed)
+}
+
+// Close closes the Testbed, if there is one.
+func (i *Injector) Close() error {
+	if i.Testbed == nil {
+		return nil
+	}
+	return i.Testbed.Close()
+}
