@@ -43,9 +43,16 @@ func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duratio
 // execute returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
 // the local state shows that it changes nothing. Any other error leaves the outcome unknown.
 func (c *coordinator) execute(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
-	command.FormatVersion, command.Time = round.FormatVersion, wallclock.Now().UTC()
+	if command.NeedsUpgrade() {
+		if err := c.upgradeState(ctx); err != nil {
+			return result, err
+		}
+	}
 	var changesState bool
-	c.machine.read(func(state *round.State) { result, changesState = state.Preview(command) })
+	c.machine.read(func(state *round.State) {
+		command.FormatVersion, command.Time = state.FormatVersion, wallclock.Now().UTC()
+		result, changesState = state.Preview(command)
+	})
 	if changesState {
 		if result, err = c.replicate(ctx, command, blobs); err != nil {
 			return result, err

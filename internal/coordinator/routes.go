@@ -70,6 +70,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteReadiness, monitor, func(*exchange) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteHealth, probe, func(*exchange) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteReplicaStatus, probe, func(*exchange) (any, error) { return c.getReport(), nil })
+	handle(routePeerState, access{roles: []identity.Role{identity.RoleCoordinator}, skipsBarrier: true},
+		func(*exchange) (any, error) { return c.getPeerState(), nil })
 
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 	handle("GET "+dashboard.Path, access{roles: operator.roles, skipsBarrier: true}, c.newDashboardHandler())

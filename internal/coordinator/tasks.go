@@ -40,6 +40,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
 		{name: "screen members", isLeaderOnly: true, step: c.screenMembers, followsProgress: true},
+		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeWhenPossible, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
 	} {
 		group.Go(func() error {

@@ -39,6 +39,7 @@ type Command struct {
 	CountRefusals *CountRefusals `json:"count_refusals,omitempty"`
 	ArchiveAudit  *ArchiveAudit  `json:"archive_audit,omitempty"`
 	Restore       *Restore       `json:"restore,omitempty"`
+	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 }
 
 // Result is the answer to a command.
@@ -91,6 +92,7 @@ func (c *Command) getOperation() operation {
 		{c.CountRefusals != nil, c.CountRefusals},
 		{c.ArchiveAudit != nil, c.ArchiveAudit},
 		{c.Restore != nil, c.Restore},
+		{c.Upgrade != nil, c.Upgrade},
 	} {
 		if candidate.isSet {
 			return candidate.operation
@@ -101,7 +103,7 @@ func (c *Command) getOperation() operation {
 
 // IsSupported reports whether this release understands the command. A replica must stop rather than skip one.
 func (c *Command) IsSupported() bool {
-	return c.FormatVersion == FormatVersion && c.getOperation() != nil
+	return c.FormatVersion >= BaseFormatVersion && c.FormatVersion <= FormatVersion && c.getOperation() != nil
 }
 
 func (s *State) decideCommand(command *Command) decision {

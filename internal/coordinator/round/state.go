@@ -12,11 +12,9 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// FormatVersion is the format version of snapshots and commands.
-const FormatVersion = 1
-
 // State is the whole replicated state. Callers read its fields, and change them only through Apply.
 type State struct {
+	// FormatVersion is BaseFormatVersion until Upgrade is applied.
 	FormatVersion int       `json:"format_version"`
 	Members       []*Member `json:"members"` // a member's id is its index plus 1
 	Runs          []*Run    `json:"runs"`
@@ -31,7 +29,7 @@ type State struct {
 // NewState returns the state of a new cluster.
 func NewState() *State {
 	return &State{
-		FormatVersion: FormatVersion,
+		FormatVersion: BaseFormatVersion,
 		Audit:         AuditLog{RefusalCounts: map[protocol.Code]uint64{}, UnloggedCounts: map[protocol.Code]uint64{}},
 		membersByKey:  map[string]*Member{},
 		membersByName: map[string]*Member{},
@@ -45,8 +43,8 @@ func ParseState(content []byte) (*State, error) {
 	if err := json.Unmarshal(content, state); err != nil {
 		return nil, fmt.Errorf("decode round state: %w", err)
 	}
-	if state.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("round state has format version %d, expected %d", state.FormatVersion, FormatVersion)
+	if state.FormatVersion < BaseFormatVersion || state.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("round state has format version %d, expected %d to %d", state.FormatVersion, BaseFormatVersion, FormatVersion)
 	}
 	for _, member := range state.Members {
 		state.membersByName[member.Name] = member
@@ -111,6 +109,9 @@ func (c *Restore) decide(s *State, _ *Command) (decision, error) {
 		return decision{}, protocol.Refuse(protocol.CodeMalformed, "backup: %v", err)
 	}
 	return decide(func(log auditor) {
+		if s.IsUpgraded() {
+			restored.upgradeFormat()
+		}
 		*s = *restored
 		for _, run := range s.Runs {
 			run.Ending, run.Round = protocol.RunRestored, nil

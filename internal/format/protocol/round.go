@@ -18,6 +18,14 @@ type Descriptor struct {
 	DeadlineSeconds float64 `json:"deadline_seconds"`
 	TrainingSeconds float64 `json:"training_seconds"`
 	LocalSteps      int     `json:"local_steps"`
+	Overlap         bool    `json:"overlap,omitzero"`
+
+	// The round saves no update until MinimumUpdates updates have at least MinimumEntries entries each.
+	// Both are absent if the round saves any single update.
+	MinimumUpdates int `json:"minimum_updates,omitzero"`
+	MinimumEntries int `json:"minimum_entries,omitzero"`
+	// Privacy is absent unless the run requires it.
+	Privacy Privacy `json:"privacy,omitzero"`
 }
 
 func (Descriptor) getSigningContext() string { return "sparsemerge descriptor\n" }
@@ -50,6 +58,10 @@ type View struct {
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`
+	// ProtocolLevel is the level that the run needs. Rounds and Privacy are its settings; Privacy is absent unless required.
+	ProtocolLevel int     `json:"protocol_level,omitzero"`
+	Rounds        int     `json:"rounds,omitzero"`
+	Privacy       Privacy `json:"privacy,omitzero"`
 	// Version is the newest published version, and Manifest the digest of its signed manifest.
 	Version  uint32        `json:"version"`
 	Manifest digest.Digest `json:"manifest,omitzero"`
@@ -58,6 +70,9 @@ type View struct {
 	Descriptor       *Signed[Descriptor] `json:"descriptor,omitempty"`
 	RoundOpen        bool                `json:"round_open"`
 	RemainingSeconds float64             `json:"remaining_seconds"`
+	// TargetSeconds is the time until every member's upload should be complete. It is absent once that time has
+	// passed, and in a run with local_steps.
+	TargetSeconds float64 `json:"target_seconds,omitzero"`
 
 	Member MemberView `json:"member,omitzero"` // zero for the operator
 }
@@ -73,6 +88,29 @@ type MemberView struct {
 	// HoldSeconds advises how long to delay the upload so that members who missed the last round go first.
 	// It becomes 0, with a new Tag, as soon as those members are saved.
 	HoldSeconds float64 `json:"hold_seconds"`
+	// ContractCount is the count that the operator declared for the member. Weight is at most this.
+	ContractCount uint32 `json:"contract_count,omitzero"`
+	// Withdrawn is true once the member has withdrawn from the run.
+	Withdrawn bool `json:"withdrawn,omitzero"`
+}
+
+// Readiness is the value of ParameterReadiness. A member that reports it keeps a view request open at all times.
+type Readiness string
+
+// ParameterReadiness is the optional query parameter of RouteView by which a member reports its Readiness.
+const ParameterReadiness = "readiness"
+
+// Readiness values.
+const (
+	ReadinessUnreported Readiness = ""          // treated as ready
+	ReadinessIdle       Readiness = "idle"      // no trainer is attached; nothing waits for the member
+	ReadinessPreparing  Readiness = "preparing" // loading the base model or a checkpoint; only the opening of round 1 waits
+	ReadinessReady      Readiness = "ready"     // a round reserves a slot for the member if it missed the last one
+)
+
+// Withdrawal removes the requesting member from the roster of every later round of a run.
+type Withdrawal struct {
+	Reason string `json:"reason"`
 }
 
 // Evaluation is a member's loss on its own held-out data.

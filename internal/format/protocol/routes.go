@@ -14,11 +14,12 @@ type Route string
 // Routes for members. Operators may also use the GET routes.
 const (
 	RouteEnrol         Route = "POST /v1/enrolments"                              // EnrolmentRequest -> Enrolment
-	RouteView          Route = "GET /v1/view"                                     // ?tag= waits for a change -> View
+	RouteView          Route = "GET /v1/view"                                     // ?tag= waits for a change; ?readiness= -> View
 	RouteRotateKey     Route = "POST /v1/key"                                     // KeyRotation
 	RouteSubmitUpdate  Route = "POST /v1/runs/{run}/updates"                      // signed update -> Signed[Receipt]
 	RouteEvaluation    Route = "POST /v1/runs/{run}/evaluations"                  // Evaluation
 	RouteStateLoss     Route = "POST /v1/runs/{run}/state-losses"                 // StateLoss
+	RouteWithdraw      Route = "POST /v1/runs/{run}/withdrawals"                  // Withdrawal
 	RouteSpecification Route = "GET /v1/runs/{run}/specification"                 // Specification
 	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]
 	RoutePlan          Route = "GET /v1/runs/{run}/versions/{version}/plan"       // ?from= -> DownloadPlan
@@ -34,6 +35,7 @@ const (
 	RoutePutBlob          Route = "PUT /v1/operator/blobs/{digest}"        // stages a blob on one replica
 	RouteCreateRun        Route = "POST /v1/operator/runs"                 // RunRequest; same replica as its blobs
 	RouteControlRun       Route = "POST /v1/operator/runs/{run}/control"   // RunControl
+	RouteUpdateRun        Route = "POST /v1/operator/runs/{run}/settings"  // RunUpdate
 	RouteInvite           Route = "POST /v1/operator/invitations"          // []InvitationRequest; all or none
 	RouteChangeMember     Route = "POST /v1/operator/member-changes"       // MemberChange
 	RouteBackup           Route = "GET /v1/operator/backup"                // Backup
@@ -52,6 +54,8 @@ const (
 	// HeaderHeartbeat asks for a "102 Processing" response every HeartbeatInterval until the final response, so
 	// that the client can tell a slow request from a paused or unreachable replica.
 	HeaderHeartbeat = "Sparsemerge-Heartbeat"
+	// HeaderProtocol states the client's protocol level.
+	HeaderProtocol = "Sparsemerge-Protocol"
 )
 
 // HeartbeatInterval is the period of the responses that HeaderHeartbeat requests.

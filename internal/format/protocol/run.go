@@ -44,7 +44,7 @@ type RunState string
 // Run states.
 const (
 	RunNone     RunState = "none"     // no run exists
-	RunWaiting  RunState = "waiting"  // fewer than RunSettings.MinimumMembers are active
+	RunWaiting  RunState = "waiting"  // too few members are active, or they are preparing for round 1
 	RunRunning  RunState = "running"  // rounds open one after another
 	RunPaused   RunState = "paused"   // the open round completes; no further round opens
 	RunStopping RunState = "stopping" // the last round is closed and awaits publication
@@ -103,12 +103,19 @@ type RunSettings struct {
 	MinimumMembers  int     `json:"minimum_members"  toml:"minimum_members"`
 	DeadlineSeconds float64 `json:"deadline_seconds" toml:"deadline_seconds"`
 	TrainingSeconds float64 `json:"training_seconds" toml:"training_seconds"`
+	// MinimumUpdates is the fewest updates, not counting nearly empty ones, that a round saves. With 1 a version can be
+	// one member's update, and with 2 each of two members can subtract its own to get the other's.
+	MinimumUpdates int `json:"minimum_updates,omitzero" toml:"minimum_updates"`
 	// LocalSteps ends local training before TrainingSeconds; 0 means no step limit.
 	LocalSteps int `json:"local_steps" toml:"local_steps"`
-	// SlowestLinkMbit is the slowest link, in Mbit/s, for which a round waits when its member missed the last one.
+	// Overlap lets members continue to train during their upload and download, and add those steps to the next round.
+	Overlap bool `json:"overlap,omitzero" toml:"overlap"`
+	// SlowestLinkMbit is the slowest link, in Mbit/s, on which a member still trains for TrainingSeconds in each round.
 	SlowestLinkMbit float64 `json:"slowest_link_mbit" toml:"slowest_link_mbit"`
 	// WeightCap caps the contract count that becomes a member's weight.
 	WeightCap uint32 `json:"weight_cap" toml:"weight_cap"`
+	// WeightCapRatio caps a member's weight at this multiple of the roster's median weight; 0 disables the cap.
+	WeightCapRatio float64 `json:"weight_cap_ratio,omitzero" toml:"weight_cap_ratio"`
 
 	CheckpointInterval uint32 `json:"checkpoint_interval" toml:"checkpoint_interval"`
 	VersionRetention   uint32 `json:"version_retention"   toml:"version_retention"` // in rounds
@@ -117,6 +124,7 @@ type RunSettings struct {
 	// Screening suspends members whose updates persistently oppose or ignore the others'.
 	Screening bool            `json:"screening" toml:"screening"`
 	Learning  recipe.Settings `json:"learning"  toml:"learning"`
+	Privacy   Privacy         `json:"privacy,omitzero" toml:"privacy"`
 }
 
 // GetDefaultRunSettings returns the settings of a run that the operator does not adjust.
@@ -124,10 +132,18 @@ func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
 		Rounds: 60, QuorumPercent: 60, MinimumMembers: 1, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
 		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: recipe.GetDefaultSettings(),
+		MinimumUpdates: 1, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}
 }
 
-const maximumDeadlineSeconds = 30 * 24 * 3600
+const (
+	maximumDeadlineSeconds = 30 * 24 * 3600
+	maximumWeightCapRatio  = 1e6
+)
+
+// SmallConsortiumAdvice tells an operator how to run with fewer than three members, and what that reveals.
+const SmallConsortiumAdvice = "a consortium of N < 3 members needs `--set minimum_members=N --set minimum_updates=N`, " +
+	"and each member can then compute the other's update from a version"
 
 // Validate names the first setting that is out of range.
 func (s RunSettings) Validate() error {
@@ -138,6 +154,7 @@ func (s RunSettings) Validate() error {
 		{"rounds", float64(s.Rounds), 1, 1e6},
 		{"quorum_percent", float64(s.QuorumPercent), 1, 100},
 		{"minimum_members", float64(s.MinimumMembers), 1, MaximumMemberCount},
+		{"minimum_updates", float64(s.MinimumUpdates), 1, MaximumMemberCount},
 		{"deadline_seconds", s.DeadlineSeconds, 0.1, maximumDeadlineSeconds},
 		{"training_seconds", s.TrainingSeconds, 0, s.DeadlineSeconds},
 		{"local_steps", float64(s.LocalSteps), 0, 1e9},
@@ -151,10 +168,16 @@ func (s RunSettings) Validate() error {
 			return Refuse(CodeMalformed, "%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
 		}
 	}
+	if s.MinimumMembers < s.MinimumUpdates {
+		return Refuse(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
+	}
+	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= 1 && s.WeightCapRatio <= maximumWeightCapRatio) {
+		return Refuse(CodeMalformed, "weight_cap_ratio is %g, expected 1 to %g, or 0 for no cap", s.WeightCapRatio, maximumWeightCapRatio)
+	}
 	if err := s.Learning.Validate(); err != nil {
 		return Refuse(CodeMalformed, "learning settings: %v", err)
 	}
-	return nil
+	return s.Privacy.Validate()
 }
 
 // RunRequest creates a run from two staged blobs: the encoded Specification and the checkpoint of version 0.
@@ -191,3 +214,16 @@ const (
 type RunControl struct {
 	Action RunAction `json:"action"`
 }
+
+// RunUpdate is the body of RouteUpdateRun. Settings take effect with the next round that opens.
+type RunUpdate struct {
+	// Previous are the settings that the operator read. The update is refused if they have changed since.
+	Previous RunSettings `json:"previous"`
+	Settings RunSettings `json:"settings"`
+}
+
+// Audit events of run updates and withdrawals.
+const (
+	EventRunUpdated = "run_updated"
+	EventWithdrawn  = "member_withdrawn"
+)

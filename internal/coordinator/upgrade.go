@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+// upgradeState raises the state to round.FormatVersion, or refuses with CodeConflict while a replica may be of an
+// earlier release.
+func (c *coordinator) upgradeState(ctx context.Context) error {
+	var isUpgraded, isEmpty bool
+	readState := func(state *round.State) { isUpgraded, isEmpty = state.IsUpgraded(), state.Audit.LastSequence == 0 }
+	if c.machine.read(readState); isUpgraded {
+		return nil
+	}
+	if err := c.waitForBarrier(ctx); err != nil {
+		return err
+	}
+	if c.machine.read(readState); isUpgraded {
+		return nil
+	}
+	for _, peer := range c.queryPeers(ctx) {
+		// A cluster without data does not wait for a replica that is down.
+		if errors.Is(peer.err, errEarlierRelease) || (peer.err != nil && !isEmpty) {
+			return protocol.Refuse(protocol.CodeConflict, "this request needs every coordinator to run the new release; "+
+				"upgrade, start or replace coordinator %d: %v", peer.id, peer.err)
+		}
+	}
+	if _, err := c.replicate(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}}, nil); err != nil {
+		return err
+	}
+	return c.waitForBarrier(ctx)
+}
+
+// upgradeWhenPossible is the leader's task that completes a rolling upgrade.
+func (c *coordinator) upgradeWhenPossible(ctx context.Context) error {
+	if err := c.upgradeState(ctx); protocol.GetCode(err) != protocol.CodeConflict {
+		return err
+	}
+	return nil
+}
