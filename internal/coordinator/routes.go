@@ -49,6 +49,7 @@ func (c *coordinator) newHandler() http.Handler {
 
 	handle(protocol.RouteView, reader, c.handleView)
 	handle(protocol.RouteSpecification, reader, c.handleSpecification)
+	handle(protocol.RouteCoordinateMap, reader, c.handleCoordinateMap)
 	handle(protocol.RouteManifest, reader, c.handleManifest)
 	handle(protocol.RoutePlan, reader, c.handlePlan)
 	handle(protocol.RouteDelta, reader, c.handleDelta)

@@ -32,6 +32,14 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if specification.HasCoordinateMap() {
+		coordinateMap, release, err := c.pinCoordinateMap(ctx, specification.CoordinateMap)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		blobs = append(blobs, coordinateMap)
+	}
 	partitioning, err := c.getPartitioning(specification.ParameterCount)
 	if err != nil {
 		return nil, protocol.Refuse(protocol.CodeMalformed, "specification: %v", err)
@@ -53,7 +61,7 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	}
 	create := &round.CreateRun{
 		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
-		Manifest: signed.Digest, Recipe: recipe.NewState(values, tensorNames),
+		Manifest: signed.Digest, CoordinateMap: specification.CoordinateMap.Digest, Recipe: recipe.NewState(values, tensorNames),
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)

@@ -25,7 +25,7 @@ func newRetained(initial protocol.BlobReference) Retained {
 }
 
 func (r *Run) listBlobs() []digest.Digest {
-	blobs := append(slices.Clone(r.Manifests), r.Specification)
+	blobs := append(slices.Clone(r.Manifests), r.Specification, r.CoordinateMap)
 	for _, references := range []map[uint32]protocol.BlobReference{r.Retained.Checkpoints, r.Retained.Deltas} {
 		for _, reference := range references {
 			blobs = append(blobs, reference.Digest)

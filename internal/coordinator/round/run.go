@@ -15,6 +15,8 @@ type Run struct {
 	Settings       protocol.RunSettings `json:"settings"`
 	ParameterCount int                  `json:"parameter_count"`
 	Specification  digest.Digest        `json:"specification"`
+	// CoordinateMap is the blob that the specification names, or zero.
+	CoordinateMap digest.Digest `json:"coordinate_map,omitzero"`
 
 	Paused bool `json:"paused,omitempty"`
 	// Ending is empty, RunStopping, RunFinished or RunRestored.
@@ -91,6 +93,7 @@ type CreateRun struct {
 	CheckpointSize int64               `json:"checkpoint_size"`
 	Manifest       digest.Digest       `json:"manifest"`
 	Recipe         recipe.State        `json:"recipe"`
+	CoordinateMap  digest.Digest       `json:"coordinate_map,omitzero"`
 }
 
 func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
@@ -107,7 +110,7 @@ func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
 		}
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
-			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
+			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, CoordinateMap: c.CoordinateMap, Recipe: c.Recipe,
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
 			Participants: map[uint32]Participant{},

@@ -33,7 +33,7 @@ func ListLevelFeatures(settings RunSettings, specification Specification) (featu
 			return nil, Refuse(CodeMalformed, "decode the objective in sparsemerge.json: %v", err)
 		}
 	}
-	if specification.CoordinateMap != (BlobReference{}) {
+	if specification.HasCoordinateMap() {
 		features = append(features, "a coordinate map")
 	}
 	if settings.Privacy.IsRequired() {

@@ -21,6 +21,7 @@ const (
 	RouteStateLoss     Route = "POST /v1/runs/{run}/state-losses"                 // StateLoss
 	RouteWithdraw      Route = "POST /v1/runs/{run}/withdrawals"                  // Withdrawal
 	RouteSpecification Route = "GET /v1/runs/{run}/specification"                 // Specification
+	RouteCoordinateMap Route = "GET /v1/runs/{run}/coordinate-map"                // bytes; supports Range
 	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]
 	RoutePlan          Route = "GET /v1/runs/{run}/versions/{version}/plan"       // ?from= -> DownloadPlan
 	RouteDelta         Route = "GET /v1/runs/{run}/versions/{version}/delta"      // bytes; supports Range

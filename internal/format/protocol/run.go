@@ -3,7 +3,6 @@ package protocol
 import (
 	"crypto/rand"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 
 	"sparsemerge/internal/format/digest"
@@ -51,49 +50,6 @@ const (
 	RunFinished RunState = "finished"
 	RunRestored RunState = "restored" // read from a backup; only the operator can see and export it
 )
-
-// Tensor describes one tensor of the adapter.
-type Tensor struct {
-	Name  string `json:"name"`
-	Shape []int  `json:"shape"`
-	DType string `json:"dtype"` // safetensors name: F32, F16 or BF16
-}
-
-// SpecificationFormatVersion is the format version of stored specifications.
-const SpecificationFormatVersion = 1
-
-// Specification describes what a run trains. Coordinators interpret only ParameterCount and the shapes.
-type Specification struct {
-	FormatVersion  int      `json:"format_version"`
-	ParameterCount int      `json:"parameter_count"`
-	Tensors        []Tensor `json:"tensors"` // in flat order
-	// AdapterConfig is the PEFT adapter_config.json.
-	AdapterConfig json.RawMessage `json:"adapter_config,omitempty"`
-	// Trainer is the adapter directory's sparsemerge.json: base model and tokenizer fingerprints, and trainer settings.
-	Trainer json.RawMessage `json:"trainer,omitempty"`
-}
-
-// Validate refuses another format version, and shapes that do not add up to ParameterCount.
-func (s Specification) Validate() error {
-	if s.FormatVersion != SpecificationFormatVersion {
-		return Refuse(CodeMalformed, "specification has format version %d, expected %d", s.FormatVersion, SpecificationFormatVersion)
-	}
-	var total float64 // Unlike an int, it cannot wrap around.
-	for _, tensor := range s.Tensors {
-		size := 1.0
-		for _, length := range tensor.Shape {
-			if length < 0 {
-				return Refuse(CodeMalformed, "tensor %q has the negative shape %v", tensor.Name, tensor.Shape)
-			}
-			size *= float64(length)
-		}
-		total += size
-	}
-	if total != float64(s.ParameterCount) {
-		return Refuse(CodeMalformed, "the tensors have %.0f values, but parameter_count is %d", total, s.ParameterCount)
-	}
-	return nil
-}
 
 // RunSettings are the operator's settings of a run.
 type RunSettings struct {

@@ -1,0 +1,63 @@
+package protocol
+
+import "encoding/json"
+
+// Tensor describes one tensor of the adapter.
+type Tensor struct {
+	Name  string `json:"name"`
+	Shape []int  `json:"shape"`
+	DType string `json:"dtype"` // safetensors name: F32, F16 or BF16
+}
+
+// Format versions of stored specifications.
+const (
+	SpecificationFormatVersion = 1
+	// MappedSpecificationFormatVersion is the version of exactly those specifications that have a coordinate map.
+	MappedSpecificationFormatVersion = 2
+)
+
+// MappedTensorSuffix ends the name of each tensor that the coordinate map covers, so that a client that ignores the
+// map cannot load the tensor as plain LoRA. The flat order is that of the names without the suffix.
+const MappedTensorSuffix = ".mapped"
+
+// Specification describes what a run trains. Coordinators interpret only ParameterCount and the shapes.
+type Specification struct {
+	FormatVersion  int      `json:"format_version"`
+	ParameterCount int      `json:"parameter_count"`
+	Tensors        []Tensor `json:"tensors"` // in flat order
+	// AdapterConfig is the PEFT adapter_config.json.
+	AdapterConfig json.RawMessage `json:"adapter_config,omitempty"`
+	// Trainer is the adapter directory's sparsemerge.json: base model and tokenizer fingerprints, and trainer settings.
+	Trainer json.RawMessage `json:"trainer,omitempty"`
+	// CoordinateMap is the safetensors file with the linear map from the run's vector to the PEFT adapter.
+	CoordinateMap BlobReference `json:"coordinate_map,omitzero"`
+}
+
+// HasCoordinateMap reports whether the run's vector differs from the PEFT adapter's values.
+func (s Specification) HasCoordinateMap() bool { return !s.CoordinateMap.Digest.IsZero() }
+
+// Validate refuses another format version, and shapes that do not add up to ParameterCount.
+func (s Specification) Validate() error {
+	expectedVersion := SpecificationFormatVersion
+	if s.HasCoordinateMap() {
+		expectedVersion = MappedSpecificationFormatVersion
+	}
+	if s.FormatVersion != expectedVersion {
+		return Refuse(CodeMalformed, "specification has format version %d, expected %d", s.FormatVersion, expectedVersion)
+	}
+	var total float64 // Unlike an int, it cannot wrap around.
+	for _, tensor := range s.Tensors {
+		size := 1.0
+		for _, length := range tensor.Shape {
+			if length < 0 {
+				return Refuse(CodeMalformed, "tensor %q has the negative shape %v", tensor.Name, tensor.Shape)
+			}
+			size *= float64(length)
+		}
+		total += size
+	}
+	if total != float64(s.ParameterCount) {
+		return Refuse(CodeMalformed, "the tensors have %.0f values, but parameter_count is %d", total, s.ParameterCount)
+	}
+	return nil
+}
