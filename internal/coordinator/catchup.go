@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+)
+
+func parseQueryInteger(request *http.Request, name string, minimum, maximum int) (int, error) {
+	text := request.URL.Query().Get(name)
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minimum || value > maximum {
+		return 0, protocol.Refuse(protocol.CodeMalformed, "%s is %.40q, expected an integer from %d to %d", name, text, minimum, maximum)
+	}
+	return value, nil
+}
+
+// handleWeights streams the newest version from the weights cache, so a response holds the memory of one segment.
+func (c *coordinator) handleWeights(exchange *exchange) (any, error) {
+	var id protocol.RunID
+	var start, parameterCount int
+	if err := c.readRequestedVersion(exchange, func(run *round.Run, _ uint32) (err error) {
+		id, parameterCount = run.ID, run.ParameterCount
+		start, err = parseQueryInteger(exchange.request, "start", 0, parameterCount-1)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	ctx := exchange.request.Context()
+	firstVersion, values, err := c.copySegment(ctx, id, start)
+	if err != nil {
+		return nil, err
+	}
+	exchange.response.Header().Set("Content-Type", "application/octet-stream")
+	err = binary.Write(exchange.response, binary.LittleEndian, firstVersion)
+	for version := firstVersion; err == nil && version == firstVersion; version, values, err = c.copySegment(ctx, id, start) {
+		segment, writeError := weights.EncodeSegment(values)
+		if start += len(values); writeError == nil {
+			_, writeError = exchange.response.Write(segment)
+		}
+		if writeError != nil || start == parameterCount {
+			break
+		}
+	}
+	return nil, nil //nolint:nilnil // The client continues a response that ends early, and its next request gets the error.
+}
+
+// copySegment returns the newest published version's number and its segment at start.
+func (c *coordinator) copySegment(ctx context.Context, id protocol.RunID, start int) (uint32, []float32, error) {
+	for {
+		progress := c.machine.watchProgress()
+		if version, values, err := c.copyPublishedSegment(ctx, id, start); values != nil || err != nil {
+			return version, values, err
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return 0, nil, ctx.Err()
+		}
+	}
+}
+
+// copyPublishedSegment returns no values while the cache holds a version that is not published yet.
+func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunID, start int) (version uint32, values []float32, err error) {
+	c.weights.mutex.Lock()
+	defer c.weights.mutex.Unlock()
+	parameterCount := 0
+	c.machine.read(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && run.ID == id {
+			version, parameterCount = run.GetVersion(), run.ParameterCount
+		}
+	})
+	if parameterCount == 0 {
+		return 0, nil, protocol.Refuse(protocol.CodeGone, "run %s is not the newest run; request a download plan", id)
+	}
+	if cached := c.weights.model; cached != nil && cached.Run == id && cached.Valid && cached.Version > version {
+		return 0, nil, nil
+	}
+	// A client that disconnects must not interrupt a delta, which would invalidate the cache.
+	synchronizeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), viewTimeout)
+	defer cancel()
+	if err := c.synchronizeWeights(synchronizeContext, id, parameterCount, version); err != nil {
+		return 0, nil, err
+	}
+	return version, slices.Clone(c.weights.model.Values[start:min(start+weights.SegmentLength, parameterCount)]), nil
+}
+
+func (c *coordinator) handleDeltaPrefix(exchange *exchange) (any, error) {
+	var name digest.Digest
+	var length int
+	if err := c.readRequestedVersion(exchange, func(run *round.Run, version uint32) (err error) {
+		if name = run.Retained.Deltas[version].Digest; name.IsZero() {
+			return protocol.Refuse(protocol.CodeGone, "version %d has no retained delta", version)
+		}
+		length, err = parseQueryInteger(exchange.request, "length", 1, run.ParameterCount)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	file, err := c.node.OpenBlob(exchange.request.Context(), name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	prefix, err := codec.CutDelta(file, length)
+	if err != nil {
+		return nil, err
+	}
+	exchange.response.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = io.Copy(exchange.response, prefix) // The client detects a truncated delta.
+	return nil, nil                           //nolint:nilnil // The response is written.
+}
