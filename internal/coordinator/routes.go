@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/coordinator/dashboard"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
@@ -54,6 +53,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RoutePlan, reader, c.handlePlan)
 	handle(protocol.RouteDelta, reader, c.handleDelta)
 	handle(protocol.RouteCheckpoint, reader, c.handleCheckpoint)
+	handle(protocol.RouteWeights, reader, c.handleWeights)
+	handle(protocol.RouteDeltaPrefix, reader, c.handleDeltaPrefix)
 
 	handle(protocol.RouteAudit, operator, c.handleAudit)
 	handle(protocol.RouteGetBlob, operator, c.handleGetBlob)
@@ -75,7 +76,6 @@ func (c *coordinator) newHandler() http.Handler {
 		func(*exchange) (any, error) { return c.getPeerState(), nil })
 
 	handle(monitoring.Route, probe, c.newMetricsHandler())
-	handle("GET "+dashboard.Path, access{roles: operator.roles, skipsBarrier: true}, c.newDashboardHandler())
 
 	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.NewHandler()))
 	mux.Handle("/v1/aggregation/", c.restrictToRole(identity.RoleAggregator, c.pool.NewHandler()))
