@@ -21,7 +21,7 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(
 		newClusterInitCommand(), newClusterUpCommand(), newClusterWaitCommand(), newClusterRestartCommand(), newClusterRenewCommand(),
 		newAddAggregatorCommand(), newRemoveAggregatorCommand(), newReplaceCoordinatorCommand(), newOverrideRecoveryCommand(),
-		newBackupCommand(), newRestoreCommand(),
+		newClusterRevokeCommand(), newClusterRevocationsCommand(), newBackupCommand(), newRestoreCommand(),
 	)
 	return command
 }
@@ -142,7 +142,7 @@ func reportExit(ctx context.Context, node *localcluster.Node) {
 	<-node.GetExitChannel()
 	if ctx.Err() == nil {
 		slog.Warn("node exited", "node", node.Name, "state", node.GetExitState().String(), "log", node.LogPath,
-			"restart_command", fmt.Sprintf("sparsemerge %s --directory %s", node.Role, node.Directory))
+			"restart_command", node.FormatRestartCommand())
 	}
 }
 

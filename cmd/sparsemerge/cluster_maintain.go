@@ -107,30 +107,30 @@ func newAddAggregatorCommand() *cobra.Command {
 
 func newRemoveAggregatorCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "remove-aggregator ID", Short: "Remove an aggregator from cluster.toml", Args: cobra.ExactArgs(1),
-		Long: "Remove an aggregator from cluster.toml. It holds no data, so it may be stopped at any time.",
+		Use: "remove-aggregator ID", Short: "Revoke an aggregator's certificates and remove it from cluster.toml", Args: cobra.ExactArgs(1),
+		Long: "Revoke an aggregator's certificates, which needs a quorum, and remove it from cluster.toml.\n" +
+			"It receives no further update, even if it keeps running. It holds no data, so it may be stopped at any time.",
 	}
-	directory := addClusterFlag(command)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
 		id, err := parseNodeID(arguments[0])
 		if err != nil {
 			return err
 		}
-		node, err := provision.RemoveAggregator(*directory, id)
+		node, err := cluster.RemoveAggregator(ctx, id)
 		if err != nil {
 			return err
 		}
-		return printMessage(command, node, "Removed %s. Stop it, and delete its directory here and at %s.", node.Name, node.Address)
-	}
+		return printMessage(command, node, "Removed %s and revoked its certificates. Stop it, and delete its directory here and at %s.", node.Name, node.Address)
+	})
 	return command
 }
 
 func newReplaceCoordinatorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace-coordinator ID --address HOST:PORT",
-		Short: "Replace a coordinator for good",
+		Short: "Replace a coordinator permanently",
 		Long: "Replace coordinator ID with a new one, which has a new id and an empty disk. The other coordinators must have\n" +
-			"a quorum. The new one becomes a voter, and the old one is removed, once the new one has caught up.",
+			"a quorum. The new one becomes a voter, and the old one is removed and its certificates revoked, once the new one\nhas caught up.",
 		Args: cobra.ExactArgs(1),
 	}
 	server := addServerFlags(command)
@@ -152,7 +152,8 @@ func newOverrideRecoveryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "override-recovery ID",
 		Short: "Let a recovering coordinator stop waiting for lost peers",
-		Long: "After a reboot, a coordinator cannot tell its disk from an old copy, so it waits for every other coordinator.\n" +
+		Long: "After a reboot, a coordinator cannot tell its disk from an old copy, so it waits for the answers of a\n" +
+			"majority that does not include itself: both peers of three coordinators, or three of five.\n" +
 			"This command states that its disk is current, and lets it continue without the peers that do not answer.\n\n" +
 			"If the disk is in fact old or empty, acknowledged updates can be lost and versions can go back.",
 		Args: cobra.ExactArgs(1),

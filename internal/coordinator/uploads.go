@@ -2,16 +2,31 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"sparsemerge/internal/platform/durable"
 )
 
-// uploadLimit bounds the uploads that one replica holds in memory.
-const uploadLimit = 512
+const (
+	// receiveBufferBytes bounds the memory of the uploads that are still arriving. Further ones arrive in temporary files,
+	// so no upload ever waits for another member's connection.
+	receiveBufferBytes = 128 << 20
+	spoolChunkSize     = 32 << 10
+	// completeUploadLimit bounds the uploads that have arrived and have no reply yet.
+	completeUploadLimit = 512
+	// heldUploadLimit bounds those of them that wait for other members, and leaves the rest to the awaited uploads.
+	heldUploadLimit = 384
+)
 
-// uploadSlots admits one upload per member, and uploadLimit in total.
+// uploadSlots admits one upload per member, and bounds the memory of all uploads.
 type uploadSlots struct {
-	capacity chan struct{}
+	receiveBuffer, completeUploads, heldUploads *semaphore.Weighted
+
 	mutex    sync.Mutex
 	byMember map[uint32]*uploadSlot
 }
@@ -19,63 +34,124 @@ type uploadSlots struct {
 type uploadSlot struct {
 	slots  *uploadSlots
 	member uint32
-	// reading is the response whose request body is still arriving, or nil.
-	reading  *response
-	released chan struct{}
+	// interruptRead is nil once the request body has arrived. It is guarded by slots.mutex.
+	interruptRead      func()
+	isComplete, isHeld bool
+	released           chan struct{}
 }
 
 func newUploadSlots() *uploadSlots {
-	return &uploadSlots{capacity: make(chan struct{}, uploadLimit), byMember: map[uint32]*uploadSlot{}}
+	return &uploadSlots{
+		receiveBuffer: semaphore.NewWeighted(receiveBufferBytes),
+		completeUploads: semaphore.NewWeighted(completeUploadLimit), heldUploads: semaphore.NewWeighted(heldUploadLimit),
+		byMember: map[uint32]*uploadSlot{},
+	}
 }
 
-// acquire waits for the member's slot. It interrupts an earlier upload that is still arriving, because a member
-// retries when its connection has died, which the replica may not notice for a long time.
-func (u *uploadSlots) acquire(ctx context.Context, member uint32, reading *response) (*uploadSlot, error) {
-	slot := &uploadSlot{slots: u, member: member, reading: reading, released: make(chan struct{})}
-	for earlier := u.claim(slot); earlier != nil; earlier = u.claim(slot) {
+// acquireSlot waits for the member's slot. It interrupts an earlier upload that is still arriving, because a member
+// retries when its connection has failed, which the replica may not notice for a long time.
+func (u *uploadSlots) acquireSlot(ctx context.Context, member uint32, interruptRead func()) (*uploadSlot, error) {
+	slot := &uploadSlot{slots: u, member: member, interruptRead: interruptRead, released: make(chan struct{})}
+	for earlier := u.registerSlot(slot); earlier != nil; earlier = u.registerSlot(slot) {
 		select {
 		case <-earlier.released:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	select {
-	case u.capacity <- struct{}{}:
-		return slot, nil
-	case <-ctx.Done():
-		slot.releaseMember()
-		return nil, ctx.Err()
-	}
+	return slot, nil
 }
 
-// claim registers slot, or interrupts and returns the member's earlier slot.
-func (u *uploadSlots) claim(slot *uploadSlot) *uploadSlot {
+// registerSlot returns nil on success. Otherwise it interrupts and returns the member's earlier slot.
+func (u *uploadSlots) registerSlot(slot *uploadSlot) *uploadSlot {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	earlier := u.byMember[slot.member]
 	if earlier == nil {
 		u.byMember[slot.member] = slot
-	} else if earlier.reading != nil {
-		earlier.reading.setReadDeadline(time.Now())
+	} else if earlier.interruptRead != nil {
+		earlier.interruptRead()
 	}
 	return earlier
 }
 
-// finishReading protects an upload that has arrived completely from interruption.
-func (s *uploadSlot) finishReading() {
+// receiveContent returns header followed by the payloadSize bytes that readFull delivers.
+func (s *uploadSlot) receiveContent(ctx context.Context, spoolDirectory string, header []byte, payloadSize int64, readFull func([]byte) error) ([]byte, error) {
+	readContent := func(readPayload func([]byte) error) ([]byte, error) {
+		content := make([]byte, int64(len(header))+payloadSize)
+		return content, readPayload(content[copy(content, header):])
+	}
+	if s.slots.receiveBuffer.TryAcquire(payloadSize) {
+		defer s.slots.receiveBuffer.Release(payloadSize)
+		content, err := readContent(readFull)
+		if err != nil {
+			return nil, err
+		}
+		return content, s.markComplete(ctx)
+	}
+	file, err := durable.CreateTemporary(spoolDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("buffer the upload: %w", err)
+	}
+	defer file.Discard()
+	if err := spoolPayload(file, payloadSize, readFull); err != nil {
+		return nil, err
+	}
+	if err := s.markComplete(ctx); err != nil {
+		return nil, err
+	}
+	return readContent(func(payload []byte) error {
+		_, err := file.ReadAt(payload, 0)
+		return err
+	})
+}
+
+func spoolPayload(file io.Writer, size int64, readFull func([]byte) error) error {
+	for buffer := make([]byte, spoolChunkSize); size > 0; size -= spoolChunkSize {
+		chunk := buffer[:min(size, spoolChunkSize)]
+		if err := readFull(chunk); err != nil {
+			return err
+		}
+		if _, err := file.Write(chunk); err != nil {
+			return fmt.Errorf("buffer the upload: %w", err)
+		}
+	}
+	return nil
+}
+
+// markComplete protects an upload that has arrived from interruption, and waits until it may be processed.
+func (s *uploadSlot) markComplete(ctx context.Context) error {
 	s.slots.mutex.Lock()
-	defer s.slots.mutex.Unlock()
-	s.reading = nil
+	s.interruptRead = nil
+	s.slots.mutex.Unlock()
+	err := s.slots.completeUploads.Acquire(ctx, 1)
+	s.isComplete = err == nil
+	return err
 }
 
-func (s *uploadSlot) release() {
-	<-s.slots.capacity
-	s.releaseMember()
+// tryHold reports whether the upload may stay in memory while it waits for other members.
+func (s *uploadSlot) tryHold() bool {
+	s.isHeld = s.isHeld || s.slots.heldUploads.TryAcquire(1)
+	return s.isHeld
 }
 
-func (s *uploadSlot) releaseMember() {
+func (s *uploadSlot) releaseSlot() {
+	if s.isHeld {
+		s.slots.heldUploads.Release(1)
+	}
+	if s.isComplete {
+		s.slots.completeUploads.Release(1)
+	}
 	s.slots.mutex.Lock()
 	defer s.slots.mutex.Unlock()
 	delete(s.slots.byMember, s.member)
 	close(s.released)
 }
+
+func (u *uploadSlots) acquire(ctx context.Context, member uint32, reading *response) (*uploadSlot, error) {
+	return u.acquireSlot(ctx, member, func() { reading.setReadDeadline(time.Now()) })
+}
+
+func (s *uploadSlot) finishReading() { _ = s.markComplete(context.Background()) }
+
+func (s *uploadSlot) release() { s.releaseSlot() }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
@@ -66,4 +67,29 @@ func (o *Operator) OverrideRecovery(ctx context.Context, id uint64) error {
 		return err
 	}
 	return o.Client.OverrideRecovery(ctx, server.Address)
+}
+
+// RemoveAggregator revokes the certificates of an aggregator and removes it from the cluster file.
+func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.Node, error) {
+	return provision.RemoveAggregator(o.Directory, id, func(name string, cutoff time.Time) error {
+		return o.Client.AddRevocations(ctx, protocol.Revocations{name: cutoff})
+	})
+}
+
+// RevokeCertificates issues a new certificate for name and revokes all earlier ones.
+func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protocol.Revocations, error) {
+	cutoff, err := provision.ReissueCertificate(o.Directory, o.Cluster, name)
+	if err != nil {
+		return nil, err
+	}
+	// The operator's own certificate may be the one that was replaced.
+	reopened, err := Open(o.Directory)
+	if err != nil {
+		return nil, err
+	}
+	revocations := protocol.Revocations{name: cutoff}
+	if err := reopened.Client.AddRevocations(ctx, revocations); err != nil {
+		return nil, fmt.Errorf("the earlier certificates of %s may still be valid; repeat the command: %w", name, err)
+	}
+	return revocations, nil
 }

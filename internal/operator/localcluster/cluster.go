@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"al.essio.dev/pkg/shellescape"
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/operator"
@@ -62,6 +63,11 @@ type Node struct {
 	Directory        string
 	DataDirectory    string
 	RuntimeDirectory string
+}
+
+// FormatRestartCommand returns a shell command that starts the node, with the same directories, outside its supervisor.
+func (n *Node) FormatRestartCommand() string {
+	return shellescape.QuoteCommand(slices.Concat([]string{"env"}, n.Environment, []string{n.Binary, string(n.Role), "--directory", n.Directory}))
 }
 
 // Create provisions a cluster on free ports in directory. It starts no node. The caller must call Close.

@@ -3,6 +3,7 @@ package provision
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
@@ -19,8 +20,8 @@ func AddAggregator(directory string, server config.Server) (Node, error) {
 	return describeNode(directory, identity.RoleAggregator, server), saveCluster(directory, cluster)
 }
 
-// RemoveAggregator removes an aggregator from the cluster file. Its directory stays.
-func RemoveAggregator(directory string, id uint64) (Node, error) {
+// RemoveAggregator removes an aggregator from the cluster file once revoke has succeeded. Its directory stays.
+func RemoveAggregator(directory string, id uint64, revoke func(name string, cutoff time.Time) error) (Node, error) {
 	cluster, err := LoadCluster(directory)
 	if err != nil {
 		return Node{}, err
@@ -30,11 +31,18 @@ func RemoveAggregator(directory string, id uint64) (Node, error) {
 		return Node{}, err
 	}
 	node := describeNode(directory, identity.RoleAggregator, cluster.Aggregators[index])
+	cutoff, err := GetNextValidityStart(directory)
+	if err == nil {
+		err = revoke(node.Name, cutoff)
+	}
+	if err != nil {
+		return Node{}, fmt.Errorf("%s was not removed, because the revocation of its certificates failed: %w", node.Name, err)
+	}
 	cluster.Aggregators = slices.Delete(cluster.Aggregators, index, index+1)
 	return node, writeClusterFile(directory, cluster)
 }
 
-// ReplaceCoordinator puts server, with an id that no coordinator has had, in the place of coordinator oldID.
+// ReplaceCoordinator replaces coordinator oldID with server, which gets an id that no coordinator has had.
 // It changes the files only after commit has succeeded, so a failed call can be repeated.
 func ReplaceCoordinator(directory string, oldID uint64, server config.Server, commit func(newID uint64) error) (Node, error) {
 	cluster, err := LoadCluster(directory)

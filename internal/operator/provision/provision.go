@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/durable"
@@ -54,7 +53,7 @@ func ListNodes(directory string, cluster config.Cluster) []Node {
 }
 
 func describeNode(directory string, role identity.Role, server config.Server) Node {
-	name := fmt.Sprintf("%s-%d", role, server.ID)
+	name := identity.FormatNodeName(role, server.ID)
 	return Node{Name: name, Role: role, Address: server.Address, Directory: filepath.Join(directory, name), Server: server}
 }
 
@@ -100,36 +99,16 @@ func writeClusterFile(directory string, cluster config.Cluster) error {
 	return config.WriteCluster(filepath.Join(directory, ClusterFile), cluster)
 }
 
-func loadAuthority(directory string) (*identity.Authority, error) {
-	authority, err := identity.LoadAuthority(filepath.Join(directory, authorityDirectory))
-	if err != nil {
-		return nil, fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
-	}
-	return authority, nil
-}
-
 // WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.
-// Earlier certificates stay valid until they expire, and data directories are not touched.
+// Earlier certificates stay valid until they expire or are revoked, and data directories are not touched.
 func WriteNodes(directory string, cluster config.Cluster) error {
 	if err := cluster.Validate(); err != nil {
 		return err
 	}
-	authority, err := loadAuthority(directory)
-	if err != nil {
+	if _, err := issueCertificates(directory, cluster, listSubjects(cluster)...); err != nil {
 		return err
 	}
-	lifetime := time.Duration(cluster.CertificateDays) * 24 * time.Hour
-	for _, role := range []identity.Role{identity.RoleOperator, identity.RoleMonitor} {
-		subject := identity.Subject{Name: string(role), Role: role, Lifetime: lifetime}
-		if err := authority.IssueCredentials(filepath.Join(directory, string(role)), subject); err != nil {
-			return err
-		}
-	}
 	for _, node := range ListNodes(directory, cluster) {
-		subject := identity.Subject{Name: node.Name, Role: node.Role, Hosts: node.Server.ListHosts(), Lifetime: lifetime}
-		if err := authority.IssueCredentials(node.Directory, subject); err != nil {
-			return err
-		}
 		if err := config.WriteNode(node.Directory, cluster.GetNode(node.Server)); err != nil {
 			return err
 		}

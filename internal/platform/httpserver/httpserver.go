@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"runtime/debug"
 	"time"
+
+	"sparsemerge/internal/platform/identity"
 )
 
 const (
@@ -23,14 +25,28 @@ const (
 	maximumHeaderSize = 16 << 10
 )
 
-// Serve serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
+// ServeNode serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
 // Handlers bound their own responses, because no single write timeout suits downloads, streams and long polls.
+func ServeNode(ctx context.Context, address string, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
+	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(handler), logger)
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateActive {
+			credentials.TrackConnection(connection.(*tls.Conn)) // The handler refuses a client that is revoked already.
+		}
+	}
+	return runServer(ctx, address, server)
+}
+
+// Serve is ServeNode without revocation.
 func Serve(ctx context.Context, address string, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
+	return runServer(ctx, address, newServer(ctx, tlsConfig, handler, logger))
+}
+
+func runServer(ctx context.Context, address string, server *http.Server) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}
-	server := newServer(ctx, tlsConfig, handler, logger)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve on %s: %w", address, err)

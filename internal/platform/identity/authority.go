@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -34,6 +35,23 @@ type Subject struct {
 	// Hosts are the DNS names and IP addresses of a server. A client has none.
 	Hosts    []string
 	Lifetime time.Duration
+	// ValidityStart defaults to GetNextValidityStart().
+	ValidityStart time.Time
+}
+
+// GetNextValidityStart returns the backdated current time, or the second after the latest validity start of the
+// certificates in directories if that is later. So a cutoff can separate two certificates of the same second.
+// It skips a certificate that is unreadable or not valid yet, which a renewal must be able to replace.
+func GetNextValidityStart(directories ...string) time.Time {
+	now := wallclock.Now()
+	start := now.Add(-ClockTolerance).Truncate(time.Second)
+	for _, directory := range directories {
+		certificate, err := readPEM[*x509.Certificate](filepath.Join(directory, IdentityFile), x509.ParseCertificate)
+		if err == nil && !certificate.NotBefore.Before(start) && certificate.NotBefore.Before(now) {
+			start = certificate.NotBefore.Add(time.Second)
+		}
+	}
+	return start
 }
 
 // CreateAuthority generates new root secrets and stores them in directory.
@@ -45,7 +63,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "sparsemerge cluster authority"},
-		NotBefore: wallclock.Now().Add(-clockTolerance),
+		NotBefore: wallclock.Now().Add(-ClockTolerance),
 		NotAfter:  wallclock.Now().AddDate(authorityLifetimeYears, 0, 0),
 		KeyUsage:  x509.KeyUsageCertSign,
 		IsCA:      true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -109,7 +127,7 @@ func (a *Authority) IssueCredentials(directory string, subject Subject) error {
 func newTemplate(subject Subject) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{string(subject.Role)}},
-		NotBefore:   wallclock.Now().Add(-clockTolerance),
+		NotBefore:   cmp.Or(subject.ValidityStart, GetNextValidityStart()),
 		NotAfter:    wallclock.Now().Add(subject.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

@@ -5,12 +5,14 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
+	"weak"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/wallclock"
@@ -33,6 +35,7 @@ type Credentials struct {
 	roots        *x509.CertPool
 	// issuedCertificates is the set of DER certificates whose issuer was verified. Only the authority can add to it.
 	issuedCertificates sync.Map
+	revocations        revocationState
 
 	mutex       sync.Mutex
 	identityPEM []byte
@@ -51,6 +54,7 @@ func Load(directory string) (*Credentials, error) {
 		AuthorityDigest: digest.Compute(authority.Raw),
 		identityPath:    filepath.Join(directory, IdentityFile),
 		roots:           x509.NewCertPool(),
+		revocations:     revocationState{peerCertificates: map[weak.Pointer[tls.Conn]]*x509.Certificate{}},
 	}
 	credentials.roots.AddCert(authority)
 	if credentials.ClusterKey, err = ReadClusterKey(filepath.Join(directory, ClusterKeyFile)); err != nil {
@@ -77,10 +81,11 @@ func (c *Credentials) GetServerTLS() *tls.Config {
 	return config
 }
 
-// GetClientTLS returns a configuration that accepts only servers of this cluster.
+// GetClientTLS returns a configuration that accepts only servers of this cluster that are not revoked.
 func (c *Credentials) GetClientTLS() *tls.Config {
 	config := newTLSConfig()
 	config.RootCAs = c.roots
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.checkRevocation(state.PeerCertificates[0]) }
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
 	return config
 }
@@ -89,7 +94,9 @@ func (c *Credentials) GetClientTLS() *tls.Config {
 // coordinator from an aggregator on the same machine.
 func (c *Credentials) GetClientTLSForRole(role Role) *tls.Config {
 	config := c.GetClientTLS()
-	config.VerifyConnection = func(state tls.ConnectionState) error { return checkServerRole(state.PeerCertificates[0], role) }
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return errors.Join(c.checkRevocation(state.PeerCertificates[0]), checkServerRole(state.PeerCertificates[0], role))
+	}
 	return config
 }
 
@@ -107,7 +114,7 @@ func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
 	if key, ok := leaf.PublicKey.(ed25519.PublicKey); ok {
 		return Peer{Role: RoleMember, MemberKey: key}
 	}
-	if wallclock.Now().After(leaf.NotAfter) {
+	if wallclock.Now().After(leaf.NotAfter) || c.GetRevocations().IsRevoked(leaf) {
 		return Peer{}
 	}
 	if _, found := c.issuedCertificates.Load(string(leaf.Raw)); !found {

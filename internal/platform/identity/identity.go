@@ -32,8 +32,8 @@ const (
 	privateKeyBlock  = "PRIVATE KEY"
 	publicKeyBlock   = "PUBLIC KEY"
 
-	// clockTolerance backdates every certificate, so that a machine with a slow clock accepts a new one.
-	clockTolerance = 24 * time.Hour
+	// ClockTolerance backdates every certificate, so that a machine with a slow clock accepts a new one.
+	ClockTolerance = 24 * time.Hour
 )
 
 // Role is what an authenticated peer may do.
@@ -48,6 +48,11 @@ const (
 	RoleMonitor     Role = "monitor"
 	RoleMember      Role = "member"
 )
+
+// FormatNodeName returns the name of a node, which is also the common name of its certificates.
+func FormatNodeName(role Role, id uint64) string {
+	return fmt.Sprintf("%s-%d", role, id)
+}
 
 // Peer is the authenticated other end of a connection.
 type Peer struct {

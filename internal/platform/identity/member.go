@@ -26,7 +26,7 @@ var ErrWrongAuthority = errors.New("the server's certificate is not from the clu
 func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.Config, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "sparsemerge member"},
-		NotBefore:   wallclock.Now().Add(-clockTolerance),
+		NotBefore:   wallclock.Now().Add(-ClockTolerance),
 		NotAfter:    wallclock.Now().AddDate(authorityLifetimeYears, 0, 0),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

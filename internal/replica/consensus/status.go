@@ -21,6 +21,8 @@ type Status struct {
 	SnapshotIndex uint64 `json:"snapshot_index"`
 	// Voters lists the members by ID, including a learner.
 	Voters []Voter `json:"voters"`
+	// RetiredIDs are the replicas that the applied membership has removed.
+	RetiredIDs []uint64 `json:"-"`
 	// Ready reports that the replica has caught up since it started, so that it may answer clients.
 	Ready      bool `json:"ready"`
 	Recovering bool `json:"recovering"`
@@ -58,7 +60,7 @@ func (c *Core) GetStatus() Status {
 		ID: c.config.ID, Leader: c.leader, Term: c.storage.hardState.GetTerm(),
 		LastIndex: c.storage.lastIndex, CommitIndex: c.storage.hardState.GetCommit(),
 		AppliedIndex: c.applied.position.Index, SnapshotIndex: c.storage.snapshotIndex,
-		Ready: c.reads.ready, Recovering: c.recovery != nil,
+		Ready: c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
 	}
 	if c.recovery != nil {
 		status.AwaitedPeers = c.listAwaitedPeers()

@@ -48,7 +48,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	var group errgroup.Group
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error {
-		return httpserver.Serve(ctx, target.Node.Address, credentials.GetServerTLS(), handler, logger)
+		return httpserver.ServeNode(ctx, target.Node.Address, credentials, handler, logger)
 	})
 	return answeredContext.Done(), func() error {
 		cancel()

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/platform/identity"
+)
+
+func newClusterRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Replace the key of a node, the operator or the monitor, and revoke its earlier certificates",
+		Long: "Issue a new key and certificate for NAME, and revoke all its earlier certificates. Coordinators and aggregators\n" +
+			"close their connections with those and refuse new ones. A node is unavailable until it has the new identity.pem,\n" +
+			"so revoke one coordinator at a time. The command needs a quorum and the authority/ directory.",
+		Example: "  sparsemerge cluster revoke operator\n  sparsemerge cluster revoke monitor\n  sparsemerge cluster revoke aggregator-2",
+		Args:    cobra.ExactArgs(1),
+	}
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+		name := arguments[0]
+		revocations, err := cluster.RevokeCertificates(ctx, name)
+		if err != nil {
+			return err
+		}
+		return printMessage(command, revocations, "Revoked the earlier certificates of %s. Copy %s to each machine that uses it.",
+			name, filepath.Join(cluster.Directory, name, identity.IdentityFile))
+	})
+	return command
+}
+
+func newClusterRevocationsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revocations", Short: "List the revoked certificates of nodes, operator and monitor", Args: cobra.NoArgs}
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		revocations, err := cluster.Client.GetRevocations(ctx)
+		if err != nil {
+			return err
+		}
+		return printResult(command, revocations, func(output io.Writer) {
+			fmt.Fprintln(output, "NAME\tREVOKED CERTIFICATES")
+			for _, name := range slices.Sorted(maps.Keys(revocations)) {
+				scope := "all"
+				if cutoff := revocations[name]; cutoff.Before(identity.PermanentCutoff) {
+					scope = "issued before " + cutoff.Add(identity.ClockTolerance).Format(time.RFC3339)
+				}
+				fmt.Fprintf(output, "%s\t%s\n", name, scope)
+			}
+		})
+	})
+	return command
+}

@@ -1,0 +1,67 @@
+package provision
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
+)
+
+// GetNextValidityStart returns a time that separates the certificates issued so far from all later ones.
+func GetNextValidityStart(directory string) (time.Time, error) {
+	entries, err := os.ReadDir(directory)
+	var directories []string
+	for _, entry := range entries {
+		directories = append(directories, filepath.Join(directory, entry.Name()))
+	}
+	return identity.GetNextValidityStart(directories...), err
+}
+
+// ReissueCertificate replaces the key and the certificate of name, and returns the start of its validity.
+func ReissueCertificate(directory string, cluster config.Cluster, name string) (time.Time, error) {
+	subjects := listSubjects(cluster)
+	index := slices.IndexFunc(subjects, func(subject identity.Subject) bool { return subject.Name == name })
+	if index < 0 {
+		return time.Time{}, fmt.Errorf("the name is %q, expected operator, monitor or a node of %s, such as %s", name, ClusterFile, subjects[len(subjects)-1].Name)
+	}
+	return issueCertificates(directory, cluster, subjects[index])
+}
+
+func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {
+	for _, role := range []identity.Role{identity.RoleOperator, identity.RoleMonitor} {
+		subjects = append(subjects, identity.Subject{Name: string(role), Role: role})
+	}
+	for _, node := range ListNodes("", cluster) {
+		subjects = append(subjects, identity.Subject{Name: node.Name, Role: node.Role, Hosts: node.Server.ListHosts()})
+	}
+	return subjects
+}
+
+func issueCertificates(directory string, cluster config.Cluster, subjects ...identity.Subject) (validityStart time.Time, err error) {
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return validityStart, err
+	}
+	if validityStart, err = GetNextValidityStart(directory); err != nil {
+		return validityStart, err
+	}
+	for _, subject := range subjects {
+		subject.ValidityStart, subject.Lifetime = validityStart, time.Duration(cluster.CertificateDays)*24*time.Hour
+		if err := authority.IssueCredentials(filepath.Join(directory, subject.Name), subject); err != nil {
+			return validityStart, err
+		}
+	}
+	return validityStart, nil
+}
+
+func loadAuthority(directory string) (*identity.Authority, error) {
+	authority, err := identity.LoadAuthority(filepath.Join(directory, authorityDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
+	}
+	return authority, nil
+}
