@@ -1,1 +1,1 @@
-"""A vectorized model of federated training, for choosing the learning recipe. It is not part of the product."""
+"""Learning sweeps. They only run `sparsemerge-simulate`, and are not part of the wheel."""

@@ -1,47 +1,70 @@
-"""Run the experiments of a JSON Lines file, each line holding Experiment fields, and append their results.
-
-Usage: python -m research.sweep BUNDLE EXPERIMENTS RESULTS [--processes N] [--threads N]
-"""
+"""Runs the cases on standard input, one per line, except those that the results file already has."""
 
 import argparse
-import functools
 import json
-import multiprocessing
+import math
+import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
+from typing import Any
 
-import torch
+from research.cases import Case, read_results
 
-from research.experiment import Experiment
-from research.federation import run_experiment
-from research.model import Bundle, load_bundle
-
-
-@functools.cache
-def _get_bundle(path: Path) -> Bundle:
-    return load_bundle(path, torch.device("cuda" if torch.cuda.is_available() else "cpu"))
+LOSS_KEYS = ("validation_loss", "loss", "slowest_quarter_loss")
+REPORT_KEYS = (
+    *("modeled_seconds", "upload_compression", "download_bits_per_parameter", "longest_missed_streak"),
+    *("suspended_honest_count", "suspended_hostile_count", "better_than_alone_fraction", "epsilon_lower_bound"),
+)
 
 
-def _run_line(bundle_path: Path, line: str) -> str:
-    settings, start_time = json.loads(line), time.monotonic()
-    result = run_experiment(Experiment(**settings), _get_bundle(bundle_path))
-    return json.dumps({"settings": settings, **result, "seconds": round(time.monotonic() - start_time)})
+def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> dict[str, Any]:
+    """Returns the result row of a case. A case with an averaging baseline runs only that baseline."""
+    baseline = case.get_value("baseline")
+    arm = "sparse" if baseline in ("", "alone") else baseline.replace("-", "_")
+    command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json", *simulator_flags]
+    if arm != "sparse":
+        command += ["--baseline-only", f"--evaluation-interval={case.get_value('rounds')}"]
+    command += [*(f"--{flag}" for flag in case.list_all_flags()), f"--data={data_directory / case.get_value('data')}"]
+    start_time = time.monotonic()
+    report = json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL))
+    numbers = {
+        **{key: report[arm][key] for key in LOSS_KEYS},
+        **{f"initial_{key}": report["initial"][key] for key in LOSS_KEYS},
+        **{key: report[key] for key in REPORT_KEYS if key in report},
+        "wall_seconds": round(time.monotonic() - start_time),
+    }
+    # JSON has no NaN, so the losses of a diverged run are null.
+    return {"case": str(case), **{key: round(x, 4) if math.isfinite(x) else None for key, x in numbers.items()}}
 
 
-def run_sweep() -> None:
-    """Run the command line."""
-    parser = argparse.ArgumentParser(description=__doc__)
-    for name in ("bundle", "experiments", "results"):
-        parser.add_argument(name, type=Path)
-    parser.add_argument("--processes", type=int, default=1)
-    parser.add_argument("--threads", type=int, default=1, help="per process")
-    arguments = parser.parse_args()
-    lines = arguments.experiments.read_text().splitlines()
-    pool = multiprocessing.get_context("spawn").Pool(arguments.processes, torch.set_num_threads, (arguments.threads,))
-    with pool, arguments.results.open("a") as output:
-        for row in pool.imap_unordered(functools.partial(_run_line, arguments.bundle), lines):
-            print(row, file=output, flush=True)
+def run_sweep() -> int:
+    """Appends one row per finished case, and returns the exit status."""
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Other flags, such as --workers=4, go to the simulator.", allow_abbrev=False
+    )
+    parser.add_argument("--results", type=Path, required=True, help="JSON Lines file to append to")
+    parser.add_argument("--data-directory", type=Path, required=True, help="holds cuad.jsonl.xz and clauses.jsonl.xz")
+    parser.add_argument("--jobs", type=int, default=1, help="cases that run at the same time")
+    arguments, simulator_flags = parser.parse_known_args()
+    cases = dict.fromkeys(Case.from_text(line) for line in sys.stdin if line.strip())
+    exit_status = 0
+    with arguments.results.open("a") as file, ThreadPoolExecutor(arguments.jobs) as threads:
+        finished = read_results([arguments.results])
+        pending = [case for case in cases if case not in finished]
+        futures = {threads.submit(run_case, case, arguments.data_directory, simulator_flags): case for case in pending}
+        try:
+            for future in as_completed(futures):
+                if error := future.exception():
+                    print(f"case `{futures[future]}` failed: {error}", file=sys.stderr)
+                    exit_status = 1
+                else:
+                    print(json.dumps(future.result()), file=file, flush=True)
+        finally:
+            threads.shutdown(cancel_futures=True)
+    return exit_status
 
 
 if __name__ == "__main__":
-    run_sweep()
+    sys.exit(run_sweep())

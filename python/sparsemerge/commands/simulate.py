@@ -1,4 +1,4 @@
-"""`sparsemerge-simulate`: trains many members through a real cluster, beside float32 baselines."""
+"""`sparsemerge-simulate`: trains many members through a real cluster, beside baselines."""
 
 import argparse
 import dataclasses
@@ -13,7 +13,7 @@ from sparsemerge.simulation.runner import run_simulation
 def create_parser() -> argparse.ArgumentParser:
     """Returns a parser with one flag per field of SimulationOptions."""
     parser = argparse.ArgumentParser(
-        prog="sparsemerge-simulate", description="Train many members through a real cluster, beside float32 baselines."
+        prog="sparsemerge-simulate", description="Train many members through a real cluster, beside baselines."
     )
     for field in dataclasses.fields(SimulationOptions):
         arguments = {key: value for key, value in field.metadata.items() if key != "minimum"}
@@ -36,3 +36,7 @@ def run_simulator() -> None:
 def main() -> None:
     """The console script."""
     run_entry_point(run_simulator)
+
+
+if __name__ == "__main__":
+    main()

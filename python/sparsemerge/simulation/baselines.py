@@ -1,4 +1,4 @@
-"""Float32 baselines over all honest members in every round, with the sparse arm's data and local steps."""
+"""Baselines that average all honest members in every round, with the sparse arm's data and local steps."""
 
 import dataclasses
 from typing import Any
@@ -8,6 +8,7 @@ import torch
 from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.quantization import TwoBitChannel
 from sparsemerge.simulation.workers import TrainingJob
 
 
@@ -36,7 +37,7 @@ CLASSIFICATION_LEARNING_RATE = 0.001
 
 def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSettings:
     """Returns the baseline's defaults with the --baseline-* overrides."""
-    defaults = DEFAULT_SETTINGS[name]
+    defaults = DEFAULT_SETTINGS[name.removesuffix("-2bit")]
     if options.task == "classification":
         defaults = dataclasses.replace(defaults, learning_rate=CLASSIFICATION_LEARNING_RATE, anneal_fraction=0.4)
     elif name == "dense" and options.members < SMALL_MEMBER_COUNT:
@@ -56,6 +57,8 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     write_tensor(version_path, version)
     experiment.workers.reset_optimizers()
     curve = LearningCurve(experiment, name)
+    is_quantized = name == "diloco-2bit"
+    uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()
 
     for round_number in range(1, round_count + 1):
         jobs = [
@@ -65,9 +68,14 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
         experiment.workers.train_members(jobs)
         average = torch.zeros_like(version)
         for job in jobs:
-            average.add_(read_tensor(job.result_path, delta), alpha=job.member.contract_count / total_weight)
+            read_tensor(job.result_path, delta)
+            if is_quantized:
+                uploads[job.member.index].quantize_delta(delta)
+            average.add_(delta, alpha=job.member.contract_count / total_weight)
             job.result_path.unlink()
         experiment.machines.sum_tensor(average)
+        if is_quantized:
+            download.quantize_delta(average)
 
         remaining_fraction = 1 - (round_number - 1) / round_count
         anneal = min(1.0, remaining_fraction / settings.anneal_fraction) if settings.anneal_fraction else 1.0

@@ -13,6 +13,7 @@ from sparsemerge.simulation.population import SimulatedMember
 
 # Members train in turns, so a round must close by its quorum, however long the training takes.
 DEADLINE_SECONDS = 86400
+MINIMUM_UPDATES = 3
 
 
 class Cluster:
@@ -37,6 +38,7 @@ class Cluster:
         settings = [
             f"rounds={options.rounds}",
             f"minimum_members={options.members}",
+            f"minimum_updates={min(MINIMUM_UPDATES, options.members)}",
             f"deadline_seconds={DEADLINE_SECONDS}",
             f"local_steps={options.local_steps}",
             *(options.set or []),

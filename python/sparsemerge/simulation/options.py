@@ -7,7 +7,7 @@ from typing import Any
 from sparsemerge.errors import SparsemergeError
 
 ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate")
-BASELINE_NAMES = ("dense", "diloco")
+BASELINE_NAMES = ("dense", "diloco", "diloco-2bit")
 TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
 
 
@@ -45,7 +45,7 @@ class SimulationOptions:
     attack_start_round: int = define_option(1, "first round in which they attack; they are honest before", 1)
 
     baseline: list[str] | None = define_option(
-        None, "also train this float32 baseline; repeatable", action="append", choices=BASELINE_NAMES
+        None, "also train this baseline; repeatable", action="append", choices=BASELINE_NAMES
     )
     baseline_only: bool = define_option(False, "train only the baselines, without a cluster", action="store_true")
     baseline_learning_rate: float | None = define_option(None, "overrides the baseline's AdamW rate", 0, type=float)
@@ -74,7 +74,7 @@ class SimulationOptions:
         if self.hostile >= 0.5:
             raise SparsemergeError(f"--hostile is {self.hostile}, expected less than 0.5")
         if self.baseline_only and not self.baseline:
-            raise SparsemergeError("--baseline-only needs --baseline dense or --baseline diloco")
+            raise SparsemergeError("--baseline-only needs --baseline, such as --baseline dense")
         if not self.machine_index < self.machine_count <= self.members:
             raise SparsemergeError(
                 f"expected --machine-index ({self.machine_index}) < --machine-count ({self.machine_count}) "

@@ -16,6 +16,21 @@ WORKLOAD_OPTIONS = (
     *("members", "rounds", "seed", "task", "base_model", "rank", "local_steps", "compute_spread", "size_spread"),
     *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit"),
 )
+# The reference deployment of `modeled_seconds`. A DiLoCo round trains for 60 s and transfers 2 bits each way.
+REFERENCE_PARAMETER_COUNT, REFERENCE_BITS_PER_SECOND = 40e6, 5e6
+TRAINING_AND_PUBLICATION_SECONDS, DILOCO_ROUND_SECONDS = 61, 92
+
+
+def get_report_key(baseline_name: str) -> str:
+    """Returns the key under which the report holds a baseline."""
+    return baseline_name.replace("-", "_")
+
+
+def compute_modeled_seconds(curve: list[dict[str, Any]], parameter_count: int) -> float:
+    """Returns the duration of all rounds in the reference deployment, from their measured transfer sizes."""
+    bits_per_parameter = 8 * sum(point["upload_bytes_max"] + point["delta_bytes"] for point in curve) / parameter_count
+    transfer_seconds = bits_per_parameter * REFERENCE_PARAMETER_COUNT / REFERENCE_BITS_PER_SECOND
+    return len(curve) * TRAINING_AND_PUBLICATION_SECONDS + transfer_seconds
 
 
 def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
@@ -31,7 +46,7 @@ def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
             raise SparsemergeError(f"{path} has {name} {value}, but this run has {getattr(options, name)}")
     if data_name != options.data.name:
         raise SparsemergeError(f"{path} has data {data_name}, but this run has {options.data.name}")
-    return {name: report[name] for name in BASELINE_NAMES if name in report}
+    return {key: report[key] for key in map(get_report_key, BASELINE_NAMES) if key in report}
 
 
 def create_report(
@@ -93,6 +108,7 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
         "longest_missed_streak": max(member["longest_missed_streak"] for member in honest),
         "suspended_honest_count": sum(not member["hostile"] for member in suspended),
         "suspended_hostile_count": sum(member["hostile"] for member in suspended),
+        "modeled_seconds": compute_modeled_seconds(sparse["curve"], parameter_count),
         "seconds": sparse["curve"][-1]["seconds"],
         "tokens_per_worker_second": token_count
         / (worker_count * sum(point["training_seconds"] for point in sparse["curve"])),

@@ -20,7 +20,7 @@ from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.machines import MachineGroup
 from sparsemerge.simulation.options import TASK_TYPES, SimulationOptions
 from sparsemerge.simulation.population import create_members
-from sparsemerge.simulation.report import create_report, read_baselines
+from sparsemerge.simulation.report import create_report, get_report_key, read_baselines
 from sparsemerge.simulation.sparse import run_sparse_arm
 from sparsemerge.simulation.workers import WorkerPool
 from sparsemerge.training.layout import AdapterLayout
@@ -70,7 +70,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
         )
         sparse = None if options.baseline_only else run_sparse_arm(experiment, directory / "adapter", base_losses)
         for name in options.baseline or []:
-            baselines[name] = run_baseline(experiment, name)
+            baselines[get_report_key(name)] = run_baseline(experiment, name)
         report = create_report(experiment, initial, sparse, baselines)
     if options.output_directory:
         (options.output_directory / "report.json").write_text(json.dumps(report, indent=1))

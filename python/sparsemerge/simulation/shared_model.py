@@ -1,8 +1,12 @@
 """Adapts a PEFT model so that several members share each pass over the frozen base."""
 
+import functools
+from typing import Any
+
 import torch
 from peft import PeftModel
 from transformers.activations import NewGELUActivation
+from transformers.pytorch_utils import Conv1D
 
 
 class MemberLinear(torch.nn.Linear):
@@ -32,3 +36,36 @@ def prepare_shared_model(model: PeftModel, dtype: torch.dtype) -> None:
         # subtracting the mean row moves the logits near 0.
         head.weight = torch.nn.Parameter(head.weight - head.weight.mean(0), requires_grad=False)
     model.to(dtype)
+
+
+class _PackedLinear(torch.autograd.Function):
+    """A frozen linear layer, given its weight and the transpose in oneDNN's blocked format."""
+
+    @staticmethod
+    def forward(
+        context: Any, weight: torch.Tensor, transpose: torch.Tensor, bias: torch.Tensor | None, inputs: torch.Tensor
+    ) -> torch.Tensor:
+        context.transpose = transpose
+        return torch.ops.mkldnn._linear_pointwise(inputs, weight, bias, "none", [], "")
+
+    @staticmethod
+    def backward(context: Any, gradient: torch.Tensor) -> tuple[None, None, None, torch.Tensor]:
+        return None, None, None, torch.ops.mkldnn._linear_pointwise(gradient, context.transpose, None, "none", [], "")
+
+
+def pack_frozen_layers(model: PeftModel, dtype: torch.dtype, token_count: int) -> None:
+    """Makes the frozen linear layers of a CPU model use weights that are packed once, for about `token_count` rows.
+
+    PyTorch otherwise packs a weight in every product. The two packed copies triple the memory of those layers.
+    """
+    if not torch.backends.mkldnn.is_available():
+        return
+    if dtype == torch.bfloat16 and not torch.ops.mkldnn._is_mkldnn_bf16_supported():
+        return
+    for module in model.modules():
+        if type(module) in (torch.nn.Linear, Conv1D) and not module.weight.requires_grad:
+            weight = module.weight.T if type(module) is Conv1D else module.weight
+            packed = [
+                torch.ops.mkldnn._reorder_linear_weight(item.contiguous(), token_count) for item in (weight, weight.T)
+            ]
+            module.forward = functools.partial(_PackedLinear.apply, *packed, module.bias)

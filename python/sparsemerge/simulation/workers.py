@@ -16,15 +16,15 @@ from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.process_pool import create_process_pool
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Dataset, Examples
+from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
-from sparsemerge.simulation.shared_model import prepare_shared_model
+from sparsemerge.simulation.shared_model import pack_frozen_layers, prepare_shared_model
 from sparsemerge.training.hardware import choose_device, choose_dtype, count_cores
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.local_training import Batch, LocalTrainer, OptimizerState
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
-CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 512, 2048
+CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
 WORKERS_PER_GPU = 4
 # Parameters of glibc's mallopt.
 M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
@@ -46,7 +46,7 @@ class TrainingJob:
 class _WorkerState:
     options: SimulationOptions
     dataset: Dataset
-    trainer: LocalTrainer
+    trainer: BatchedTrainer
     optimizer_vectors: dict[int, torch.Tensor]
 
 
@@ -70,13 +70,15 @@ class WorkerPool:
         else:
             self.dtype = torch.bfloat16 if gpu_count else choose_dtype(torch.device("cpu"))
         prepare_shared_model(model, self.dtype)
+        if not gpu_count:
+            pack_frozen_layers(model, self.dtype, pass_tokens)
 
         layout = AdapterLayout(model)
         vector_length = 2 * layout.parameter_count + 1
         self._optimizer_vectors = {
             member.index: torch.frombuffer(mmap.mmap(-1, 4 * vector_length), dtype=torch.float32) for member in members
         }
-        _state = _WorkerState(options, dataset, LocalTrainer(model, layout), self._optimizer_vectors)
+        _state = _WorkerState(options, dataset, BatchedTrainer(model, layout), self._optimizer_vectors)
         self._executor = create_process_pool(self.worker_count, lambda: _initialize_worker(gpu_count))
         self._executor.submit(os.getpid).result()  # The first job forks every worker.
 
@@ -114,6 +116,7 @@ class WorkerPool:
 
 def _initialize_worker(gpu_count: int) -> None:
     torch.set_num_threads(1)
+    torch.set_flush_denormal(True)  # Softmax yields denormal probabilities, which some processors handle in microcode.
     if platform.libc_ver()[0] == "glibc":
         # By default each large tensor is a new mapping, whose page faults cost as much as a pass over it.
         library = ctypes.CDLL(None)
@@ -122,7 +125,7 @@ def _initialize_worker(gpu_count: int) -> None:
     if gpu_count:
         torch.cuda.set_device(os.getpid() % gpu_count)
         model = _state.trainer.model.to(choose_device())
-        _state.trainer = LocalTrainer(model, AdapterLayout(model))
+        _state.trainer = BatchedTrainer(model, AdapterLayout(model))
 
 
 def _create_batch(examples: Examples) -> Batch:

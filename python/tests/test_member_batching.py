@@ -1,9 +1,9 @@
 import torch
 from tiny_models import VOCABULARY_SIZE, create_model
 
-from sparsemerge.simulation.shared_model import prepare_shared_model
+from sparsemerge.simulation.member_batching import ADAM_BETAS, Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.shared_model import pack_frozen_layers, prepare_shared_model
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.local_training import ADAM_BETAS, Batch, LocalTrainer, OptimizerState
 
 LEARNING_RATE = 1e-2
 
@@ -22,12 +22,13 @@ def test_batched_members_equal_separate_pytorch_training(base_directory):
     tokens = torch.randint(VOCABULARY_SIZE, (3, 4, 2, 17))  # step, member, sequence, position
     shared_model = create_model(base_directory)
     prepare_shared_model(shared_model, torch.float32)
+    pack_frozen_layers(shared_model, torch.float32, 128)
     layout = AdapterLayout(shared_model)
     initial = layout.get_values()
     adapters = initial.repeat(4, 1)
     states = [OptimizerState.from_vector(torch.zeros(2 * len(initial) + 1)) for _ in adapters]
     for step_tokens in tokens:
-        LocalTrainer(shared_model, layout).run_step(adapters, states, Batch(step_tokens.flatten(0, 1)), LEARNING_RATE)
+        BatchedTrainer(shared_model, layout).run_step(adapters, states, Batch(step_tokens.flatten(0, 1)), LEARNING_RATE)
 
     for member_index, adapter in enumerate(adapters):
         model = create_model(base_directory)
@@ -44,5 +45,6 @@ def test_bfloat16_shared_model_reports_the_float32_loss(base_directory):
     tokens = torch.randint(VOCABULARY_SIZE, (8, 33))
     expected = torch.stack([model(input_ids=row[None], labels=row[None]).loss for row in tokens]).detach()
     prepare_shared_model(model, torch.bfloat16)
-    losses = LocalTrainer(model, AdapterLayout(model)).evaluate_batch(values, Batch(tokens))
+    pack_frozen_layers(model, torch.bfloat16, 128)
+    losses = BatchedTrainer(model, AdapterLayout(model)).evaluate_batch(values, Batch(tokens))
     torch.testing.assert_close(losses, expected, atol=0.02, rtol=0)

@@ -1,0 +1,114 @@
+"""Trains several members in each pass over one frozen base model.
+
+An adapter is a row of a float32 matrix, apart from the model, so that one frozen base serves many members and
+rounding to a 16-bit model dtype never accumulates.
+"""
+
+import dataclasses
+
+import torch
+from peft import PeftModel
+from torch.optim.adamw import adamw
+
+from sparsemerge.training.layout import AdapterLayout
+
+ADAM_BETAS = (0.8, 0.99)
+ADAM_EPSILON = 1e-8
+
+
+@dataclasses.dataclass(frozen=True)
+class Batch:
+    """Sequences of one or more members, in equal consecutive parts.
+
+    Without `labels`, each position predicts the next token. With `labels`, each sequence predicts its class.
+    """
+
+    tokens: torch.Tensor
+    attention_mask: torch.Tensor | None = None
+    labels: torch.Tensor | None = None
+
+
+@dataclasses.dataclass(frozen=True)
+class OptimizerState:
+    """One member's AdamW state, which persists between rounds."""
+
+    first_moment: torch.Tensor
+    second_moment: torch.Tensor
+    step_count: torch.Tensor
+
+    @classmethod
+    def from_vector(cls, vector: torch.Tensor) -> "OptimizerState":
+        """Views a float32 vector of 2 * parameter_count + 1 elements. All zeros is the initial state."""
+        first_moment, second_moment = vector[:-1].chunk(2)
+        return cls(first_moment, second_moment, vector[-1])
+
+
+class BatchedTrainer:
+    """Trains and evaluates flat adapters on one model, whose own adapter values are ignored."""
+
+    def __init__(self, model: PeftModel, layout: AdapterLayout) -> None:
+        self.model = model
+        self.layout = layout
+        self.device = layout.tensors[0].device
+
+    def run_step(
+        self, adapters: torch.Tensor, states: list[OptimizerState], batch: Batch, learning_rate: float
+    ) -> None:
+        """Applies one AdamW step in place to each row of `adapters`.
+
+        More than one row requires a model whose trainable layers accept a leading member dimension.
+        """
+        leaf = adapters.detach().requires_grad_()
+        logits, targets = self._compute_logits(leaf.squeeze(0), batch)
+        with torch.no_grad():
+            # The gradient of the cross-entropy is softmax - one_hot. Forming it directly avoids four passes over the
+            # logits, which are the largest tensor of a step.
+            gradient = logits.softmax(-1)
+            gradient.scatter_(-1, targets, gradient.gather(-1, targets) - 1)
+        logits.backward(gradient)
+        assert leaf.grad is not None
+        adamw(
+            list(adapters),
+            list(leaf.grad.mul_(len(adapters) / len(targets))),
+            [state.first_moment for state in states],
+            [state.second_moment for state in states],
+            [],
+            [state.step_count for state in states],
+            fused=True,
+            amsgrad=False,
+            beta1=ADAM_BETAS[0],
+            beta2=ADAM_BETAS[1],
+            lr=learning_rate,
+            weight_decay=0.0,
+            eps=ADAM_EPSILON,
+            maximize=False,
+        )
+
+    @torch.no_grad()
+    def evaluate_batch(self, adapter: torch.Tensor, batch: Batch) -> torch.Tensor:
+        """Returns the mean cross-entropy of each sequence, on the CPU."""
+        logits, targets = self._compute_logits(adapter, batch)
+        sequence_count = len(batch.tokens)
+        losses = [
+            torch.nn.functional.cross_entropy(sequence_logits.float(), sequence_targets.squeeze(-1))
+            for sequence_logits, sequence_targets in zip(
+                logits.chunk(sequence_count), targets.chunk(sequence_count), strict=True
+            )
+        ]
+        return torch.stack(losses).cpu()
+
+    def _compute_logits(self, values: torch.Tensor, batch: Batch) -> tuple[torch.Tensor, torch.Tensor]:
+        """Returns logits [prediction, class] and targets [prediction, 1]."""
+        parameters = {
+            name: (part if tensor.requires_grad else part.detach()).to(tensor.dtype)
+            for name, (tensor, part) in zip(self.layout.model_names, self.layout.split_values(values), strict=True)
+        }
+        tokens = batch.tokens.to(self.device)
+        if batch.labels is None:
+            inputs, targets = {"input_ids": tokens[:, :-1]}, tokens[:, 1:]
+        else:
+            inputs, targets = {"input_ids": tokens}, batch.labels.to(self.device)
+        if batch.attention_mask is not None:
+            inputs["attention_mask"] = batch.attention_mask.to(self.device)
+        logits = torch.func.functional_call(self.model, parameters, kwargs=inputs).logits
+        return logits.flatten(0, -2), targets.reshape(-1, 1)

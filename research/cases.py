@@ -1,0 +1,61 @@
+"""The workloads, and the text form of one simulation: `WORKLOAD FLAG=VALUE ...`, such as `many seed=1 rounds=20`."""
+
+import dataclasses
+import json
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+RESULTS_DIRECTORY = Path(__file__).parent / "results"
+COMMON_FLAGS = "data=cuad.jsonl.xz base-model=distilbert/distilgpt2 rank=32 precision=bfloat16"
+WORKLOADS = {
+    "many": "members=200 local-steps=8 sequence-length=64 rounds=40",
+    "steps": "members=20 local-steps=48 sequence-length=128 rounds=20",
+    "few": "members=4 local-steps=320 sequence-length=64 rounds=8",
+    "sensitive": "members=100 local-steps=16 sequence-length=128 rounds=30 "
+    "base-model=EleutherAI/pythia-14m precision=float32",
+    "large": "members=12 local-steps=8 sequence-length=256 rounds=20 "
+    "base-model=HuggingFaceTB/SmolLM2-360M rank=64 evaluation-tokens=16384",
+    "labels": "members=50 local-steps=8 sequence-length=64 rounds=40 "
+    "base-model=distilbert/distilbert-base-uncased task=classification data=clauses.jsonl.xz",
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    """A workload, and the sorted flags of `sparsemerge-simulate` that extend or override its own."""
+
+    workload: str
+    flags: tuple[str, ...]
+
+    @classmethod
+    def from_text(cls, text: str) -> "Case":
+        workload, *flags = text.split()
+        if workload not in WORKLOADS:
+            raise ValueError(f"case {text!r} has the workload {workload}, expected one of {', '.join(WORKLOADS)}")
+        return cls(workload, tuple(sorted(flags)))
+
+    def __str__(self) -> str:
+        return " ".join([self.workload, *self.flags])
+
+    def list_all_flags(self) -> list[str]:
+        """Returns the workload's flags and then the case's. The last value of a flag applies."""
+        return [*COMMON_FLAGS.split(), *WORKLOADS[self.workload].split(), *self.flags]
+
+    def get_value(self, name: str) -> str:
+        """Returns the value of a flag, or an empty string."""
+        return dict(flag.split("=", 1) for flag in self.list_all_flags()).get(name, "")
+
+    def replace_value(self, name: str, value: object) -> "Case":
+        """Returns the case with another value of one flag."""
+        flags = [flag for flag in self.flags if not flag.startswith(f"{name}=")]
+        return Case(self.workload, tuple(sorted([*flags, f"{name}={value}"])))
+
+
+Results = dict[Case, dict[str, Any]]
+
+
+def read_results(paths: Iterable[Path]) -> Results:
+    """Returns the rows of JSON Lines files. The last row of a case applies."""
+    rows = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    return {Case.from_text(row["case"]): row for row in rows}
