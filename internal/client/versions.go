@@ -47,6 +47,11 @@ func (c *Client) GetSpecification(ctx context.Context, run protocol.RunID) (spec
 	return specification, encoded, err
 }
 
+// OpenCoordinateMap streams the coordinate map of run. The last Read fails if the digest differs from the specification's.
+func (c *Client) OpenCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) (io.ReadCloser, error) {
+	return c.openDownload(ctx, newRequest(protocol.RouteCoordinateMap, run), specification.CoordinateMap)
+}
+
 // GetPlan returns the cheapest way to version for a holder of version *from, or of nothing if from is nil.
 func (c *Client) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
 	message := newRequest(protocol.RoutePlan, run, version)

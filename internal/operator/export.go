@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -48,5 +49,20 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 		return Export{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	export := Export{Directory: directory, Run: run, Version: version, Weights: copied.Weights, ParameterCount: specification.ParameterCount}
-	return export, adapter.Write(directory, specification, copied.Values)
+	exported := adapter.Version{Specification: specification, Values: copied.Values}
+	if specification.HasCoordinateMap() {
+		if exported.CoordinateMap, err = o.downloadCoordinateMap(ctx, run, specification); err != nil {
+			return Export{}, fmt.Errorf("download the coordinate map: %w", err)
+		}
+	}
+	return export, adapter.WriteVersion(directory, exported)
+}
+
+func (o *Operator) downloadCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
+	content, err := o.Client.OpenCoordinateMap(ctx, run, specification)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return io.ReadAll(content)
 }

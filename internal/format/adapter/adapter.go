@@ -21,6 +21,8 @@ const (
 	ConfigFileName  = "adapter_config.json"
 	// TrainerFileName is optional. It holds the base model and tokenizer fingerprints and the trainer settings.
 	TrainerFileName = "sparsemerge.json"
+	// CoordinateMapFileName is optional. It holds the linear map from a run's vector to the adapter's values.
+	CoordinateMapFileName = "coordinate_map.safetensors"
 )
 
 const maximumConfigSize = 1 << 20

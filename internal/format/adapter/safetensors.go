@@ -57,13 +57,15 @@ func decodeTensors(file io.ReaderAt, size int64) ([]protocol.Tensor, []float32, 
 			}
 			start := len(values)
 			values = appendValues(values, entry.DType, content)
-			if slices.ContainsFunc(values[start:], func(value float32) bool { return value-value != 0 }) {
+			if slices.ContainsFunc(values[start:], isNonFinite) {
 				return nil, nil, fmt.Errorf("tensor %q contains NaN or infinity", name)
 			}
 		}
 	}
 	return tensors, values, nil
 }
+
+func isNonFinite(value float32) bool { return value-value != 0 }
 
 func decodeHeader(file io.ReaderAt, size int64) (entries map[string]headerEntry, dataOffset int64, err error) {
 	var prefix [sizePrefixLength]byte
@@ -122,9 +124,9 @@ func checkEntries(entries map[string]headerEntry, dataSize int64) (int, error) {
 	case offset != dataSize:
 		return 0, fmt.Errorf("the header describes %d bytes of tensor data, but the file has %d", offset, dataSize)
 	case parameterCount == 0:
-		return 0, errors.New("the adapter has no parameters")
+		return 0, errors.New("the file has no parameters")
 	case parameterCount > maximumParameterCount:
-		return 0, fmt.Errorf("the adapter has %d parameters, above the limit of %d", parameterCount, maximumParameterCount)
+		return 0, fmt.Errorf("the file has %d parameters, above the limit of %d", parameterCount, maximumParameterCount)
 	}
 	return int(parameterCount), nil
 }

@@ -2,12 +2,13 @@
 //
 // An evidence directory holds:
 //
-//	evidence.json           the Index; written last
-//	specification.json      the run's specification
-//	manifests/VERSION.json  every signed manifest
-//	checkpoint.bin          the weights of Index.BaseVersion
-//	deltas/VERSION.bin      the deltas of the later versions
-//	updates/DIGEST.bin      the signed updates of the rounds after Index.LastUnsummedRound
+//	evidence.json               the Index; written last
+//	specification.json          the run's specification
+//	coordinate_map.safetensors  the coordinate map, if the specification names one
+//	manifests/VERSION.json      every signed manifest
+//	checkpoint.bin              the weights of Index.BaseVersion
+//	deltas/VERSION.bin          the deltas of the later versions
+//	updates/DIGEST.bin          the signed updates of the rounds after Index.LastUnsummedRound
 //
 // Only the operator can download updates, so a member's export has none.
 package evidence
@@ -26,6 +27,7 @@ const (
 
 	indexFile         = "evidence.json"
 	specificationFile = "specification.json"
+	coordinateMapFile = "coordinate_map.safetensors"
 	checkpointFile    = "checkpoint.bin"
 	manifestDirectory = "manifests"
 	deltaDirectory    = "deltas"

@@ -45,6 +45,9 @@ func Export(ctx context.Context, cluster *client.Client, directory string, optio
 			return index, err
 		}
 	}
+	if err := e.exportSpecification(ctx); err != nil {
+		return index, err
+	}
 	if err := e.exportManifests(ctx); err != nil {
 		return index, err
 	}
@@ -70,14 +73,18 @@ func Export(ctx context.Context, cluster *client.Client, directory string, optio
 	return index, durable.WriteFile(e.getPath(indexFile), content)
 }
 
-func (e *exporter) exportManifests(ctx context.Context) error {
-	_, specification, err := e.client.GetSpecification(ctx, e.Run)
+func (e *exporter) exportSpecification(ctx context.Context) error {
+	specification, encoded, err := e.client.GetSpecification(ctx, e.Run)
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(e.getPath(specificationFile), specification); err != nil {
+	if err := durable.WriteFile(e.getPath(specificationFile), encoded); err != nil || !specification.HasCoordinateMap() {
 		return err
 	}
+	return saveDownload(e.getPath(coordinateMapFile), func() (io.ReadCloser, error) { return e.client.OpenCoordinateMap(ctx, e.Run, specification) })
+}
+
+func (e *exporter) exportManifests(ctx context.Context) error {
 	e.manifests = make([]protocol.Manifest, e.Version+1)
 	return runDownloads(ctx, len(e.manifests), func(ctx context.Context, index int) error {
 		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, uint32(index))

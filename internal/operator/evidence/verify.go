@@ -133,7 +133,10 @@ func (v *verifier) readSpecification() error {
 		return fmt.Errorf("decode %s: %w", specificationFile, err)
 	}
 	v.parameterCount = specification.ParameterCount
-	return nil
+	if specification.HasCoordinateMap() {
+		_, err = readVerifiedFile(v.getPath(coordinateMapFile), specification.CoordinateMap.Digest)
+	}
+	return err
 }
 
 // verifyReceipts checks that each saved update is in exactly its round, and that no stale update is in any.

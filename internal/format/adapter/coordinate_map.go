@@ -1,0 +1,183 @@
+package adapter
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/parallel"
+)
+
+// Version is an adapter in a run's coordinates.
+type Version struct {
+	Specification protocol.Specification
+	Values        []float32
+	// CoordinateMap is the file that Specification.CoordinateMap names, or nil.
+	CoordinateMap []byte
+}
+
+// ReadVersion loads an adapter directory as version 0 of a run: it applies the inverse of the directory's coordinate
+// map, if there is one.
+func ReadVersion(directory string) (Version, error) {
+	specification, values, err := Read(directory)
+	if err != nil {
+		return Version{}, err
+	}
+	if index := slices.IndexFunc(specification.Tensors, hasMappedName); index >= 0 {
+		return Version{}, fmt.Errorf("tensor %q in %s is in a run's coordinates, expected a PEFT adapter; export the run again with this release",
+			specification.Tensors[index].Name, directory)
+	}
+	path := filepath.Join(directory, CoordinateMapFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Version{Specification: specification, Values: values}, nil
+	}
+	if err != nil {
+		return Version{}, err
+	}
+	tensorMaps, err := parseCoordinateMap(content, specification.Tensors)
+	if err == nil {
+		err = convertTensors(specification.Tensors, values, tensorMaps, (*tensorMap).convertToMapped)
+	}
+	if err != nil {
+		return Version{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	for index := range tensorMaps {
+		specification.Tensors[index].Name += protocol.MappedTensorSuffix
+	}
+	specification.FormatVersion = protocol.MappedSpecificationFormatVersion
+	specification.CoordinateMap = protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}
+	return Version{Specification: specification, Values: values, CoordinateMap: content}, nil
+}
+
+// WriteVersion writes an ordinary PEFT adapter and, next to it, the coordinate map, so that the directory can start
+// another run. It overwrites version.Values with the adapter's values.
+func WriteVersion(directory string, version Version) error {
+	specification, path := version.Specification, filepath.Join(directory, CoordinateMapFileName)
+	if err := specification.Validate(); err != nil {
+		return err
+	}
+	if !specification.HasCoordinateMap() {
+		if err := Write(directory, specification, version.Values); err != nil {
+			return err
+		}
+		// The map of a replaced adapter must not become that of the next run.
+		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	specification.Tensors = slices.Clone(specification.Tensors)
+	for index, tensor := range specification.Tensors {
+		specification.Tensors[index].Name = strings.TrimSuffix(tensor.Name, protocol.MappedTensorSuffix)
+	}
+	tensorMaps, err := parseCoordinateMap(version.CoordinateMap, specification.Tensors)
+	if err == nil {
+		err = convertTensors(specification.Tensors, version.Values, tensorMaps, (*tensorMap).convertToPlain)
+	}
+	if err != nil {
+		return fmt.Errorf("apply the run's coordinate map: %w", err)
+	}
+	if err := Write(directory, specification, version.Values); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, version.CoordinateMap)
+}
+
+func hasMappedName(tensor protocol.Tensor) bool {
+	return strings.HasSuffix(tensor.Name, protocol.MappedTensorSuffix)
+}
+
+// splitValues returns the part of the flat values that belongs to each tensor.
+func splitValues(tensors []protocol.Tensor, values []float32) [][]float32 {
+	parts := make([][]float32, len(tensors))
+	for index, tensor := range tensors {
+		length := multiplyLengths(tensor.Shape)
+		parts[index], values = values[:length], values[length:]
+	}
+	return parts
+}
+
+// convertTensors calls convert, in parallel, for the values of each tensor that has a map.
+func convertTensors(tensors []protocol.Tensor, values []float32, tensorMaps map[int]*tensorMap, convert func(*tensorMap, []float32) error) error {
+	parts := splitValues(tensors, values)
+	return parallel.RunTasks(len(tensors), func(_ *struct{}, index int) error {
+		if tensorMaps[index] == nil || len(parts[index]) == 0 {
+			return nil
+		}
+		if err := convert(tensorMaps[index], parts[index]); err != nil {
+			return fmt.Errorf("tensor %q: %w", tensors[index].Name, err)
+		}
+		return nil
+	})
+}
+
+// mapEntry is one tensor of a coordinate map file.
+type mapEntry struct {
+	shape  []int
+	values []float32
+}
+
+// parseCoordinateMap returns the maps in the safetensors file content, by index in tensors.
+func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*tensorMap, error) {
+	stored, values, err := decodeTensors(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		return nil, err
+	}
+	entries := make(map[string]mapEntry, len(stored))
+	for index, part := range splitValues(stored, values) {
+		entries[stored[index].Name] = mapEntry{shape: stored[index].Shape, values: part}
+	}
+	tensorMaps := map[int]*tensorMap{}
+	for index, tensor := range tensors {
+		var found []mapEntry
+		var missingNames []string
+		for _, name := range []string{tensor.Name + ".diagonal", tensor.Name + ".vectors", tensor.Name + ".coefficients"} {
+			if entry, exists := entries[name]; exists {
+				found = append(found, entry)
+				delete(entries, name)
+			} else {
+				missingNames = append(missingNames, name)
+			}
+		}
+		if len(found) == 0 {
+			continue
+		}
+		if len(missingNames) > 0 {
+			return nil, fmt.Errorf("entry %q is missing", missingNames[0])
+		}
+		if tensorMaps[index], err = newTensorMap(tensor, found[0], found[1], found[2]); err != nil {
+			return nil, fmt.Errorf("tensor %q with shape %v: %w", tensor.Name, tensor.Shape, err)
+		}
+	}
+	if len(entries) > 0 {
+		return nil, fmt.Errorf("entry %q belongs to no tensor of the adapter; the map was calibrated for another adapter", slices.Min(slices.Collect(maps.Keys(entries))))
+	}
+	return tensorMaps, nil
+}
+
+func newTensorMap(tensor protocol.Tensor, diagonal, vectors, coefficients mapEntry) (*tensorMap, error) {
+	rowLength, isTransposed := getRowLayout(tensor)
+	switch vectorCount := len(coefficients.values); {
+	case !slices.Equal(diagonal.shape, []int{rowLength}):
+		return nil, fmt.Errorf("diagonal has shape %v, expected [%d]", diagonal.shape, rowLength)
+	case len(coefficients.shape) != 1 || vectorCount > rowLength:
+		return nil, fmt.Errorf("coefficients has shape %v, expected one dimension of at most %d", coefficients.shape, rowLength)
+	case !slices.Equal(vectors.shape, []int{rowLength, vectorCount}):
+		return nil, fmt.Errorf("vectors has shape %v, expected [%d %d]", vectors.shape, rowLength, vectorCount)
+	case slices.Contains(diagonal.values, 0):
+		return nil, fmt.Errorf("the map is not invertible: diagonal[%d] is 0", slices.Index(diagonal.values, 0))
+	}
+	return &tensorMap{
+		rowLength: rowLength, isTransposed: isTransposed, diagonal: diagonal.values, vectors: vectors.values, coefficients: coefficients.values,
+	}, nil
+}
