@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -32,6 +33,9 @@ const (
 // ErrUnreachable is in the chain of an error whose request no replica answered conclusively. The outcome is unknown.
 var ErrUnreachable = errors.New("no coordinator completed the request")
 
+// ErrUnknownRoute reports that the coordinators run a release that lacks the request's route.
+var ErrUnknownRoute = errors.New("the coordinator does not have this route; the operator must upgrade it")
+
 // Config configures a Client.
 type Config struct {
 	HTTP         *http.Client
@@ -46,6 +50,8 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	config Config
+	// downloadTime is when a download last received bytes.
+	downloadTime atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	coordinators []string
@@ -109,11 +115,18 @@ func (c *Client) reportFailure(address string, err error) {
 func (c *Client) retry(ctx context.Context, attempt func(address string, stallTimeout time.Duration) error) error {
 	stallTimeout := initialStallTimeout
 	var lastError error
+	outdated := map[string]bool{}
 	for attemptCount := 1; ; attemptCount++ {
 		address := c.getAddress()
 		err := attempt(address, stallTimeout)
 		if protocol.IsConclusive(err) {
 			return err
+		}
+		if errors.Is(err, ErrUnknownRoute) {
+			if outdated[address] { // Every other replica has had an attempt since.
+				return err
+			}
+			outdated[address] = true
 		}
 		if ctx.Err() == nil {
 			lastError = fmt.Errorf("%s: %w", address, err)

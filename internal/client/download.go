@@ -16,6 +16,8 @@ import (
 // unknownSize marks a download that ends where the response ends.
 const unknownSize = -1
 
+var errWrongDigest = errors.New("wrong content")
+
 // download reads immutable content. It resumes at its offset, on any replica, after a failure, and fails at the end
 // if the bytes do not have the expected digest.
 type download struct {
@@ -39,7 +41,7 @@ func (c *Client) openDownload(ctx context.Context, message request, expected pro
 }
 
 func (d *download) connect(address string, stallTimeout time.Duration) (err error) {
-	d.address = address
+	d.address, d.message.isDownload = address, true
 	d.body, err = d.client.send(d.ctx, address, stallTimeout, d.message)
 	return err
 }
@@ -84,7 +86,7 @@ func (d *download) readBody(buffer []byte) (int, error) {
 	if isComplete || errors.Is(err, io.EOF) {
 		d.result = io.EOF
 		if actual := digest.Digest(d.hash.Sum(nil)); actual != d.expected.Digest {
-			d.result = fmt.Errorf("download %s has digest %s, expected %s", d.message.path, actual, d.expected.Digest)
+			d.result = fmt.Errorf("%w: download %s has digest %s, expected %s", errWrongDigest, d.message.path, actual, d.expected.Digest)
 			d.client.reportFailure(d.address, d.result)
 		}
 		return count, nil

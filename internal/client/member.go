@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/url"
+	"strconv"
+	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -29,9 +32,14 @@ type View struct {
 }
 
 // GetView returns the current view. If tag is the current view's tag, it first waits up to 30 seconds for a change.
-func (c *Client) GetView(ctx context.Context, tag string) (view View, err error) {
+func (c *Client) GetView(ctx context.Context, tag string) (View, error) {
+	return c.PollView(ctx, tag, protocol.ReadinessUnreported)
+}
+
+// PollView is GetView for a member that reports its readiness.
+func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Readiness) (view View, err error) {
 	message := newRequest(protocol.RouteView)
-	message.path += "?tag=" + url.QueryEscape(tag)
+	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
 	err = c.call(ctx, message, func(content []byte) error {
 		view = View{}
 		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
@@ -51,23 +59,46 @@ func (c *Client) GetView(ctx context.Context, tag string) (view View, err error)
 }
 
 // SubmitUpdate sends a signed update until a replica returns a receipt for it or refuses it conclusively.
-func (c *Client) SubmitUpdate(ctx context.Context, run protocol.RunID, update []byte) (receipt protocol.Receipt, signed protocol.Signed[protocol.Receipt], err error) {
+func (c *Client) SubmitUpdate(ctx context.Context, run protocol.RunID, update []byte) (protocol.Receipt, protocol.Signed[protocol.Receipt], error) {
+	result, err := c.SubmitTimedUpdate(ctx, run, update)
+	return result.Receipt, result.Signed, err
+}
+
+// UploadResult is the verified reply to an update.
+type UploadResult struct {
+	Receipt protocol.Receipt
+	Signed  protocol.Signed[protocol.Receipt]
+	// TransferTime is the duration of the last attempt, without the time for which the replica kept the complete update.
+	TransferTime time.Duration
+}
+
+// SubmitTimedUpdate is SubmitUpdate with a measurement of the link.
+func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, update []byte) (result UploadResult, err error) {
 	message := newRequest(protocol.RouteSubmitUpdate, run)
 	message.setContent(update)
+	message.onResponse = func(header http.Header, duration time.Duration) {
+		heldSeconds, _ := strconv.ParseFloat(header.Get("Sparsemerge-Held-Seconds"), 64) // An absent header means 0.
+		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
+	}
 	expected := digest.Compute(update)
 	err = c.call(ctx, message, func(content []byte) (err error) {
-		if err = json.Unmarshal(content, &signed); err != nil {
+		if err = json.Unmarshal(content, &result.Signed); err != nil {
 			return err
 		}
-		if receipt, err = signed.Verify(c.config.ClusterKey); err != nil {
+		if result.Receipt, err = result.Signed.Verify(c.config.ClusterKey); err != nil {
 			return err
 		}
-		if receipt.Update != expected {
-			return fmt.Errorf("receipt is for update %s, expected %s", receipt.Update, expected)
+		if result.Receipt.Update != expected {
+			return fmt.Errorf("receipt is for update %s, expected %s", result.Receipt.Update, expected)
 		}
 		return nil
 	})
-	return receipt, signed, err
+	return result, err
+}
+
+// WithdrawFromRun removes the member from the roster of every later round of run.
+func (c *Client) WithdrawFromRun(ctx context.Context, run protocol.RunID, withdrawal protocol.Withdrawal) error {
+	return c.post(ctx, newRequest(protocol.RouteWithdraw, run), withdrawal)
 }
 
 // ReportEvaluation reports the member's loss for a version. The first report per version counts.

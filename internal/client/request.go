@@ -5,20 +5,18 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"strconv"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
 )
 
 const maximumRefusalSize = 64 << 10
-
-var errStalled = errors.New("the coordinator sent nothing within the stall timeout")
 
 // request is the part of an HTTP request that stays the same between attempts.
 type request struct {
@@ -27,6 +25,9 @@ type request struct {
 	contentSize    int64
 	idempotencyKey string
 	offset         int64
+	isDownload     bool
+	// onResponse, if set, receives the header of a successful response and the time since the attempt got its connection.
+	onResponse func(header http.Header, duration time.Duration)
 }
 
 func newRequest(route protocol.Route, values ...any) request {
@@ -48,30 +49,41 @@ func (r *request) setContent(content []byte) {
 // replica has sent neither a heartbeat nor a body byte for stallTimeout.
 func (c *Client) send(ctx context.Context, address string, stallTimeout time.Duration, message request) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-	defer timer.Stop()
+	timer, onRead := &stallTimer{timeout: stallTimeout, cancel: cancel, getDownloadTime: c.downloadTime.Load}, func() {}
+	if message.isDownload {
+		timer.getDownloadTime, onRead = func() *time.Time { return nil }, func() { c.downloadTime.Store(new(time.Now())) }
+	}
+	timer.restartTimeout()
+	defer timer.stopTimeout()
+	var connectionTime time.Time
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		TLSHandshakeStart: func() { timer.Reset(stallTimeout) },
-		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(stallTimeout) },
-		Got1xxResponse:    func(int, textproto.MIMEHeader) error { timer.Reset(stallTimeout); return nil },
+		TLSHandshakeStart: func() { timer.restartTimeout() },
+		GotConn:           func(httptrace.GotConnInfo) { connectionTime = time.Now(); timer.restartTimeout() },
+		Got1xxResponse:    func(int, textproto.MIMEHeader) error { timer.restartTimeout(); return nil },
 	})
 	response, err := c.roundTrip(traced, address, message) //nolint:bodyclose // watchedBody closes it.
 	if err != nil {
 		cancel(nil)
 		return nil, err
 	}
-	body := &watchedBody{ReadCloser: response.Body, stallTimeout: stallTimeout, cancel: cancel}
+	body := &watchedBody{ReadCloser: response.Body, timer: timer, onRead: onRead}
 	expectedStatus := http.StatusOK
 	if message.offset > 0 {
 		expectedStatus = http.StatusPartialContent
 	}
 	if response.StatusCode == expectedStatus {
+		if message.onResponse != nil {
+			message.onResponse(response.Header, time.Since(connectionTime))
+		}
 		return body, nil
 	}
 	defer body.Close()
 	content, _ := io.ReadAll(io.LimitReader(body, maximumRefusalSize)) // A truncated body fails to decode below.
 	refusal := new(protocol.Refusal)
 	if json.Unmarshal(content, refusal) != nil || refusal.Code == "" {
+		if response.StatusCode == http.StatusNotFound {
+			return nil, fmt.Errorf("%s %s: %w", message.method, message.path, ErrUnknownRoute)
+		}
 		return nil, fmt.Errorf("%s %s: unexpected response %s: %.200q", message.method, message.path, response.Status, content)
 	}
 	return nil, refusal
@@ -87,6 +99,7 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 		httpRequest.ContentLength = message.contentSize
 	}
 	httpRequest.Header.Set(protocol.HeaderHeartbeat, "1")
+	httpRequest.Header.Set(protocol.HeaderProtocol, strconv.Itoa(protocol.CurrentLevel))
 	if message.idempotencyKey != "" {
 		httpRequest.Header.Set(protocol.HeaderIdempotencyKey, message.idempotencyKey)
 	}
@@ -96,25 +109,24 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 	return c.config.HTTP.Do(httpRequest)
 }
 
-// watchedBody cancels its request when one Read blocks for stallTimeout. Time between reads does not count.
+// watchedBody cancels its request when one Read stalls. Time between reads does not count.
 type watchedBody struct {
 	io.ReadCloser
-	stallTimeout time.Duration
-	cancel       context.CancelCauseFunc
-	timer        *time.Timer
+	timer  *stallTimer
+	onRead func()
 }
 
 func (b *watchedBody) Read(buffer []byte) (int, error) {
-	if b.timer == nil {
-		b.timer = time.AfterFunc(b.stallTimeout, func() { b.cancel(errStalled) })
-	} else {
-		b.timer.Reset(b.stallTimeout)
+	b.timer.restartTimeout()
+	defer b.timer.stopTimeout()
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 {
+		b.onRead()
 	}
-	defer b.timer.Stop()
-	return b.ReadCloser.Read(buffer)
+	return count, err
 }
 
 func (b *watchedBody) Close() error {
-	defer b.cancel(nil)
+	defer b.timer.cancel(nil)
 	return b.ReadCloser.Close()
 }

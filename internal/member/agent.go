@@ -20,6 +20,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/schedule"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/wait"
 )
@@ -59,12 +61,21 @@ type agent struct {
 	view atomic.Pointer[timedView]
 	// verifiedVersion is the held version once this process has verified its file.
 	verifiedVersion atomic.Pointer[heldVersion]
-	changes         wait.Broadcaster
+	// verifiedMapRun is the run whose coordinate map this process has verified.
+	verifiedMapRun atomic.Pointer[protocol.RunID]
+	isCatchingUp   atomic.Bool
+	download       atomic.Pointer[DownloadProgress]
+	changes        wait.Broadcaster
 
-	bytesSent, bytesReceived         atomic.Int64
-	downloadDuration, uploadDuration atomic.Int64 // of the latest transfers, as time.Duration
-	lastError                        atomic.Pointer[string]
-	warningLimiter                   rate.Sometimes
+	trainer trainerActivity
+	planner schedule.Planner
+	// trainingEnd is when the trainer should hand over the task that this process issued last.
+	trainingEnd atomic.Pointer[time.Time]
+
+	bytesSent, bytesReceived atomic.Int64
+	downloadDuration         atomic.Int64 // of the latest delta, as time.Duration
+	lastError                atomic.Pointer[string]
+	warningLimiter           rate.Sometimes
 	// collectionTimer returns the heap's garbage to the system after the last commit of a burst. An idle agent allocates
 	// too little to start a collection, and hundreds of agents may share one machine.
 	collectionTimer *time.Timer

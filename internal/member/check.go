@@ -53,11 +53,15 @@ func Check(ctx context.Context, directory string) []Finding {
 	}
 	findings := []Finding{{Check: "identity", Severity: SeverityOK, Detail: fmt.Sprintf("member %d, %s", loaded.Member, loaded.Name)}, checkPermissions(directory)}
 
+	readiness := protocol.ReadinessIdle
+	if status, err := NewTrainerClient(directory).GetStatus(ctx); err == nil { // The check must not change what the agent reported.
+		readiness = status.Readiness
+	}
 	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
 	var group sync.WaitGroup
 	for index, address := range loaded.Coordinators {
 		group.Go(func() {
-			views[index], failures[index] = cluster.SelectReplica(address, checkAttemptLimit).GetView(ctx, "")
+			views[index], failures[index] = cluster.SelectReplica(address, checkAttemptLimit).PollView(ctx, "", readiness)
 		})
 	}
 	group.Wait()
@@ -73,21 +77,20 @@ func Check(ctx context.Context, directory string) []Finding {
 		findings = append(findings, finding)
 	}
 	if answerIndex < 0 {
-		return append(findings, checkDisk(directory, 0))
+		return append(findings, checkDisk(directory, protocol.Specification{}))
 	}
 	view := views[answerIndex]
 	findings = append(findings, checkMembership(view, failures[answerIndex]))
-	parameterCount := 0
+	var specification protocol.Specification
 	if !view.Run.IsZero() {
-		specification, _, err := cluster.SelectReplica(loaded.Coordinators[answerIndex], checkAttemptLimit).GetSpecification(ctx, view.Run)
-		parameterCount = specification.ParameterCount
-		finding := Finding{Check: "run", Severity: SeverityOK, Detail: fmt.Sprintf("%s at version %d, %d parameters", view.RunState, view.Version, parameterCount)}
+		specification, _, err = cluster.SelectReplica(loaded.Coordinators[answerIndex], checkAttemptLimit).GetSpecification(ctx, view.Run)
+		finding := Finding{Check: "run", Severity: SeverityOK, Detail: fmt.Sprintf("%s at version %d, %d parameters", view.RunState, view.Version, specification.ParameterCount)}
 		if err != nil {
 			finding = Finding{Check: "run", Severity: SeverityFailure, Detail: err.Error(), Fix: suggestFix(err)}
 		}
 		findings = append(findings, finding)
 	}
-	return append(findings, checkState(directory, view), checkDisk(directory, parameterCount))
+	return append(findings, checkState(directory, view), checkDisk(directory, specification))
 }
 
 func checkMembership(view client.View, err error) Finding {
@@ -136,12 +139,12 @@ func checkState(directory string, view client.View) Finding {
 	return Finding{Check: "state", Severity: SeverityOK, Detail: fmt.Sprintf("%d deltas accepted in the current run", current.Run.AcceptedSequence)}
 }
 
-func checkDisk(directory string, parameterCount int) Finding {
+func checkDisk(directory string, specification protocol.Specification) Finding {
 	var system unix.Statfs_t
 	if err := unix.Statfs(directory, &system); err != nil {
 		return Finding{Check: "disk", Severity: SeverityFailure, Detail: fmt.Sprintf("statfs %s: %v", directory, err)}
 	}
-	requiredBytes := peakVectorCount * 4 * int64(parameterCount)
+	requiredBytes := peakVectorCount*4*int64(specification.ParameterCount) + specification.CoordinateMap.Size
 	entries, _ := os.ReadDir(filepath.Join(directory, tensorDirectoryName)) // It is absent until the agent first runs.
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {

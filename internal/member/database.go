@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
@@ -57,25 +58,40 @@ func createDatabase(directory string, initial state) error {
 	return durable.SyncDirectory(directory)
 }
 
-func runTransaction(path string, isWritable bool, run func(*bbolt.Tx) error) error {
+// runTransaction reports a damaged file as an error. bbolt trusts its memory map, and so faults or panics on one.
+func runTransaction(path string, isWritable bool, run func(*bbolt.Tx) error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the file is truncated or damaged: %v", cause)
+		}
+		if err != nil {
+			err = fmt.Errorf("state database %s: %w", path, err)
+		}
+	}()
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
-		ReadOnly: !isWritable, Timeout: databaseLockTimeout,
+		ReadOnly: !isWritable, Timeout: databaseLockTimeout, PreLoadFreelist: true,
 		OpenFile: func(name string, flags int, mode os.FileMode) (*os.File, error) {
 			return os.OpenFile(name, flags&^os.O_CREATE, mode)
 		},
 	})
-	if err == nil {
-		if isWritable {
-			err = database.Update(run)
-		} else {
-			err = database.View(run)
-		}
-		err = errors.Join(err, database.Close())
-	}
 	if err != nil {
-		return fmt.Errorf("state database %s: %w", path, err)
+		return err
 	}
-	return nil
+	defer func() { err = errors.Join(err, database.Close()) }()
+	if isWritable {
+		return database.Update(run)
+	}
+	return database.View(func(transaction *bbolt.Tx) error {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if info.Size() < transaction.Size() {
+			return fmt.Errorf("the file is truncated: it has %d bytes, expected at least %d", info.Size(), transaction.Size())
+		}
+		return run(transaction)
+	})
 }
 
 // readDatabase passes the committed state to read, which may use the transaction to read more.

@@ -81,6 +81,9 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if err := a.commit("delta", next, record); err != nil {
 		return err
 	}
+	if trainingEnd := a.trainingEnd.Swap(nil); trainingEnd != nil {
+		a.planner.RecordHandOver(max(time.Since(*trainingEnd), time.Since(startTime)))
+	}
 	a.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "is_late", update == nil, "seconds", time.Since(startTime).Seconds())
 	return nil
 }
@@ -163,7 +166,7 @@ func (a *agent) createUpdate(run *runState, residual []float32) (*createdUpdate,
 	content, err := protocol.SignUpdate(a.key, protocol.UpdateHeader{
 		Run: run.ID, Member: run.Member, Round: descriptor.Round, PreviousRound: run.LastSavedRound, Weight: weight,
 		Magnitude: built.Magnitude, Norm: built.Norm,
-		CycleSeconds: float32(trainingSeconds + time.Duration(a.downloadDuration.Load()+a.uploadDuration.Load()).Seconds()),
+		CycleSeconds: float32(trainingSeconds + (time.Duration(a.downloadDuration.Load()) + a.planner.GetLeadTime(descriptor.Plan.ByteLimit)).Seconds()),
 	}, built.Payload)
 	return &createdUpdate{
 		Round: descriptor.Round, Digest: digest.Compute(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight), content: content,

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"syscall"
 
+	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
@@ -47,6 +48,8 @@ func suggestFix(err error) string {
 	switch {
 	case errors.Is(err, identity.ErrWrongAuthority):
 		return "exempt the coordinators from TLS inspection"
+	case errors.Is(err, model.ErrLinkTooSlow):
+		return "ask the operator to lower slowest_link_mbit to this link's speed, or to raise training_seconds"
 	case errors.Is(err, syscall.ENOSPC):
 		return "free disk space; `sparsemerge member check` shows how much the run needs"
 	case errors.Is(err, syscall.ECONNREFUSED):

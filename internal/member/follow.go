@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -20,21 +18,16 @@ const (
 	viewRetryInterval    = 5 * time.Second
 )
 
-// timedView is a view and the monotonic time of its arrival, from which its durations count.
+// timedView is a view and the monotonic time at which it was received, from which its durations count.
 type timedView struct {
 	client.View
-	arrival time.Time
-}
-
-// getRemainder returns what is left of one of the view's durations.
-func (v *timedView) getRemainder(seconds float64) time.Duration {
-	return max(0, protocol.ConvertSeconds(seconds)-time.Since(v.arrival))
+	receiveTime time.Time
 }
 
 // watchView keeps a.view current until ctx ends or the member is revoked.
 func (a *agent) watchView(ctx context.Context) {
 	for tag := ""; ctx.Err() == nil; {
-		view, err := a.cluster.GetView(ctx, tag)
+		view, err := a.pollView(ctx, tag)
 		if err == nil {
 			err = a.publishView(view)
 		}
@@ -51,8 +44,23 @@ func (a *agent) watchView(ctx context.Context) {
 	}
 }
 
+// waitUntil evaluates condition now and after each change of the view or the state. It returns false if ctx ends first.
+func (a *agent) waitUntil(ctx context.Context, condition func() bool) bool {
+	for {
+		changed := a.changes.Subscribe()
+		if condition() {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 func (a *agent) publishView(view client.View) error {
-	previous := a.view.Swap(&timedView{View: view, arrival: time.Now()})
+	previous := a.view.Swap(&timedView{View: view, receiveTime: time.Now()})
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
@@ -76,12 +84,9 @@ func (a *agent) followCluster(ctx context.Context) {
 		changed := a.changes.Subscribe()
 		var wakeUp <-chan time.Time
 		if view := a.view.Load(); view != nil {
-			hold := view.getRemainder(view.Member.HoldSeconds)
 			if err := a.applyView(ctx, view); err == nil {
 				a.lastError.Store(nil)
-				if retryInterval = initialRetryInterval; hold > 0 {
-					wakeUp = time.After(view.getRemainder(view.Member.HoldSeconds))
-				}
+				retryInterval = initialRetryInterval
 			} else if ctx.Err() == nil {
 				a.reportError(err)
 				wakeUp, retryInterval = time.After(retryInterval), min(2*retryInterval, maximumRetryInterval)
@@ -116,60 +121,14 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if latest := a.view.Load(); latest.Run == view.Run && latest.Version > view.Version { // The upload outlasted its round.
 		view = latest
 	}
-	source := &manifestCache{Client: a.cluster}
+	source := &versionSource{Client: a.cluster, onProgress: a.setVersionProgress}
 	if err := a.resolveOutbox(ctx, source, view); err != nil {
 		return err
 	}
 	if err := a.detectLoss(view); err != nil {
 		return err
 	}
-	return errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeVersion(ctx, source, view))
-}
-
-// enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
-func (a *agent) enterRun(ctx context.Context, view *timedView) error {
-	current := a.state.Load()
-	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
-		return nil
-	}
-	if slices.Contains(current.RetiredRuns, view.Run) {
-		return fmt.Errorf("the cluster offers run %s, which this member has already left for a later run; "+
-			"tell the operator that the cluster was rolled back", view.Run)
-	}
-	if outbox := current.Run.getOutbox(); outbox != nil {
-		// A conclusive refusal means that the cluster no longer has that round.
-		if err := a.resolveByManifest(ctx, a.cluster, outbox); err != nil && protocol.GetCode(err) == "" {
-			return err
-		}
-	}
-	run := runState{ID: view.Run, Member: view.Member.ID}
-	var err error
-	if run.ParameterCount, err = a.storeSpecification(ctx, &run); err != nil {
-		return err
-	}
-	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
-	return a.changeState("run", func(next *state) (records []LedgerRecord) {
-		if previous := next.Run.ID; !previous.IsZero() {
-			records = append(records, LedgerRecord{Event: EventRetired, Run: previous})
-			if previous != run.ID {
-				next.RetiredRuns = append(slices.Clone(next.RetiredRuns), previous)
-			}
-		}
-		next.Run = run
-		return records
-	})
-}
-
-func (a *agent) storeSpecification(ctx context.Context, run *runState) (parameterCount int, err error) {
-	specification, encoded, err := a.cluster.GetSpecification(ctx, run.ID)
-	if err != nil {
-		return 0, err
-	}
-	if specification.FormatVersion != protocol.SpecificationFormatVersion {
-		return 0, fmt.Errorf("the run's specification has format_version %d, but this release reads only %d; upgrade sparsemerge",
-			specification.FormatVersion, protocol.SpecificationFormatVersion)
-	}
-	return specification.ParameterCount, durable.WriteFile(filepath.Join(a.tensorDirectory, run.getSpecificationName()), encoded)
+	return errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
 }
 
 // isBehind reports whether the cluster has saved an update of this member that the state does not account for.

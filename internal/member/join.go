@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
@@ -99,7 +100,7 @@ func selectEnrolmentKey(ctx context.Context, directory string, joined Config) (k
 func probeKey(ctx context.Context, joined Config, key ed25519.PrivateKey) error {
 	cluster, err := joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit})
 	if err == nil {
-		_, err = cluster.GetView(ctx, "")
+		_, err = cluster.PollView(ctx, "", protocol.ReadinessIdle)
 	}
 	return err
 }
@@ -119,6 +120,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
+	submitOutbox(ctx, cluster, directory, oldKey)
 	newKey, err := loadPendingKey(directory)
 	if err != nil {
 		return Identity{}, err
@@ -131,4 +133,19 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 		return Identity{}, explainError(err)
 	}
 	return joined.getIdentity(newKey), promotePendingKey(directory)
+}
+
+// submitOutbox sends a pending update while its key is still valid. A failure costs only that round: the agent learns the
+// outcome from the cluster, and returns an update that was not saved to the residual.
+func submitOutbox(ctx context.Context, cluster *client.Client, directory string, key ed25519.PrivateKey) {
+	current, err := readState(directory)
+	if err != nil || current.Run.getOutbox() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	view, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
+	if outbox := current.Run.getDueUpdate(view.View, key); err == nil && outbox != nil {
+		_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.content)
+	}
 }

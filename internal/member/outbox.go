@@ -1,37 +1,52 @@
 package member
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
 
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 // receiptTimeout bounds the wait for the receipt of an update whose round is already published.
 const receiptTimeout = 10 * time.Second
 
-// uploadOutbox sends the outbox once its advisory hold has passed, unless its round has closed. An update that the view
-// shows as saved is sent again for its receipt.
-func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
-	run := &a.state.Load().Run
-	outbox := run.getOutbox()
-	if outbox == nil {
+// getDueUpdate returns the outbox if the cluster would answer it with a receipt, or nil. An update that the view shows
+// as saved is sent again for its receipt. One that an earlier key signed would be logged as a bad signature.
+func (r *runState) getDueUpdate(view protocol.View, key ed25519.PrivateKey) *createdUpdate {
+	outbox, savedRound := r.getOutbox(), view.Member.LastSavedRound
+	if outbox == nil || view.Run != r.ID {
 		return nil
 	}
-	isDue := view.Version+1 == outbox.Round && view.RoundOpen && view.getRemainder(view.Member.HoldSeconds) == 0
-	if savedRound := view.Member.LastSavedRound; savedRound != outbox.Round && (!isDue || savedRound > run.LastSavedRound) {
+	if savedRound == outbox.Round || (view.Version+1 == outbox.Round && view.RoundOpen && savedRound <= r.LastSavedRound && outbox.isSignedWith(key)) {
+		return outbox
+	}
+	return nil
+}
+
+func (u *createdUpdate) isSignedWith(key ed25519.PrivateKey) bool {
+	header, err := protocol.ParseUpdateHeader(u.content)
+	return err == nil && bytes.Equal(header.PublicKey[:], key[ed25519.SeedSize:])
+}
+
+// uploadOutbox sends the outbox at once. The replica keeps it until the round's submission order decides it.
+func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
+	run := &a.state.Load().Run
+	outbox := run.getDueUpdate(view.View.View, a.key)
+	if outbox == nil {
 		return nil
 	}
 	uploadContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go a.cancelAfterPublication(uploadContext, cancel, run.ID, outbox.Round)
 
-	startTime := time.Now()
 	a.onStep("upload.before_send")
-	receipt, signed, err := a.cluster.SubmitUpdate(uploadContext, run.ID, outbox.content)
+	result, err := a.cluster.SubmitTimedUpdate(uploadContext, run.ID, outbox.content)
 	if err != nil {
 		if uploadContext.Err() != nil {
 			return ctx.Err()
@@ -39,32 +54,23 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 		return fmt.Errorf("upload the update of round %d: %w", outbox.Round, err)
 	}
 	a.onStep("upload.after_receipt")
-	a.uploadDuration.Store(int64(time.Since(startTime)))
+	if view.Round != nil {
+		a.planner.RecordUpload(view.Round.Plan.ByteLimit, result.TransferTime)
+	}
+	receipt := result.Receipt
 	if receipt.Outcome != protocol.OutcomeSaved && receipt.Outcome != protocol.OutcomeStale {
 		return fmt.Errorf("the receipt of round %d has the unknown outcome %q", outbox.Round, receipt.Outcome)
 	}
-	return a.recordOutcome(outbox, receipt.Outcome == protocol.OutcomeSaved, &signed)
+	return a.recordOutcome(outbox, receipt.Outcome == protocol.OutcomeSaved, &result.Signed)
 }
 
 // cancelAfterPublication ends an upload whose outcome the round's manifest now gives.
 func (a *agent) cancelAfterPublication(ctx context.Context, cancel context.CancelFunc, run protocol.RunID, round uint32) {
 	defer cancel()
-	var timeout <-chan time.Time
-	for {
-		changed := a.changes.Subscribe()
-		if view := a.view.Load(); timeout == nil && (view.Run != run || view.Version >= round) {
-			if view.Run != run || view.Member.LastSavedRound != round {
-				return
-			}
-			timeout = time.After(receiptTimeout)
-		}
-		select {
-		case <-changed:
-		case <-timeout:
-			return
-		case <-ctx.Done():
-			return
-		}
+	var view *timedView
+	a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run || view.Version >= round })
+	if view.Run == run && view.Member.LastSavedRound == round {
+		wait.Sleep(ctx, receiptTimeout)
 	}
 }
 

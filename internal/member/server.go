@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -18,19 +20,23 @@ import (
 
 // Routes of the trainer socket.
 const (
+	routeRun        protocol.Route = "GET /v1/run"
 	routeTask       protocol.Route = "GET /v1/task"
 	routeStatus     protocol.Route = "GET /v1/status"
 	routeDelta      protocol.Route = "POST /v1/delta"
 	routeEvaluation protocol.Route = "POST /v1/evaluation"
+	routeWithdrawal protocol.Route = "POST /v1/withdrawal"
 )
 
 const (
-	socketFileName = "agent.sock"
+	// observerParameter marks a status request that does not show that a trainer is attached.
+	observerParameter = "observer"
+	socketFileName    = "agent.sock"
 	// maximumSocketPathLength fits sockaddr_un on Linux and macOS.
 	maximumSocketPathLength = 103
 	maximumRequestSize      = 64 << 10
 
-	taskPollTimeout = 20 * time.Second
+	pollTimeout = 20 * time.Second
 	// The trainer waits for its evaluation's delivery for evaluationReplyTimeout; the agent goes on until evaluationTimeout.
 	evaluationReplyTimeout = 2 * time.Second
 	evaluationTimeout      = 2 * time.Minute
@@ -41,6 +47,12 @@ const (
 type EvaluationRequest struct {
 	Run protocol.RunID `json:"run_id"`
 	protocol.Evaluation
+}
+
+// WithdrawalRequest takes the member out of the roster of every later round of a run.
+type WithdrawalRequest struct {
+	Run protocol.RunID `json:"run_id"`
+	protocol.Withdrawal
 }
 
 // serve answers the trainer until ctx ends, and then completes the requests in progress.
@@ -112,22 +124,55 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 			writeResponse(writer, result, err)
 		})
 	}
-	handle(routeStatus, func(*http.Request) (any, error) { return a.getStatus(), nil })
-	handle(routeTask, func(request *http.Request) (any, error) {
-		pollContext, cancel := context.WithTimeout(request.Context(), taskPollTimeout)
+	// handlePoll answers with no content if poll finds nothing within pollTimeout.
+	handlePoll := func(route protocol.Route, poll func(request *http.Request, previousID string) (result any, isFound bool, err error)) {
+		handle(route, func(request *http.Request) (any, error) {
+			pollContext, cancel := context.WithTimeout(request.Context(), pollTimeout)
+			defer cancel()
+			if result, isFound, err := poll(request.WithContext(pollContext), request.URL.Query().Get("after")); isFound || err != nil {
+				return result, err
+			}
+			if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeRevoked {
+				return nil, cause
+			}
+			return nil, nil //nolint:nilnil // No content.
+		})
+	}
+	handle(routeStatus, func(request *http.Request) (any, error) {
+		if !request.URL.Query().Has(observerParameter) && a.state.Load().Run.Task != nil {
+			a.trainer.recordRequest(false)
+		}
+		return a.getStatus(), nil
+	})
+	handlePoll(routeRun, func(request *http.Request, previousID string) (any, bool, error) {
+		a.trainer.recordRunRequest()
+		a.changes.Notify()
+		var run *RunDescription
+		isFound := a.waitUntil(request.Context(), func() bool { run = a.describeRun(previousID); return run != nil })
+		return run, isFound, nil
+	})
+	handlePoll(routeTask, func(request *http.Request, previousID string) (any, bool, error) {
+		levelText := cmp.Or(request.Header.Get(protocol.HeaderProtocol), "1")
+		level, err := strconv.Atoi(levelText)
+		if err != nil {
+			return nil, false, protocol.Refuse(protocol.CodeMalformed, "header %s is %.40q, expected an integer", protocol.HeaderProtocol, levelText)
+		}
+		task, err := a.waitForTask(request.Context(), previousID, level)
+		return task, task != nil, err
+	})
+	handle(routeWithdrawal, func(request *http.Request) (any, error) {
+		withdrawal, err := decodeRequest[WithdrawalRequest](request)
+		if err != nil {
+			return nil, err
+		}
+		callContext, cancel := context.WithTimeout(request.Context(), pollTimeout)
 		defer cancel()
-		task, err := a.waitForTask(pollContext, request.URL.Query().Get("after"))
-		if task != nil || err != nil {
-			return task, err
-		}
-		if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeRevoked {
-			return nil, cause
-		}
-		return nil, nil //nolint:nilnil // No content.
+		return struct{}{}, a.cluster.WithdrawFromRun(callContext, withdrawal.Run, withdrawal.Withdrawal)
 	})
 	handle(routeDelta, func(request *http.Request) (any, error) {
 		delta, err := decodeRequest[DeltaRequest](request)
 		if err == nil {
+			a.trainer.recordRequest(true)
 			err = a.acceptDelta(delta)
 		}
 		return DeltaResponse{AcceptedSequence: delta.Sequence}, err

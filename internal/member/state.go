@@ -25,9 +25,10 @@ type state struct {
 
 // runState is the state of the current run. ID is zero before the first run.
 type runState struct {
-	ID             protocol.RunID `json:"id"`
-	Member         uint32         `json:"member"`
-	ParameterCount int            `json:"parameter_count"`
+	ID             protocol.RunID         `json:"id"`
+	Member         uint32                 `json:"member"`
+	ParameterCount int                    `json:"parameter_count"`
+	CoordinateMap  protocol.BlobReference `json:"coordinate_map,omitzero"`
 
 	// Version is the high-water mark: no older version is accepted.
 	Version          *heldVersion   `json:"version,omitempty"`
@@ -108,12 +109,20 @@ func (r *runState) getSpecificationName() string {
 	return r.ID.String() + "-specification.json"
 }
 
+func (r *runState) getCoordinateMapName() string {
+	return r.ID.String() + "-coordinate_map.safetensors"
+}
+
+func (r *runState) getPartialVersionName() string {
+	return r.ID.String() + "-partial.bin"
+}
+
 // listFiles returns the names of the files in the tensor directory that the state refers to.
 func (r *runState) listFiles() []string {
 	if r.ID.IsZero() {
 		return nil
 	}
-	names := []string{r.getSpecificationName()}
+	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), r.getPartialVersionName()}
 	if r.Version != nil {
 		names = append(names, r.getFileName(kindVersion, uint64(r.Version.Number)))
 	}

@@ -42,7 +42,15 @@ type Status struct {
 	// Round is the cluster's current round, or 0 between rounds.
 	Round     uint32 `json:"round"`
 	RoundOpen bool   `json:"round_open"`
-	LastError string `json:"last_error"`
+	// Readiness is what the agent reports to the cluster.
+	Readiness protocol.Readiness `json:"readiness"`
+	Withdrawn bool               `json:"withdrawn"`
+	// TrainingSecondsRemaining is the time until the hand-over of TaskID.
+	TrainingSecondsRemaining float64 `json:"training_seconds_remaining"`
+	// TaskReady is true if a task other than TaskID is available at once.
+	TaskReady bool              `json:"task_ready"`
+	Download  *DownloadProgress `json:"download"`
+	LastError string            `json:"last_error"`
 }
 
 // GetStatus asks the directory's agent or, if none runs, reads the stored state.
@@ -89,21 +97,44 @@ func describeState(directory string, loaded Config, current *state) Status {
 }
 
 func (a *agent) getStatus() Status {
-	status := describeState(a.directory, a.config, a.state.Load())
+	current, view := a.state.Load(), a.view.Load()
+	status := describeState(a.directory, a.config, current)
 	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.bytesSent.Load(), a.bytesReceived.Load()
-	if view := a.view.Load(); view != nil {
-		status.MemberState, status.RunState, status.RoundOpen = view.Member.State, view.RunState, view.RoundOpen
+	status.Readiness, status.Download = a.getReadiness(), a.download.Load()
+	if task := current.Run.getOpenTask(); task != nil {
+		status.TrainingSecondsRemaining = a.getTrainingRemainder(task, view).Seconds()
+		if view == nil { // Until a restarted agent learns otherwise, the trainer should go on with its task.
+			status.Round, status.RoundOpen = task.Descriptor.Round, true
+		}
+	}
+	if view != nil {
+		status.MemberState, status.RunState, status.RoundOpen, status.Withdrawn = view.Member.State, view.RunState, view.RoundOpen, view.Member.Withdrawn
 		if view.Round != nil {
 			status.Round = view.Round.Round
 		}
-	} else if task := a.state.Load().Run.getOpenTask(); task != nil {
-		// Until a restarted agent learns otherwise, the trainer should go on with its task.
-		status.Round, status.RoundOpen = task.Descriptor.Round, true
+		next := a.describeTask(view, current)
+		status.TaskReady = next != nil && next.ID != status.TaskID
 	}
 	if message := a.lastError.Load(); message != nil {
 		status.LastError = *message
 	}
 	return status
+}
+
+// getTrainingRemainder plans the task again if another process issued it.
+func (a *agent) getTrainingRemainder(task *issuedTask, view *timedView) time.Duration {
+	if view == nil {
+		return protocol.ConvertSeconds(task.Descriptor.TrainingSeconds)
+	}
+	if view.Round == nil || view.Round.Round != task.Descriptor.Round || !view.RoundOpen {
+		return 0
+	}
+	trainingEnd := a.trainingEnd.Load()
+	if trainingEnd == nil {
+		trainingEnd = new(time.Now().Add(a.planner.PlanTraining(view.View, time.Since(view.receiveTime))))
+		a.trainingEnd.CompareAndSwap(nil, trainingEnd)
+	}
+	return max(0, time.Until(*trainingEnd))
 }
 
 const dialTimeout = 30 * time.Second

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/sparsify"
 )
@@ -30,13 +30,20 @@ type Task struct {
 	// Sequence identifies the task's delta. It increases by one with each accepted delta.
 	Sequence uint64 `json:"sequence"`
 
-	SpecificationPath string `json:"specification_path"`
+	RunTerms
+	// Weight is the member's weight in the round.
+	Weight uint32 `json:"weight"`
+
+	// CoordinateMapPath is empty for a run without a coordinate map.
+	CoordinateMapPath string `json:"coordinate_map_path"`
 	VersionPath       string `json:"version_path"`
 	StartPath         string `json:"start_path"`
 	// ResultPath is where the trainer writes its trained weights minus the start.
 	ResultPath string `json:"result_path"`
 
+	// TrainingSeconds is the time until the hand-over, and OverlapSeconds the longest that training may continue after it.
 	TrainingSeconds float64 `json:"training_seconds"`
+	OverlapSeconds  float64 `json:"overlap_seconds"`
 	LocalSteps      int     `json:"local_steps"`
 	LearningRate    float64 `json:"learning_rate"`
 }
@@ -46,43 +53,54 @@ func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
 }
 
 // waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
-func (a *agent) waitForTask(ctx context.Context, previousID string) (*Task, error) {
-	for {
-		changed := a.changes.Subscribe()
-		if task, err := a.issueTask(previousID); task != nil || err != nil {
-			return task, err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, nil //nolint:nilnil // No task is a regular result.
-		}
+func (a *agent) waitForTask(ctx context.Context, previousID string, trainerLevel int) (task *Task, err error) {
+	a.trainer.beginTaskRequest()
+	a.changes.Notify()
+	a.waitUntil(ctx, func() bool {
+		task, err = a.issueTask(previousID, trainerLevel)
+		return task != nil || err != nil
+	})
+	a.trainer.endTaskRequest(task)
+	return task, err
+}
+
+// describeTask returns the task that view and current allow, without its start and schedule, or nil.
+func (a *agent) describeTask(view *timedView, current *state) *Task {
+	run, held := &current.Run, a.verifiedVersion.Load()
+	if view.Run != run.ID || view.Member.ID != run.Member || held == nil || held != run.Version || held.Manifest != view.Manifest ||
+		run.getOutbox() != nil || current.IsRecreated || current.isBehind(view) || !a.hasCoordinateMap(run) {
+		return nil
 	}
+	task := &Task{
+		ID: fmt.Sprintf("%s-%d-finished", run.ID, held.Number), State: TaskFinished, Run: run.ID, Round: held.Number, Version: held.Number, Sequence: run.AcceptedSequence + 1,
+		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight,
+		VersionPath: a.getPath(run, kindVersion, uint64(held.Number)), CoordinateMapPath: a.getCoordinateMapPath(run),
+	}
+	if view.RunState != protocol.RunFinished {
+		if !isTrainable(run, view) {
+			return nil
+		}
+		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
+	}
+	return task
 }
 
 // issueTask returns the task of the current round, or nil if the state is not ready for one or its id is previousID.
 //
 //nolint:nilnil // No task is a regular result.
-func (a *agent) issueTask(previousID string) (*Task, error) {
+func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
 	view, current := a.view.Load(), a.state.Load()
-	run, held := &current.Run, a.verifiedVersion.Load()
-	if view == nil || view.Run != run.ID || view.Member.ID != run.Member || held == nil || held != run.Version || held.Manifest != view.Manifest ||
-		run.getOutbox() != nil || current.IsRecreated || current.isBehind(view) {
+	if view == nil {
 		return nil, nil
 	}
-	task := &Task{
-		ID: run.ID.String() + "-finished", State: TaskFinished, Run: run.ID, Round: held.Number, Version: held.Number, Sequence: run.AcceptedSequence + 1,
-		SpecificationPath: filepath.Join(a.tensorDirectory, run.getSpecificationName()), VersionPath: a.getPath(run, kindVersion, uint64(held.Number)),
+	run := &current.Run
+	if err := checkTrainerLevel(view, run, trainerLevel); err != nil {
+		return nil, err
 	}
-	if view.RunState != protocol.RunFinished {
-		if !isTrainable(run, view) {
-			return nil, nil
-		}
-		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
-	}
-	if task.ID == previousID {
+	task := a.describeTask(view, current)
+	if task == nil || task.ID == previousID {
 		return nil, nil
 	}
 	if task.State == TaskFinished {
@@ -93,7 +111,10 @@ func (a *agent) issueTask(previousID string) (*Task, error) {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}
 	task.StartPath, task.ResultPath = a.startPath, a.getPath(run, kindDelta, task.Sequence)
-	task.TrainingSeconds, task.LocalSteps, task.LearningRate = a.computeTrainingSeconds(view), view.Round.LocalSteps, view.Round.Plan.LearningRate
+	trainingTime := a.planner.PlanTraining(view.View, time.Since(view.receiveTime))
+	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
+	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
+	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil
 }
 
@@ -103,13 +124,6 @@ func isTrainable(run *runState, view *timedView) bool {
 		return false
 	}
 	return run.Task == nil || run.Task.Descriptor.Round < view.Round.Round || run.getOpenTask() != nil
-}
-
-// computeTrainingSeconds shortens the round's training budget if the update would otherwise miss the deadline.
-func (a *agent) computeTrainingSeconds(view *timedView) float64 {
-	remainder := max(view.getRemainder(view.RemainingSeconds), time.Millisecond)
-	available := max(remainder*9/10-time.Duration(a.uploadDuration.Load()), remainder/2)
-	return min(view.Round.TrainingSeconds, available.Seconds())
 }
 
 // prepareTask records the task, so that its delta can be accepted after a restart without the cluster, and writes its

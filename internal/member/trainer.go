@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -20,12 +21,14 @@ var ErrAgentNotRunning = errors.New("no agent is running")
 
 // TrainerClient calls the socket of a member directory's agent. It does not retry; refusals are of type *protocol.Refusal.
 type TrainerClient struct {
-	http *http.Client
+	// Level is the protocol level that the client declares; 0 declares none.
+	Level int
+	http  *http.Client
 }
 
 // NewTrainerClient returns a client that finds the socket anew for each request, and so outlives agent restarts.
 func NewTrainerClient(directory string) *TrainerClient {
-	return &TrainerClient{http: &http.Client{Transport: &http.Transport{
+	return &TrainerClient{Level: protocol.CurrentLevel, http: &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (connection net.Conn, err error) {
 			socketPath, err := os.ReadFile(filepath.Join(directory, addressFileName))
@@ -40,6 +43,17 @@ func NewTrainerClient(directory string) *TrainerClient {
 	}}}
 }
 
+// GetRun waits up to 20 seconds for a run other than previous, and returns nil if there is none.
+func (c *TrainerClient) GetRun(ctx context.Context, previous protocol.RunID) (run *RunDescription, err error) {
+	err = c.call(ctx, routeRun, "?after="+previous.String(), nil, &run)
+	return run, err
+}
+
+// WithdrawFromRun returns once the cluster has recorded the withdrawal.
+func (c *TrainerClient) WithdrawFromRun(ctx context.Context, request WithdrawalRequest) error {
+	return c.call(ctx, routeWithdrawal, "", request, new(struct{}))
+}
+
 // GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
 func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *Task, err error) {
 	err = c.call(ctx, routeTask, "?after="+url.QueryEscape(previousID), nil, &task)
@@ -48,7 +62,7 @@ func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *T
 
 // GetStatus returns the agent's status.
 func (c *TrainerClient) GetStatus(ctx context.Context) (status Status, err error) {
-	err = c.call(ctx, routeStatus, "", nil, &status)
+	err = c.call(ctx, routeStatus, "?"+observerParameter, nil, &status)
 	return status, err
 }
 
@@ -72,6 +86,9 @@ func (c *TrainerClient) call(ctx context.Context, route protocol.Route, query st
 	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "http://agent"+route.FormatPath()+query, &body)
 	if err != nil {
 		return err
+	}
+	if c.Level > 0 {
+		request.Header.Set(protocol.HeaderProtocol, strconv.Itoa(c.Level))
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

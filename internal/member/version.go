@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,37 +15,18 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// manifestCache is a model.Source that remembers its last manifest, which three steps of an ordinary round need.
-type manifestCache struct {
-	*client.Client
-	manifest protocol.Manifest
-	digest   digest.Digest
-}
+// chainCommitInterval is how long the agent applies deltas before it stores a version, from which a restart continues.
+const chainCommitInterval = time.Second
 
-func (c *manifestCache) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
-	if c.manifest.Run != run || c.manifest.Version != version {
-		manifest, manifestDigest, err := c.Client.GetManifest(ctx, run, version)
-		if err != nil {
-			return manifest, manifestDigest, err
-		}
-		c.manifest, c.digest = manifest, manifestDigest
-	}
-	return c.manifest, c.digest, nil
-}
-
-// synchronizeVersion makes the view's version the held version, with a verified file.
-func (a *agent) synchronizeVersion(ctx context.Context, source model.Source, view *timedView) error {
+// synchronizeVersion advances the held version towards the view's, with a verified file. Its commit causes the next call.
+func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSource, view *timedView) error {
 	run := &a.state.Load().Run
 	held := run.Version
 	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() {
 		return nil
 	}
-	startTime := time.Now()
-	if _, err := os.Stat(filepath.Join(a.tensorDirectory, run.getSpecificationName())); err != nil {
-		if _, err := a.storeSpecification(ctx, run); err != nil {
-			return err
-		}
-	}
+	defer a.download.Store(nil)
+	startTime, startBytes := time.Now(), a.bytesReceived.Load()
 	partitioning, err := codec.NewPartitioning(run.ParameterCount)
 	if err != nil {
 		return err
@@ -63,7 +45,8 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.Source, vie
 			return nil
 		}
 	}
-	next, err := downloadVersion(ctx, source, weights, held, view)
+	isOneDelta := weights.Valid && weights.Version+1 == view.Version
+	next, err := a.downloadVersion(ctx, source, weights, run, view)
 	if err != nil {
 		a.verifiedVersion.Store(nil) // The stored file may be the cause.
 		return fmt.Errorf("download version %d: %w", view.Version, err)
@@ -76,9 +59,12 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.Source, vie
 	if err := a.changeState("version", func(s *state) []LedgerRecord { s.Run.Version = next; return nil }); err != nil {
 		return err
 	}
-	a.downloadDuration.Store(int64(time.Since(startTime)))
+	removeFile(filepath.Join(a.tensorDirectory, run.getPartialVersionName()))
+	if isOneDelta {
+		a.downloadDuration.Store(int64(time.Since(startTime)))
+	}
 	a.setVerifiedVersion(next)
-	a.logger.Info("version verified", "version", next.Number, "seconds", time.Since(startTime).Seconds())
+	a.logger.Info("version verified", "version", next.Number, "bytes", a.bytesReceived.Load()-startBytes, "seconds", time.Since(startTime).Seconds())
 	return nil
 }
 
@@ -100,20 +86,65 @@ func (a *agent) loadHeldVersion(run *runState, weights *model.Model) error {
 	return nil
 }
 
-// downloadVersion moves weights to the view's version, whose manifest must be the view's and follow the held one.
-func downloadVersion(ctx context.Context, source model.Source, weights *model.Model, held *heldVersion, view *timedView) (*heldVersion, error) {
-	manifest, manifestDigest, err := source.GetManifest(ctx, view.Run, view.Version)
+// downloadVersion advances weights by deltas or, if those are too large or no longer retained, replaces them.
+func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource, weights *model.Model, run *runState, view *timedView) (*heldVersion, error) {
+	if weights.Valid {
+		if next, err := applyDeltas(ctx, source, weights, run.Version, view); next != run.Version || err != nil {
+			return next, err
+		}
+	}
+	a.isCatchingUp.Store(true)
+	defer a.isCatchingUp.Store(false)
+	err := weights.CatchUp(ctx, source, filepath.Join(a.tensorDirectory, run.getPartialVersionName()), func(version uint32, valueCount int) {
+		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
+	})
+	if errors.Is(err, client.ErrUnknownRoute) {
+		err = weights.Synchronize(ctx, source, view.Version)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if manifestDigest != view.Manifest {
-		return nil, fmt.Errorf("manifest has digest %s, but the view names %s", manifestDigest, view.Manifest)
+	// The held version must not be ahead of the view, which would look like a rollback of the cluster.
+	if !a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run.ID || view.Version >= weights.Version }) {
+		return nil, ctx.Err()
 	}
-	if held != nil && held.Number+1 == manifest.Version && manifest.Previous != held.Manifest {
-		return nil, fmt.Errorf("manifest follows %s, but this member has verified version %d with manifest %s", manifest.Previous, held.Number, held.Manifest)
-	}
-	if err := weights.Synchronize(ctx, source, view.Version); err != nil {
+	manifest, manifestDigest, err := source.GetManifest(ctx, run.ID, weights.Version)
+	if err != nil {
 		return nil, err
 	}
-	return &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: manifest.Weights}, nil
+	return &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: manifest.Weights}, checkManifest(manifest, manifestDigest, run.Version, view)
+}
+
+// applyDeltas returns the version that it reached, which is held if no delta is usable.
+func applyDeltas(ctx context.Context, source model.Source, weights *model.Model, held *heldVersion, view *timedView) (*heldVersion, error) {
+	for startTime := time.Now(); held.Number < view.Version && time.Since(startTime) < chainCommitInterval; {
+		manifest, manifestDigest, err := source.GetManifest(ctx, view.Run, held.Number+1)
+		if err == nil {
+			err = checkManifest(manifest, manifestDigest, held, view)
+		}
+		if err != nil || weights.IsChainTooLarge(manifest, view.Version) {
+			return held, err
+		}
+		if err := weights.ApplyDelta(ctx, source, manifest); protocol.GetCode(err) == protocol.CodeGone && weights.Valid {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		held = &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: manifest.Weights}
+	}
+	return held, nil
+}
+
+// checkManifest refuses a manifest that contradicts the view or the held version, if there is one.
+func checkManifest(manifest protocol.Manifest, manifestDigest digest.Digest, held *heldVersion, view *timedView) error {
+	switch {
+	case manifest.Run == view.Run && manifest.Version >= view.Version && manifestDigest != view.Manifest:
+		return fmt.Errorf("manifest has digest %s, but the view names %s", manifestDigest, view.Manifest)
+	case held == nil:
+		return nil
+	case manifest.Version <= held.Number && manifestDigest != held.Manifest, manifest.Version == held.Number+1 && manifest.Previous != held.Manifest:
+		return fmt.Errorf("manifest follows %s as version %d, but this member has verified version %d with manifest %s",
+			manifest.Previous, manifest.Version, held.Number, held.Manifest)
+	}
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -25,7 +24,7 @@ import (
 
 // memorySource offers one version's manifest and delta.
 type memorySource struct {
-	model.Source
+	model.CatchUpSource
 	manifest protocol.Manifest
 	delta    []byte
 }
@@ -67,7 +66,6 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 	held := &heldVersion{Manifest: getManifestDigest(0), Weights: weights.ComputeDigest(partitioning, fixture.values)}
 	initial := state{Run: runState{ID: protocol.NewRunID(), ParameterCount: parameterCount, Version: held}}
 	require.NoError(t, createDatabase(directory, initial))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, initial.Run.getSpecificationName()), nil, 0o600))
 	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), weights.ViewBytes(fixture.values), 0o600))
 	fixture.agent.collectionTimer = time.NewTimer(collectionDelay)
 	fixture.agent.state.Store(&initial)

@@ -114,7 +114,7 @@ func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) 
 		if !previous.IsZero() && manifest.Previous != previous {
 			return fmt.Errorf("manifest of version %d follows %s, expected %s", manifest.Version, manifest.Previous, previous)
 		}
-		if err := m.applyDelta(ctx, source, manifest); err != nil {
+		if err := m.ApplyDelta(ctx, source, manifest); err != nil {
 			return fmt.Errorf("apply delta of version %d: %w", manifest.Version, err)
 		}
 		previous = manifestDigest
@@ -122,7 +122,8 @@ func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) 
 	return nil
 }
 
-func (m *Model) applyDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
+// ApplyDelta downloads and applies the delta of the next version, and verifies the result against manifest.
+func (m *Model) ApplyDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
 	var delta io.ReadCloser
 	if len(manifest.Updates) > 0 {
 		if delta, err = source.OpenDelta(ctx, manifest); err != nil {

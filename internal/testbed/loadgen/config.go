@@ -67,6 +67,7 @@ func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.H
 func (c Config) getRunSettings() protocol.RunSettings {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, c.DeadlineSeconds, c.TrainingSeconds
+	settings.MinimumMembers, settings.MinimumUpdates = min(settings.MinimumMembers, c.MemberCount), min(settings.MinimumUpdates, c.getHonestCount())
 	settings.Learning.Compression = c.Compression
 	if c.Links.Minimum > 0 {
 		settings.SlowestLinkMbit = c.Links.Minimum

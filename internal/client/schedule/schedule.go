@@ -1,0 +1,83 @@
+// Package schedule decides how long a member trains, so that its upload ends at the round's common target time.
+// The agent and the load generator share it.
+package schedule
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// sampleCount is the window of each median. One failover or paused trainer therefore changes no estimate.
+	sampleCount = 5
+	// initialSecondsPerByte, 5 Mbit/s, applies until an upload has been measured.
+	initialSecondsPerByte = 8 / 5e6
+	// minimumTrainingFraction of training_seconds is left to a member that cannot meet the target.
+	minimumTrainingFraction = 0.1
+)
+
+// Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
+type Planner struct {
+	mutex                           sync.Mutex
+	handOverSeconds, secondsPerByte window
+}
+
+// RecordHandOver records the time from the planned end of training until the update was ready to be sent.
+func (p *Planner) RecordHandOver(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handOverSeconds.addSample(max(0, duration.Seconds()))
+}
+
+// RecordUpload records the transfer time of an update in a round with the given byte limit. It uses the limit and not the
+// update's size, because the latency of a nearly empty update would look like a slow link.
+func (p *Planner) RecordUpload(byteLimit int, duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.secondsPerByte.addSample(max(0, duration.Seconds()) / float64(max(1, byteLimit)))
+}
+
+// GetLeadTime returns the expected time from the end of training to the end of the upload.
+func (p *Planner) GetLeadTime(byteLimit int) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return protocol.ConvertSeconds(p.handOverSeconds.getMedian(0) + float64(byteLimit)*p.secondsPerByte.getMedian(initialSecondsPerByte))
+}
+
+// PlanTraining returns the training time in the open round of view, which arrived viewAge ago.
+func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Duration {
+	leadTime, budget := p.GetLeadTime(view.Round.Plan.ByteLimit), protocol.ConvertSeconds(view.Round.TrainingSeconds)
+	if untilTarget := protocol.ConvertSeconds(view.TargetSeconds) - viewAge; untilTarget > 0 && budget > 0 {
+		budget = max(untilTarget-leadTime, protocol.ConvertSeconds(minimumTrainingFraction*view.Round.TrainingSeconds))
+	}
+	untilDeadline := max(protocol.ConvertSeconds(view.RemainingSeconds)-viewAge, time.Millisecond)
+	return min(budget, max(untilDeadline*9/10-leadTime, untilDeadline/2))
+}
+
+// GetOverlapLimit returns how long a member may train on after its hand-over in a round, until it has the next task.
+// The limit bounds the share of the next delta that was computed from an old version.
+func GetOverlapLimit(round *protocol.Descriptor) time.Duration {
+	if !round.Overlap || round.LocalSteps > 0 {
+		return 0
+	}
+	return protocol.ConvertSeconds(round.TrainingSeconds)
+}
+
+// window holds the last sampleCount samples.
+type window []float64
+
+func (w *window) addSample(sample float64) {
+	*w = append((*w)[max(0, len(*w)-sampleCount+1):], sample)
+}
+
+// getMedian returns the lower median, or initial if there is no sample.
+func (w *window) getMedian(initial float64) float64 {
+	if len(*w) == 0 {
+		return initial
+	}
+	return slices.Sorted(slices.Values(*w))[(len(*w)-1)/2]
+}

@@ -1,0 +1,89 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// DownloadProgress describes the download in progress. A whole version counts 4 bytes per parameter, before compression.
+type DownloadProgress struct {
+	Name          string `json:"name"`
+	ReceivedBytes int64  `json:"received_bytes"`
+	TotalBytes    int64  `json:"total_bytes"`
+}
+
+func (a *agent) setVersionProgress(version uint32, receivedBytes, totalBytes int64) {
+	a.download.Store(&DownloadProgress{Name: fmt.Sprintf("version %d", version), ReceivedBytes: receivedBytes, TotalBytes: totalBytes})
+}
+
+// versionSource is a model.CatchUpSource that reports the progress of deltas, and remembers its last manifest, which
+// three steps of an ordinary round need.
+type versionSource struct {
+	*client.Client
+	onProgress func(version uint32, receivedBytes, totalBytes int64)
+	manifest   protocol.Manifest
+	digest     digest.Digest
+}
+
+func (s *versionSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
+	if s.manifest.Run != run || s.manifest.Version != version {
+		manifest, manifestDigest, err := s.Client.GetManifest(ctx, run, version)
+		if err != nil {
+			return manifest, manifestDigest, err
+		}
+		s.manifest, s.digest = manifest, manifestDigest
+	}
+	return s.manifest, s.digest, nil
+}
+
+func (s *versionSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
+	delta, err := s.Client.OpenDelta(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	var receivedBytes int64
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.TeeReader(delta, client.ByteCounter(func(count int) {
+		receivedBytes += int64(count)
+		s.onProgress(manifest.Version, receivedBytes, manifest.Delta.Size)
+	})), delta}, nil
+}
+
+// getCoordinateMapPath returns "" for a run without a map.
+func (a *agent) getCoordinateMapPath(run *runState) string {
+	if run.CoordinateMap.Digest.IsZero() {
+		return ""
+	}
+	return filepath.Join(a.tensorDirectory, run.getCoordinateMapName())
+}
+
+// hasCoordinateMap reports whether this process has verified the run's map, or the run has none.
+func (a *agent) hasCoordinateMap(run *runState) bool {
+	verified := a.verifiedMapRun.Load()
+	return run.CoordinateMap.Digest.IsZero() || (verified != nil && *verified == run.ID)
+}
+
+// synchronizeCoordinateMap completes and verifies the file of the run's map.
+func (a *agent) synchronizeCoordinateMap(ctx context.Context) error {
+	run := &a.state.Load().Run
+	if a.hasCoordinateMap(run) {
+		return nil
+	}
+	defer a.download.Store(nil)
+	if err := a.cluster.DownloadCoordinateMap(ctx, run.ID, run.CoordinateMap, a.getCoordinateMapPath(run), func(size int64) {
+		a.download.Store(&DownloadProgress{Name: "coordinate map", ReceivedBytes: size, TotalBytes: run.CoordinateMap.Size})
+	}); err != nil {
+		return fmt.Errorf("download the coordinate map: %w", err)
+	}
+	a.verifiedMapRun.Store(new(run.ID))
+	a.changes.Notify()
+	return nil
+}

@@ -1,0 +1,115 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// trainerTimeout is how long a trainer counts as attached after its last request or the end of its training time.
+	trainerTimeout         = 10 * time.Second
+	readinessCheckInterval = time.Second
+)
+
+// trainerActivity infers the trainer's readiness from its requests.
+type trainerActivity struct {
+	mutex sync.Mutex
+	// isPreparing holds from a request for the run until a request for a task.
+	isPreparing      bool
+	taskRequestCount int // in progress
+	// lastActive is in the future during training.
+	lastActive time.Time
+}
+
+func (t *trainerActivity) recordRunRequest() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isPreparing = true
+}
+
+func (t *trainerActivity) beginTaskRequest() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isPreparing = false
+	t.taskRequestCount++
+}
+
+func (t *trainerActivity) endTaskRequest(task *Task) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.taskRequestCount--
+	if t.lastActive = time.Now(); task != nil {
+		t.lastActive = t.lastActive.Add(protocol.ConvertSeconds(task.TrainingSeconds))
+	}
+}
+
+// recordRequest keeps a trainer attached. isTrainingOver also ends its training time.
+func (t *trainerActivity) recordRequest(isTrainingOver bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now := time.Now(); isTrainingOver || now.After(t.lastActive) {
+		t.lastActive = now
+	}
+}
+
+func (t *trainerActivity) getReadiness() protocol.Readiness {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.taskRequestCount > 0:
+		return protocol.ReadinessReady
+	case t.isPreparing:
+		return protocol.ReadinessPreparing
+	case time.Since(t.lastActive) < trainerTimeout:
+		return protocol.ReadinessReady
+	}
+	return protocol.ReadinessIdle
+}
+
+// getReadiness returns what the cluster should wait for.
+func (a *agent) getReadiness() protocol.Readiness {
+	view, run := a.view.Load(), &a.state.Load().Run
+	if outbox := run.getOutbox(); outbox != nil {
+		if outbox.isSignedWith(a.key) {
+			return protocol.ReadinessReady
+		}
+		return protocol.ReadinessIdle
+	}
+	// A round that waits for the member lasts longer than its delta's transfer, so a catch-up gains on the run.
+	if view != nil && view.RunState == protocol.RunRunning && view.Version > 0 && a.isCatchingUp.Load() {
+		return protocol.ReadinessReady
+	}
+	readiness := a.trainer.getReadiness()
+	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && run.Version != nil && a.hasCoordinateMap(run)
+	if readiness == protocol.ReadinessReady && !canTrain {
+		return protocol.ReadinessPreparing
+	}
+	return readiness
+}
+
+// pollView is one long poll, which it repeats whenever the readiness that it reports changes.
+func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
+	for {
+		readiness := a.getReadiness()
+		pollContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			for changed := a.changes.Subscribe(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.changes.Subscribe() {
+				select {
+				case <-changed:
+				case <-time.After(readinessCheckInterval):
+				case <-pollContext.Done():
+				}
+			}
+		}()
+		view, err := a.cluster.PollView(pollContext, tag, readiness)
+		isInterrupted := err != nil && pollContext.Err() != nil && ctx.Err() == nil
+		if cancel(); !isInterrupted {
+			return view, err
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+)
+
+// RunTerms are the settings of a run that a trainer needs both before and during its rounds.
+type RunTerms struct {
+	SpecificationPath string `json:"specification_path"`
+	// Rounds is the run's total number of rounds.
+	Rounds int `json:"rounds"`
+	// ContractCount is the count that the operator declared for this member.
+	ContractCount uint32 `json:"contract_count"`
+	// Privacy is nil unless the run requires it.
+	Privacy *protocol.Privacy `json:"privacy"`
+}
+
+// RunDescription lets a trainer prepare before the agent has a version and before a round is open.
+type RunDescription struct {
+	Run      protocol.RunID    `json:"run_id"`
+	RunState protocol.RunState `json:"run_state"`
+	RunTerms
+}
+
+func (a *agent) getRunTerms(run *runState, view *timedView) RunTerms {
+	terms := RunTerms{SpecificationPath: a.getSpecificationPath(run), Rounds: view.Rounds, ContractCount: view.Member.ContractCount}
+	privacy := view.Privacy
+	if view.Round != nil {
+		privacy = view.Round.Privacy
+	}
+	if privacy.Epsilon > 0 {
+		terms.Privacy = &privacy
+	}
+	return terms
+}
+
+// describeRun returns nil until the agent has the specification of a current run other than previousID.
+func (a *agent) describeRun(previousID string) *RunDescription {
+	view, run := a.view.Load(), &a.state.Load().Run
+	if view == nil || view.Run != run.ID || run.ID.String() == previousID || !a.hasSpecification(run) {
+		return nil
+	}
+	return &RunDescription{Run: run.ID, RunState: view.RunState, RunTerms: a.getRunTerms(run, view)}
+}
+
+// checkTrainerLevel refuses a trainer that would train mapped coordinates as plain LoRA, or ignore the run's privacy or objective.
+func checkTrainerLevel(view *timedView, run *runState, trainerLevel int) error {
+	requiredLevel := view.ProtocolLevel
+	if (run.ID == view.Run && !run.CoordinateMap.Digest.IsZero()) || (view.Round != nil && view.Round.Privacy.Epsilon > 0) {
+		requiredLevel = max(requiredLevel, 2) // These are signed, and the view's level is not.
+	}
+	if trainerLevel >= requiredLevel {
+		return nil
+	}
+	return protocol.Refuse(protocol.CodeMalformed, "run %s needs protocol level %d because it has a coordinate map, requires privacy or declares an objective, "+
+		"but the trainer declares level %d; upgrade the sparsemerge Python package, or implement level %d and send the %s header",
+		view.Run, requiredLevel, trainerLevel, requiredLevel, protocol.HeaderProtocol)
+}
+
+// enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
+func (a *agent) enterRun(ctx context.Context, view *timedView) error {
+	current := a.state.Load()
+	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
+		return a.restoreSpecification(ctx, &current.Run)
+	}
+	if slices.Contains(current.RetiredRuns, view.Run) {
+		return fmt.Errorf("the cluster offers run %s, which this member has already left for a later run; "+
+			"tell the operator that the cluster was rolled back", view.Run)
+	}
+	if outbox := current.Run.getOutbox(); outbox != nil {
+		// A conclusive refusal means that the cluster no longer has that round.
+		if err := a.resolveByManifest(ctx, a.cluster, outbox); err != nil && protocol.GetCode(err) == "" {
+			return err
+		}
+	}
+	run := runState{ID: view.Run, Member: view.Member.ID}
+	specification, err := a.storeSpecification(ctx, &run)
+	if err != nil {
+		return err
+	}
+	run.ParameterCount, run.CoordinateMap = specification.ParameterCount, specification.CoordinateMap
+	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
+	return a.changeState("run", func(next *state) (records []LedgerRecord) {
+		if previous := next.Run.ID; !previous.IsZero() {
+			records = append(records, LedgerRecord{Event: EventRetired, Run: previous})
+			if previous != run.ID {
+				next.RetiredRuns = append(slices.Clone(next.RetiredRuns), previous)
+			}
+		}
+		next.Run = run
+		return records
+	})
+}
+
+func (a *agent) getSpecificationPath(run *runState) string {
+	return filepath.Join(a.tensorDirectory, run.getSpecificationName())
+}
+
+func (a *agent) hasSpecification(run *runState) bool {
+	_, err := os.Stat(a.getSpecificationPath(run))
+	return err == nil
+}
+
+func (a *agent) restoreSpecification(ctx context.Context, run *runState) error {
+	if a.hasSpecification(run) {
+		return nil
+	}
+	if _, err := a.storeSpecification(ctx, run); err != nil {
+		return err
+	}
+	a.changes.Notify()
+	return nil
+}
+
+func (a *agent) storeSpecification(ctx context.Context, run *runState) (protocol.Specification, error) {
+	specification, encoded, err := a.cluster.GetSpecification(ctx, run.ID)
+	if err != nil {
+		return specification, err
+	}
+	if err := specification.Validate(); err != nil {
+		return specification, fmt.Errorf("this release cannot read the run: %w; upgrade sparsemerge", err)
+	}
+	return specification, durable.WriteFile(a.getSpecificationPath(run), encoded)
+}
