@@ -48,7 +48,7 @@ func newRunCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		specification, values, err := adapter.Read(*directory)
+		initial, err := adapter.ReadVersion(*directory)
 		if err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func newRunCreateCommand() *cobra.Command {
 			}
 			*name = filepath.Base(path)
 		}
-		id, err := cluster.CreateRun(ctx, *name, settings, specification, values)
+		id, err := cluster.CreateRun(ctx, *name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
 		if err != nil {
 			return err
 		}

@@ -40,10 +40,10 @@ func Open(directory string) (*Operator, error) {
 			filepath.Join(directory, provision.OperatorDirectory), credentials.Role, identity.RoleOperator)
 	}
 	transport := client.TransportOptions{UseEnvironmentProxy: true}
-	httpClient := client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), transport)
+	httpClient := credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), transport))
 	return &Operator{
 		Directory: directory, Cluster: cluster, Credentials: credentials,
-		HTTP: client.NewHTTPClient(credentials.GetClientTLS(), transport), CoordinatorHTTP: httpClient,
+		HTTP: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLS(), transport)), CoordinatorHTTP: httpClient,
 		Client: client.New(client.Config{
 			HTTP: httpClient, Coordinators: cluster.ListCoordinators(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
 		}),

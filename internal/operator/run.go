@@ -45,8 +45,8 @@ func getRefusalMessage(err error) string {
 	return err.Error()
 }
 
-// CreateRun starts a run whose version 0 is values.
-func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol.RunSettings, specification protocol.Specification, values []float32) (protocol.RunID, error) {
+// CreateRun starts a run whose version 0 is values. attachments are the files that specification names: its coordinate map.
+func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol.RunSettings, specification protocol.Specification, values []float32, attachments ...[]byte) (protocol.RunID, error) {
 	encodedSpecification, err := json.Marshal(specification)
 	if err != nil {
 		return protocol.RunID{}, fmt.Errorf("encode specification: %w", err)
@@ -59,7 +59,13 @@ func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol
 	request := protocol.RunRequest{
 		Run: protocol.NewRunID(), Name: name, Settings: settings, Specification: specificationBlob.Digest, Checkpoint: checkpointBlob.Digest,
 	}
-	return request.Run, o.Client.CreateRun(ctx, request, specificationBlob, checkpointBlob)
+	blobs := []client.StagedBlob{specificationBlob, checkpointBlob}
+	for _, content := range attachments {
+		if len(content) > 0 {
+			blobs = append(blobs, stageBlob(content))
+		}
+	}
+	return request.Run, o.Client.CreateRun(ctx, request, blobs...)
 }
 
 func stageBlob(content []byte) client.StagedBlob {
