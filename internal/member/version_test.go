@@ -65,6 +65,7 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 	fixture.source.manifest = protocol.Manifest{Plan: recipe.Plan{Step: 1}, Scale: 1, Updates: []protocol.SavedUpdate{{Weight: 1000}}}
 	held := &heldVersion{Manifest: getManifestDigest(0), Weights: weights.ComputeDigest(partitioning, fixture.values)}
 	initial := state{Run: runState{ID: protocol.NewRunID(), ParameterCount: parameterCount, Version: held}}
+	fixture.source.manifest.Run = initial.Run.ID
 	require.NoError(t, createDatabase(directory, initial))
 	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), weights.ViewBytes(fixture.values), 0o600))
 	fixture.agent.collectionTimer = time.NewTimer(collectionDelay)

@@ -35,6 +35,8 @@ const (
 	AuditLog        Guarantee = "audit_log"
 	Conservation    Guarantee = "conservation"
 	StateLossReport Guarantee = "state_loss_report"
+	Inclusion       Guarantee = "inclusion"
+	MinimumUpdates  Guarantee = "minimum_updates"
 	Availability    Guarantee = "availability"
 )
 
@@ -46,9 +48,11 @@ type Violation struct {
 
 // Config describes the run under observation.
 type Config struct {
-	Run           protocol.RunID
-	Partitioning  *codec.Partitioning
-	QuorumPercent int
+	Run            protocol.RunID
+	Partitioning   *codec.Partitioning
+	QuorumPercent  int
+	MinimumUpdates int
+	WeightCapRatio float64
 	// StartTime is a time before the run was created.
 	StartTime time.Time
 	// MaximumOverrun, if positive, is how long a round may stay open after its deadline. Leave it 0 if the cluster can
@@ -61,11 +65,13 @@ type Config struct {
 // Member is what the operator registered about a member.
 type Member struct {
 	ID        uint32
-	Weight    uint32
+	Weight    uint32 // before Config.WeightCapRatio
 	PublicKey ed25519.PublicKey
 	// IsOpaque marks a member whose submissions are not recorded, such as an agent process. The Checker reads its
 	// saved updates from the cluster.
 	IsOpaque bool
+	// IsHonest marks a member that uploads in every round that it sees open, unless that round closes first.
+	IsHonest bool
 }
 
 // Checker checks one run. It is safe for concurrent use.
@@ -92,7 +98,9 @@ type Checker struct {
 type memberRecord struct {
 	Member
 	lastSavedRound uint32
-	refusalCounts  map[protocol.Code]uint64
+	// excludedCount counts the rounds since lastSavedRound in which the member was live.
+	excludedCount int
+	refusalCounts map[protocol.Code]uint64
 }
 
 // NewChecker returns a Checker with an empty history.

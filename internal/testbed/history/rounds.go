@@ -22,13 +22,17 @@ type roundRecord struct {
 	openedBefore, openAfter, closedBefore time.Time
 	// minimumRemaining is the smallest remaining time in any view of the open round.
 	minimumRemaining float64
+	// targetTime is the target time of the first view or, if that has none, the end of the round's training time.
+	targetTime time.Time
+	// readers saw the round open, with themselves in its roster.
+	readers map[uint32]bool
 }
 
 // getRound requires c.mutex.
 func (c *Checker) getRound(round uint32) *roundRecord {
 	record := c.rounds[round]
 	if record == nil {
-		record = &roundRecord{submissions: map[digest.Digest]*Submission{}}
+		record = &roundRecord{submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}}
 		c.rounds[round] = record
 	}
 	return record
@@ -86,6 +90,8 @@ func (c *Checker) RecordView(read Read, view protocol.View, descriptor *protocol
 	record := c.getRound(round)
 	if record.descriptor == nil {
 		record.descriptor, record.openedBefore, record.minimumRemaining = descriptor, c.now(), descriptor.DeadlineSeconds
+		untilTrained := descriptor.TrainingSeconds - (descriptor.DeadlineSeconds - view.RemainingSeconds)
+		record.targetTime = c.now().Add(protocol.ConvertSeconds(max(view.TargetSeconds, untilTrained)))
 	} else if *record.descriptor != *descriptor {
 		c.addViolation(RoundClose, "round %d has two descriptors: %+v and %+v", round, *record.descriptor, *descriptor)
 	}
@@ -94,6 +100,7 @@ func (c *Checker) RecordView(read Read, view protocol.View, descriptor *protocol
 		return
 	}
 	record.observeOpen(read.startTime)
+	record.readers[view.Member.ID] = view.Member.Weight > 0
 	record.minimumRemaining = min(record.minimumRemaining, view.RemainingSeconds)
 }
 
@@ -129,11 +136,8 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	if descriptor.Plan != manifest.Plan {
 		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
 	}
-	if expected := (descriptor.RosterCount*c.config.QuorumPercent + 99) / 100; descriptor.QuorumCount != expected {
+	if expected := max((descriptor.RosterCount*c.config.QuorumPercent+99)/100, c.config.MinimumUpdates); descriptor.QuorumCount != expected {
 		c.addViolation(RoundClose, "round %d has quorum %d for %d members, expected %d", round, descriptor.QuorumCount, descriptor.RosterCount, expected)
-	}
-	if savedCount > descriptor.QuorumCount {
-		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", round, savedCount, descriptor.QuorumCount)
 	}
 	// The period runs from the close of the previous round to the close of this one.
 	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)

@@ -34,10 +34,11 @@ type Version struct {
 // savedUpdate is an entry of a manifest with the bytes that it names.
 type savedUpdate struct {
 	protocol.SavedUpdate
-	member        Member
-	previousRound uint32
-	content       []byte
-	fingerprint   uint64
+	member                       Member
+	previousRound                uint32
+	minimumWeight, maximumWeight uint32
+	content                      []byte
+	fingerprint                  uint64
 }
 
 // CheckVersion checks the next version, starting at 0, and releases the record of its round. Calls must not overlap.
@@ -59,9 +60,13 @@ func (c *Checker) CheckVersion(version Version) error {
 		}
 	}
 	clear(c.sums)
+	var entryCounts []int
 	for batch := range slices.Chunk(updates, runtime.GOMAXPROCS(0)) {
-		c.accumulateBatch(version, batch)
+		for _, entries := range c.accumulateBatch(version, batch) {
+			entryCounts = append(entryCounts, len(entries.Indices))
+		}
 	}
+	c.checkMinimumUpdates(manifest, entryCounts)
 	c.compareValues(manifest, version.Values)
 	c.checkScale(manifest)
 	copy(c.previousValues, version.Values)
@@ -81,6 +86,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 	c.checkRoundClose(manifest)
 
 	record := c.getRound(round)
+	minimumCap, maximumCap := c.computeWeightCaps(record.descriptor)
 	var updates []savedUpdate
 	for _, saved := range manifest.Updates {
 		member, submission := c.members[saved.Member], record.submissions[saved.Update]
@@ -93,6 +99,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 			c.addViolation(ExactlyOnce, "version %d has update %s, which member %d did not send as a valid update for that round", round, saved.Update, saved.Member)
 		default:
 			update := savedUpdate{SavedUpdate: saved, member: member.Member, previousRound: member.lastSavedRound}
+			update.minimumWeight, update.maximumWeight = min(member.Weight, minimumCap), min(member.Weight, maximumCap)
 			if submission != nil {
 				submission.isInManifest = true
 				update.content, update.fingerprint = submission.update.Content, submission.update.Fingerprint
@@ -101,6 +108,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 			updates = append(updates, update)
 		}
 	}
+	c.checkInclusion(manifest, record)
 	for _, submission := range record.submissions {
 		c.compareOutcome(submission)
 		submission.isChecked, submission.update.Content = true, nil
@@ -113,7 +121,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 
 // accumulateBatch adds the levels of batch to c.sums, which is exact. An entry of an update is level * step / weight, so
 // the weighted sum is c.sums times the step.
-func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) {
+func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) []codec.Entries {
 	manifest, decoded := version.Manifest, make([]codec.Entries, len(batch))
 	var group sync.WaitGroup
 	for position, update := range batch {
@@ -132,6 +140,7 @@ func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) {
 			}
 		}
 	})
+	return decoded
 }
 
 // decodeUpdate verifies that a saved update was admissible, and returns its entries.
@@ -153,8 +162,9 @@ func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) c
 		c.ReportViolation(LateUpdates, "%s is signed for round %d", subject, header.Round)
 	case header.PreviousRound != update.previousRound:
 		c.ReportViolation(Conservation, "%s names previous round %d, but the member was last saved in round %d", subject, header.PreviousRound, update.previousRound)
-	case header.Weight != update.Weight || update.Weight != update.member.Weight:
-		c.ReportViolation(WeightedSum, "%s has weight %d in its header and %d in the manifest, expected %d", subject, header.Weight, update.Weight, update.member.Weight)
+	case header.Weight != update.Weight || update.Weight < update.minimumWeight || update.Weight > update.maximumWeight:
+		c.ReportViolation(WeightedSum, "%s has weight %d in its header and %d in the manifest, expected %d to %d",
+			subject, header.Weight, update.Weight, update.minimumWeight, update.maximumWeight)
 	case !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint:
 		c.ReportViolation(WeightedSum, "%s decodes to other entries than the member encoded", subject)
 	}

@@ -3,6 +3,7 @@
 package loadgen
 
 import (
+	"errors"
 	"fmt"
 
 	"sparsemerge/internal/format/codec"
@@ -22,9 +23,15 @@ type Config struct {
 	Links          LinkRange
 
 	// TrainingSeconds selects the mode. With 0, rounds run in lockstep: all updates are generated, then all members
-	// upload at once and download the version, then the version is checked. Otherwise each member runs on its own: it
-	// trains for a quarter of TrainingSeconds to all of it, and follows the coordinator's advisory hold.
+	// upload at once and download the version, then the version is checked. Otherwise each member runs on its own.
 	TrainingSeconds float64
+	// ScheduledPercent of the simulated members, those with the slowest links, train until their upload must start for
+	// the round's target time. The others upload after a fixed quarter to all of TrainingSeconds.
+	ScheduledPercent int
+	// DelayingCount members claim to be ready and to need the whole deadline, and leave most of their reservations unused.
+	DelayingCount int
+	// CohortCount members have periodic outages, from which they return together.
+	CohortCount     int
 	DeadlineSeconds float64
 	// Compression is how many times smaller than float32 an update is.
 	Compression float64
@@ -50,10 +57,16 @@ func (c Config) Validate() error {
 		{"parameter count", c.ParameterCount, MinimumParameterCount, codec.MaximumParameterCount},
 		{"agent count", c.AgentCount, 0, spareCount},
 		{"hostile member count", c.HostileCount, 0, spareCount - c.AgentCount},
+		{"delaying member count", c.DelayingCount, 0, spareCount - c.AgentCount - c.HostileCount},
+		{"cohort member count", c.CohortCount, 0, spareCount - c.AgentCount - c.HostileCount - c.DelayingCount},
+		{"scheduled percent", c.ScheduledPercent, 0, 100},
 	} {
 		if check.value < check.minimum || check.value > check.maximum {
 			return fmt.Errorf("%s is %d, expected %d to %d", check.name, check.value, check.minimum, check.maximum)
 		}
+	}
+	if c.TrainingSeconds == 0 && c.DelayingCount+c.CohortCount > 0 {
+		return errors.New("delaying and cohort members run on their own, so they need training seconds above 0")
 	}
 	if c.Compression < 1 {
 		return fmt.Errorf("compression is %g, expected at least 1", c.Compression)

@@ -20,11 +20,10 @@ import (
 
 const (
 	invalidInputInterval = 20 * time.Millisecond
-	slowDripInterval     = 100 * time.Millisecond
-	// One cycle through the defects in twoUpdatePeriod ends with two updates for one round, and the others with a slow drip.
-	// It is rare because the advisory hold makes later rounds wait for a member that was saved.
-	twoUpdatePeriod  = 100
-	slowDripDuration = 3 * time.Second
+	slowUploadInterval   = 100 * time.Millisecond
+	// One cycle through the defects in twoUpdatePeriod ends with two updates for one round, and the others with a slow upload.
+	twoUpdatePeriod    = 100
+	slowUploadDuration = 3 * time.Second
 )
 
 // draft is a valid update before a defect is put into it.
@@ -52,40 +51,40 @@ var defects = []defect{
 		return protocol.SignUpdate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.header, d.update.payload)
 	}},
 	{[]protocol.Code{protocol.CodeReplay}, true, func(d draft) ([]byte, error) { // signed by another member
-		victim := d.member.workload.members[0]
-		d.header.Member = victim.id
-		return protocol.SignUpdate(victim.key, d.header, d.update.payload)
+		otherMember := d.member.workload.members[0]
+		d.header.Member = otherMember.id
+		return protocol.SignUpdate(otherMember.key, d.header, d.update.payload)
 	}},
-	{[]protocol.Code{protocol.CodeReplay}, true, func(d draft) ([]byte, error) { d.header.Run[0]++; return d.sign() }},
-	{[]protocol.Code{protocol.CodeMalformed}, true, func(d draft) ([]byte, error) { d.header.Norm = float32(math.NaN()); return d.sign() }},
-	{[]protocol.Code{protocol.CodeMalformed}, true, func(d draft) ([]byte, error) { d.header.Magnitude = float32(math.Inf(1)); return d.sign() }},
+	{[]protocol.Code{protocol.CodeReplay}, true, func(d draft) ([]byte, error) { d.header.Run[0]++; return d.signUpdate() }},
+	{[]protocol.Code{protocol.CodeMalformed}, true, func(d draft) ([]byte, error) { d.header.Norm = float32(math.NaN()); return d.signUpdate() }},
+	{[]protocol.Code{protocol.CodeMalformed}, true, func(d draft) ([]byte, error) { d.header.Magnitude = float32(math.Inf(1)); return d.signUpdate() }},
 	{[]protocol.Code{protocol.CodeMalformed}, true, func(d draft) ([]byte, error) { // shorter than its header declares
-		content, err := d.sign()
+		content, err := d.signUpdate()
 		return content[:d.member.random.IntN(max(1, len(content)))], err
 	}},
 	{[]protocol.Code{protocol.CodeMalformed}, false, func(d draft) ([]byte, error) { // a truncated payload with a valid signature
 		d.update.payload = d.update.payload[:len(d.update.payload)/2]
-		return d.sign()
+		return d.signUpdate()
 	}},
 	{[]protocol.Code{protocol.CodeTooLarge}, false, func(d draft) ([]byte, error) {
 		d.update.payload = slices.Concat(d.update.payload, make([]byte, d.view.Round.Plan.ByteLimit))
-		return d.sign()
+		return d.signUpdate()
 	}},
 	{[]protocol.Code{protocol.CodeEntryBound}, false, func(d draft) ([]byte, error) { return d.signLevels(codec.MaximumLevel, 1) }},
 	{[]protocol.Code{protocol.CodeNormBound, protocol.CodeTooLarge}, false, func(d draft) ([]byte, error) {
 		level, squaredNorm := d.view.Round.Plan.GetLevelLimits(d.header.Weight)
 		return d.signLevels(level, int(squaredNorm/uint64(level*level))+1)
 	}},
-	{[]protocol.Code{protocol.CodeWeightMismatch}, false, func(d draft) ([]byte, error) { d.header.Weight *= 2; return d.sign() }},
-	{[]protocol.Code{protocol.CodePreviousRound}, false, func(d draft) ([]byte, error) { d.header.PreviousRound += 1 << 20; return d.sign() }},
+	{[]protocol.Code{protocol.CodeWeightMismatch}, false, func(d draft) ([]byte, error) { d.header.Weight *= 2; return d.signUpdate() }},
+	{[]protocol.Code{protocol.CodePreviousRound}, false, func(d draft) ([]byte, error) { d.header.PreviousRound += 1 << 20; return d.signUpdate() }},
 }
 
-func (d draft) sign() ([]byte, error) {
+func (d draft) signUpdate() ([]byte, error) {
 	return protocol.SignUpdate(d.member.key, d.header, d.update.payload)
 }
 
 func (d draft) signAndFlipBit(offset int) ([]byte, error) {
-	content, err := d.sign()
+	content, err := d.signUpdate()
 	if err == nil {
 		content[offset] ^= 1
 	}
@@ -101,29 +100,29 @@ func (d draft) signLevels(level int32, count int) (content []byte, err error) {
 	if d.update.payload, err = codec.EncodeUpdate(d.member.workload.partitioning, entries); err != nil {
 		return nil, err
 	}
-	return d.sign()
+	return d.signUpdate()
 }
 
-// sendInvalidInput sends every defect in turn, slow-drip uploads, and two different updates for one round.
+// sendInvalidInput sends every defect in turn, slow uploads, and two different updates for one round.
 func (m *member) sendInvalidInput(ctx context.Context) error {
-	for turn := 0; wait.Sleep(ctx, invalidInputInterval); turn++ {
+	for iteration := 0; wait.Sleep(ctx, invalidInputInterval); iteration++ {
 		view, err := m.workload.waitForView(ctx, m.client, canContribute)
 		if err != nil {
 			return err
 		}
-		// An earlier turn may have been canceled before its receipt arrived.
+		// An earlier iteration may have been canceled before its receipt arrived.
 		m.lastSavedRound = view.Member.LastSavedRound
 		d := draft{member: m, view: view}
 		if d.update, d.header, err = m.generateUpdate(view); err != nil {
 			return err
 		}
-		switch cycle, kind := turn/(len(defects)+1), turn%(len(defects)+1); {
+		switch cycle, kind := iteration/(len(defects)+1), iteration%(len(defects)+1); {
 		case kind < len(defects):
 			err = m.sendDefect(ctx, d, defects[kind])
 		case cycle%twoUpdatePeriod == 0:
 			err = m.sendTwoUpdates(ctx, d)
 		default:
-			err = m.sendSlowly(ctx, d)
+			err = m.sendSlowUpload(ctx, d)
 		}
 		if err != nil {
 			return err
@@ -154,25 +153,25 @@ func (m *member) sendTwoUpdates(ctx context.Context, d draft) error {
 		if err != nil {
 			return err
 		}
-		if outcome, err := m.sendUpload(ctx, update); outcome != protocol.OutcomeSaved {
+		if result, err := m.sendUpload(ctx, update); result.Receipt.Outcome != protocol.OutcomeSaved {
 			return err
 		}
 	}
-	return m.sendDefect(ctx, d, defect{[]protocol.Code{protocol.CodeReplay}, true, draft.sign})
+	return m.sendDefect(ctx, d, defect{[]protocol.Code{protocol.CodeReplay}, true, draft.signUpdate})
 }
 
-// sendSlowly sends a valid header, then single bytes, and disconnects before the end. The update is not in the history,
+// sendSlowUpload sends a valid header, then single bytes, and disconnects before the end. The update is not in the history,
 // so a version that includes it is a violation.
-func (m *member) sendSlowly(ctx context.Context, d draft) error {
-	content, err := d.sign()
+func (m *member) sendSlowUpload(ctx context.Context, d draft) error {
+	content, err := d.signUpdate()
 	if err != nil {
 		return err
 	}
-	dripContext, cancel := context.WithTimeout(ctx, slowDripDuration)
+	uploadContext, cancel := context.WithTimeout(ctx, slowUploadDuration)
 	defer cancel()
 	remainder := content[protocol.UpdateOverhead : len(content)-1]
 	body := io.MultiReader(bytes.NewReader(content[:protocol.UpdateOverhead]), readerFunc(func(buffer []byte) (int, error) {
-		if len(remainder) == 0 || !wait.Sleep(dripContext, slowDripInterval) {
+		if len(remainder) == 0 || !wait.Sleep(uploadContext, slowUploadInterval) {
 			return 0, io.ErrUnexpectedEOF
 		}
 		count := copy(buffer, remainder[:1])
@@ -181,7 +180,7 @@ func (m *member) sendSlowly(ctx context.Context, d draft) error {
 	}))
 	addresses := m.client.GetCoordinators()
 	url := "https://" + addresses[m.random.IntN(len(addresses))] + protocol.RouteSubmitUpdate.FormatPath(m.workload.Run)
-	request, err := http.NewRequestWithContext(dripContext, http.MethodPost, url, body)
+	request, err := http.NewRequestWithContext(uploadContext, http.MethodPost, url, body)
 	if err != nil {
 		return err
 	}

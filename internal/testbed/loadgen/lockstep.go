@@ -35,7 +35,7 @@ func (w *Workload) runLockstepRound(ctx context.Context, mayUpload func(ctx cont
 	w.recorder.recordQuorumTrained(views[0].Round.Round, time.Now())
 	err = w.runOnMembers(ctx, func(ctx context.Context, m *member) error {
 		if update := uploads[m.index]; update != nil && mayUpload(ctx, m.index) {
-			if err := m.sendTimedUpload(ctx, update); err != nil {
+			if _, err := m.sendTimedUpload(ctx, update); err != nil {
 				return err
 			}
 		}

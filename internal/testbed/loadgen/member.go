@@ -15,6 +15,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
@@ -41,7 +42,10 @@ type member struct {
 	random   *rand.Rand
 
 	magnitudeRatio float64
-	trainingTime   time.Duration
+	// isScheduled selects planner in place of fixedTrainingTime. Config describes the three kinds of member.
+	isScheduled, isDelaying, isInCohort bool
+	planner                             schedule.Planner
+	fixedTrainingTime                   time.Duration
 	// model is nil for a member that verifies the digests of its downloads and discards the bytes.
 	model *model.Model
 
@@ -59,9 +63,9 @@ type upload struct {
 }
 
 // readView reads a view through reader and records it.
-func (w *Workload) readView(ctx context.Context, reader *client.Client, tag string) (client.View, error) {
+func (w *Workload) readView(ctx context.Context, reader *client.Client, tag string, readiness protocol.Readiness) (client.View, error) {
 	read := w.Checker.BeginRead()
-	view, err := reader.GetView(ctx, tag)
+	view, err := reader.PollView(ctx, tag, readiness)
 	if err != nil {
 		return view, fmt.Errorf("read the view: %w", err)
 	}
@@ -74,7 +78,7 @@ func (w *Workload) readView(ctx context.Context, reader *client.Client, tag stri
 // waitForView returns the first view that satisfies condition.
 func (w *Workload) waitForView(ctx context.Context, reader *client.Client, condition func(client.View) bool) (view client.View, err error) {
 	for {
-		if view, err = w.readView(ctx, reader, view.Tag); err != nil || condition(view) {
+		if view, err = w.readView(ctx, reader, view.Tag, protocol.ReadinessUnreported); err != nil || condition(view) {
 			return view, err
 		}
 	}
@@ -89,9 +93,13 @@ func (m *member) generateUpdate(view client.View) (syntheticUpdate, protocol.Upd
 	defer func() { <-w.generatorSlots }()
 	shared, magnitude := w.getProfile(descriptor)
 	update, err := generateUpdate(updateRequest{w.partitioning, shared, descriptor.Plan, view.Member.Weight, magnitude * m.magnitudeRatio}, m.random)
+	cycleSeconds := (m.downloadTime + m.fixedTrainingTime + m.uploadTime).Seconds()
+	if m.isDelaying {
+		cycleSeconds = descriptor.DeadlineSeconds
+	}
 	return update, protocol.UpdateHeader{
 		Run: w.Run, Member: m.id, Round: descriptor.Round, PreviousRound: m.lastSavedRound, Weight: view.Member.Weight,
-		Magnitude: float32(update.magnitude), Norm: float32(update.norm), CycleSeconds: float32((m.downloadTime + m.trainingTime + m.uploadTime).Seconds()),
+		Magnitude: float32(update.magnitude), Norm: float32(update.norm), CycleSeconds: float32(cycleSeconds),
 	}, err
 }
 
@@ -109,26 +117,27 @@ func (m *member) prepareUpload(view client.View) (*upload, error) {
 
 // sendUpload sends the update until it gets a receipt or a conclusive refusal, and records the reply.
 // The outcome is empty after a refusal.
-func (m *member) sendUpload(ctx context.Context, update *upload) (protocol.Outcome, error) {
+func (m *member) sendUpload(ctx context.Context, update *upload) (client.UploadResult, error) {
 	checker := m.workload.Checker
 	checker.BeginSubmission(update.submission)
-	receipt, _, err := m.client.SubmitUpdate(ctx, m.workload.Run, update.content)
+	result, err := m.client.SubmitTimedUpdate(ctx, m.workload.Run, update.content)
 	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && !errors.Is(err, client.ErrUnreachable) {
 		checker.RecordRefusal(update.submission, refusal)
 		m.workload.recorder.addCount(countRefusals)
-		return "", nil
+		return client.UploadResult{}, nil
 	} else if err != nil {
-		return "", fmt.Errorf("submit the update of member %d for round %d: %w", m.id, update.round, err)
+		return client.UploadResult{}, fmt.Errorf("submit the update of member %d for round %d: %w", m.id, update.round, err)
 	}
+	receipt := result.Receipt
 	checker.RecordReceipt(update.submission, receipt)
 	if receipt.Outcome == protocol.OutcomeSaved {
 		m.lastSavedRound = max(m.lastSavedRound, receipt.Round)
 	}
-	return receipt.Outcome, nil
+	return result, nil
 }
 
 // sendTimedUpload is sendUpload with measurements.
-func (m *member) sendTimedUpload(ctx context.Context, update *upload) error {
+func (m *member) sendTimedUpload(ctx context.Context, update *upload) (transferTime time.Duration, err error) {
 	recorder, startTime := m.workload.recorder, time.Now()
 	var sentTime atomic.Pointer[time.Time] // of the last byte of the first complete attempt
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) {
@@ -137,17 +146,17 @@ func (m *member) sendTimedUpload(ctx context.Context, update *upload) error {
 		}
 	}})
 	recorder.beginUpload(update)
-	outcome, err := m.sendUpload(ctx, update)
+	result, err := m.sendUpload(ctx, update)
 	if err != nil {
 		recorder.abandonUpload(update)
-		return err
+		return 0, err
 	}
 	m.uploadTime = time.Since(startTime)
-	recorder.endUpload(update, outcome, sentTime.Load())
+	recorder.endUpload(update, result.Receipt.Outcome, sentTime.Load())
 	if m.firstUpload == nil && m.index < resenderCount {
 		m.firstUpload = update
 	}
-	return nil
+	return result.TransferTime, nil
 }
 
 // resendFirstUpload sends the member's first update again. The history checks that its receipt has not changed.

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"time"
@@ -48,7 +49,9 @@ const (
 // timeline holds the times at which any client first observed the events of one round.
 type timeline struct {
 	trainedCount, savedCount, quorumCount int
-	quorumTrained, closed                 time.Time
+	opened, quorumTrained, closed         time.Time
+	// target is the time from the opening until every upload should be complete.
+	target time.Duration
 }
 
 // recorder collects the measurements of a workload. All times are from the workload's clock.
@@ -67,18 +70,26 @@ type recorder struct {
 	// TakeLongestPause resets longestPause, but not overallLongestPause.
 	longestPause, overallLongestPause time.Duration
 
-	roundCount, maximumUploadSize int
-	deltaSizes                    []float32
-	savedCounts, missedStreaks    map[uint32]int
-	longestMissedStreak           int
-	statusVersion                 uint32
-	imbalance                     float64
+	roundCount, maximumUploadSize            int
+	deltaSizes                               []float32
+	savedCounts, missedCounts, missedStreaks map[uint32]int
+	longestMissedStreak                      int
+	statusVersion                            uint32
+	imbalance                                float64
+
+	trainingTimes map[uint32]time.Duration
+	// Members ran on their own from the opening of round 1, startTime, until endTime.
+	startTime, endTime time.Time
+	longestTarget      time.Duration
+	// maximumRoundRatio is the largest ratio of the time for which a round was open to its target.
+	maximumRoundRatio float64
 }
 
 func newRecorder() *recorder {
 	return &recorder{
 		counts: map[string]int{}, samples: map[string][]float32{}, timelines: map[uint32]*timeline{},
 		savedCounts: map[uint32]int{}, missedStreaks: map[uint32]int{}, pendingUploads: map[*upload]time.Time{}, publicationTime: time.Now(),
+		missedCounts: map[uint32]int{}, trainingTimes: map[uint32]time.Duration{},
 	}
 }
 
@@ -124,6 +135,9 @@ func (r *recorder) recordClose(round uint32) {
 	}
 	events := r.getTimeline(round)
 	r.closedRound, events.closed = round, time.Now()
+	if events.target > 0 {
+		r.maximumRoundRatio = max(r.maximumRoundRatio, events.closed.Sub(events.opened).Seconds()/events.target.Seconds())
+	}
 	if !events.quorumTrained.IsZero() {
 		r.addSample(stageQuorum, events.closed.Sub(events.quorumTrained))
 	}
@@ -142,7 +156,14 @@ func (r *recorder) recordView(view client.View) {
 		r.version, r.publicationTime = view.Version, time.Now()
 	}
 	if view.Round != nil {
-		r.getTimeline(view.Round.Round).quorumCount = view.Round.QuorumCount
+		events := r.getTimeline(view.Round.Round)
+		if events.quorumCount = view.Round.QuorumCount; view.RoundOpen && events.opened.IsZero() {
+			elapsed := protocol.ConvertSeconds(view.Round.DeadlineSeconds - view.RemainingSeconds)
+			if events.opened = time.Now().Add(-elapsed); view.TargetSeconds > 0 {
+				events.target = elapsed + protocol.ConvertSeconds(view.TargetSeconds)
+			}
+			r.startTime, r.longestTarget = cmp.Or(r.startTime, events.opened), max(r.longestTarget, events.target)
+		}
 		if !view.RoundOpen {
 			r.recordClose(view.Round.Round)
 		}
@@ -162,6 +183,24 @@ func (r *recorder) recordTrained(descriptor *protocol.Descriptor) {
 	if events.trainedCount++; events.trainedCount == descriptor.QuorumCount {
 		events.quorumTrained = time.Now()
 	}
+}
+
+func (r *recorder) recordTrainingTime(member uint32, duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.trainingTimes[member] += duration
+}
+
+func (r *recorder) recordEnd() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.endTime = time.Now()
+}
+
+func (r *recorder) getLongestTarget() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.longestTarget
 }
 
 func (r *recorder) beginUpload(update *upload) {
@@ -246,7 +285,8 @@ func (r *recorder) recordManifest(manifest protocol.Manifest, members []*member)
 		if _, found := manifest.FindUpdate(m.id); found {
 			r.savedCounts[m.id]++
 			r.missedStreaks[m.id] = 0
-		} else {
+		} else if !m.isDelaying && !m.isOffline(manifest.Version-1) {
+			r.missedCounts[m.id]++
 			r.missedStreaks[m.id]++
 			if r.missedStreaks[m.id] > r.longestMissedStreak {
 				r.longestMissedStreak++

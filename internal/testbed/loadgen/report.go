@@ -22,6 +22,10 @@ type Report struct {
 	ShardImbalance         float64 `json:"shard_imbalance"`
 	InclusionRateMin       float64 `json:"inclusion_rate_min"`
 	LongestMissedStreak    int     `json:"longest_missed_streak"`
+	// These are absent in lockstep.
+	TrainingFractionMedian float64 `json:"training_fraction_median,omitempty"`
+	TrainingFractionMin    float64 `json:"training_fraction_min,omitempty"`
+	RoundToTargetMax       float64 `json:"round_to_target_max,omitempty"`
 
 	Counts     map[string]int          `json:"counts"`
 	Stages     map[string]Distribution `json:"stages"`
@@ -36,13 +40,15 @@ type Distribution struct {
 	Max    float64 `json:"max"`
 }
 
+func roundFigure(value float64) float64 { return math.Round(1e4*value) / 1e4 }
+
 func summarizeSamples(samples []float32) Distribution {
 	if len(samples) == 0 {
 		return Distribution{}
 	}
 	slices.Sort(samples)
 	getPercentile := func(percent int) float64 {
-		return math.Round(1e4*float64(samples[(percent*len(samples)+99)/100-1])) / 1e4
+		return roundFigure(float64(samples[(percent*len(samples)+99)/100-1]))
 	}
 	return Distribution{len(samples), getPercentile(50), getPercentile(99), getPercentile(100)}
 }
@@ -74,8 +80,16 @@ func (w *Workload) BuildReport() Report {
 	if speed := w.config.Links.Minimum * bytesPerMegabit; speed > 0 {
 		report.SlowestTransferSeconds = (float64(r.maximumUploadSize) + deltaSizes.Max) / speed
 	}
+	var trainingFractions []float32
 	for _, m := range w.members {
-		report.InclusionRateMin = min(report.InclusionRateMin, float64(r.savedCounts[m.id])/float64(max(1, r.roundCount)))
+		if !m.isDelaying {
+			report.InclusionRateMin = min(report.InclusionRateMin, float64(r.savedCounts[m.id])/float64(max(1, r.savedCounts[m.id]+r.missedCounts[m.id])))
+			trainingFractions = append(trainingFractions, float32(r.trainingTimes[m.id].Seconds()/r.endTime.Sub(r.startTime).Seconds()))
+		}
+	}
+	if !r.endTime.IsZero() {
+		report.TrainingFractionMedian, report.TrainingFractionMin = summarizeSamples(trainingFractions).Median, roundFigure(float64(slices.Min(trainingFractions)))
+		report.RoundToTargetMax = roundFigure(r.maximumRoundRatio)
 	}
 	return report
 }

@@ -133,11 +133,15 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
+	reverseIndex := w.config.getHonestCount() - 1 - index
 	m := &member{
-		workload: w, index: index, key: key, random: random, trainingTime: protocol.ConvertSeconds(w.config.TrainingSeconds),
+		workload: w, index: index, key: key, random: random, fixedTrainingTime: protocol.ConvertSeconds(w.config.TrainingSeconds),
+		isScheduled: 100*index < w.config.ScheduledPercent*w.config.getHonestCount(),
+		isDelaying:  reverseIndex >= 0 && reverseIndex < w.config.DelayingCount,
+		isInCohort:  reverseIndex >= w.config.DelayingCount && reverseIndex < w.config.DelayingCount+w.config.CohortCount,
 	}
 	if index > 0 { // Member 0 has both the slowest link and the longest training time.
-		m.trainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
+		m.fixedTrainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
 	}
 	options := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
 	m.http = client.NewHTTPClient(tlsConfig, options)
@@ -166,6 +170,7 @@ func (w *Workload) CreateRun(ctx context.Context) (err error) {
 	}
 	w.Checker = history.NewChecker(history.Config{
 		Run: w.Run, Partitioning: w.partitioning, QuorumPercent: settings.QuorumPercent, StartTime: startTime,
+		MinimumUpdates: settings.MinimumUpdates, WeightCapRatio: settings.WeightCapRatio,
 		MaximumOverrun: protocol.ConvertSeconds(w.config.MaximumOverrunSeconds),
 		OnViolation:    func(v history.Violation) { slog.Error("violation", "guarantee", v.Guarantee, "detail", v.Detail) },
 	})
@@ -193,13 +198,17 @@ func (w *Workload) registerRoster(ctx context.Context) error {
 	for _, m := range slices.Concat(w.members, w.hostileMembers) {
 		keys[m.id] = ed25519.PublicKey(m.key[ed25519.SeedSize:])
 	}
+	isHonest := map[uint32]bool{}
+	for _, m := range w.members {
+		isHonest[m.id] = !m.isDelaying && w.config.TrainingSeconds > 0 // In lockstep, members wait for each other and not for the target.
+	}
 	for _, entry := range status.Members {
 		if contractCount, found := w.contractCounts[entry.Name]; found {
 			key, isSimulated := keys[entry.ID]
 			if !isSimulated {
 				key = entry.PublicKey
 			}
-			w.Checker.RegisterMember(history.Member{ID: entry.ID, Weight: contractCount, PublicKey: key, IsOpaque: !isSimulated})
+			w.Checker.RegisterMember(history.Member{ID: entry.ID, Weight: contractCount, PublicKey: key, IsOpaque: !isSimulated, IsHonest: isHonest[entry.ID]})
 		}
 	}
 	return nil

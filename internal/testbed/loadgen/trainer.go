@@ -70,11 +70,11 @@ func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
 		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{},
 	}
 	w.trainers = append(w.trainers, t)
-	t.start()
+	t.startTasks()
 	return t
 }
 
-func (t *Trainer) start() {
+func (t *Trainer) startTasks() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	t.Stop = func() { cancel(); group.Wait() }
@@ -92,7 +92,7 @@ func (t *Trainer) start() {
 // Crash abandons the request in flight and forgets the current task.
 func (t *Trainer) Crash() (restart func()) {
 	t.Stop()
-	return t.start
+	return t.startTasks
 }
 
 // Pause holds the next delta back, so that it misses its round.
@@ -122,7 +122,11 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 			return "", err
 		}
 	}
-	wait.Sleep(ctx, protocol.ConvertSeconds(task.TrainingSeconds/computeSpread))
+	trainingSeconds := task.TrainingSeconds
+	if config := t.workload.config; config.ScheduledPercent < 100 {
+		trainingSeconds = min(trainingSeconds, config.TrainingSeconds/computeSpread)
+	}
+	wait.Sleep(ctx, protocol.ConvertSeconds(trainingSeconds))
 	content, err := binary.Append(nil, binary.LittleEndian, t.generateDelta(task))
 	t.pauseMutex.Lock()
 	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.

@@ -73,7 +73,7 @@ func (w *Workload) getProfile(descriptor *protocol.Descriptor) (*profile, float6
 func (w *Workload) RunRounds(ctx context.Context, isDone func() bool) error {
 	return w.runObserved(ctx, func(ctx context.Context) error {
 		if w.config.TrainingSeconds > 0 {
-			return w.runFreely(ctx, isDone)
+			return w.runIndependentMembers(ctx, isDone)
 		}
 		for !isDone() {
 			if err := w.runLockstepRound(ctx, func(context.Context, int) bool { return true }); err != nil {
@@ -140,11 +140,12 @@ func runWithBackground(ctx context.Context, foreground func(context.Context) err
 
 func (w *Workload) detectStall(ctx context.Context) error {
 	for wait.Sleep(ctx, time.Second) {
-		if w.recorder.hasUploadBefore(time.Now().Add(-stallTimeout)) {
-			return fmt.Errorf("an upload has had no reply for %s", stallTimeout)
+		timeout := max(stallTimeout, 2*w.recorder.getLongestTarget()) // An early upload is answered after the round's target time.
+		if w.recorder.hasUploadBefore(time.Now().Add(-timeout)) {
+			return fmt.Errorf("an upload has had no reply for %s", timeout)
 		}
 		pause, sincePublication := w.recorder.getStall()
-		if pause > stallTimeout || sincePublication > stallTimeout+protocol.ConvertSeconds(w.config.DeadlineSeconds) {
+		if pause > timeout || sincePublication > stallTimeout+protocol.ConvertSeconds(w.config.DeadlineSeconds) {
 			return fmt.Errorf("the cluster stalled: last publication %s ago, and pending work without progress for %s", sincePublication, pause)
 		}
 	}
@@ -153,13 +154,13 @@ func (w *Workload) detectStall(ctx context.Context) error {
 
 // ReadView adds one view of the run to the history.
 func (w *Workload) ReadView(ctx context.Context) error {
-	_, err := w.readView(ctx, w.operator.Client, "")
+	_, err := w.readView(ctx, w.operator.Client, "", protocol.ReadinessUnreported)
 	return err
 }
 
 // CheckNewVersions checks the versions that were published after the last round, without measuring them.
 func (w *Workload) CheckNewVersions(ctx context.Context) error {
-	view, err := w.readView(ctx, w.operator.Client, "")
+	view, err := w.readView(ctx, w.operator.Client, "", protocol.ReadinessUnreported)
 	if err != nil {
 		return err
 	}

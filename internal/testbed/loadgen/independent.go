@@ -14,20 +14,21 @@ const (
 	// the history, and keeps the checker within the cluster's retention.
 	maximumCheckLag = 4
 	checkPollPeriod = 5 * time.Millisecond
+
+	// A delaying member uploads in one round of delayingUploadPeriod, and so has a reservation in the others.
+	delayingUploadPeriod = 4
+	// In each outagePeriod versions, the cohort sends no request from version outageStart until version outageEnd.
+	outagePeriod, outageStart, outageEnd = 20, 2, 8
 )
 
-// timedView is a view and the time of its arrival, from which its hold counts.
+// timedView is a view and the time at which it was received, from which its durations count.
 type timedView struct {
 	client.View
-	arrival time.Time
+	receiveTime time.Time
 }
 
-func (v timedView) startHoldTimer() <-chan time.Time {
-	return time.After(time.Until(v.arrival.Add(protocol.ConvertSeconds(v.Member.HoldSeconds))))
-}
-
-// runFreely runs every member on its own and checks the versions concurrently.
-func (w *Workload) runFreely(ctx context.Context, isDone func() bool) error {
+// runIndependentMembers runs every member on its own and checks the versions concurrently.
+func (w *Workload) runIndependentMembers(ctx context.Context, isDone func() bool) error {
 	publications := make(chan struct{}, 1)
 	background := []func(context.Context) error{func(ctx context.Context) error {
 		for {
@@ -45,6 +46,7 @@ func (w *Workload) runFreely(ctx context.Context, isDone func() bool) error {
 			func(ctx context.Context) error { return m.watchViews(ctx, views) },
 			func(ctx context.Context) error { return m.runRounds(ctx, views) })
 	}
+	defer w.recorder.recordEnd()
 	return runWithBackground(ctx, func(ctx context.Context) error {
 		for !isDone() {
 			version := w.checkedVersion.Load() + 1
@@ -63,20 +65,35 @@ func (w *Workload) runFreely(ctx context.Context, isDone func() bool) error {
 	}, background)
 }
 
+// isOffline reports whether the member is in an outage while version is the newest.
+func (m *member) isOffline(version uint32) bool {
+	return m.isInCohort && version%outagePeriod >= outageStart && version%outagePeriod < outageEnd
+}
+
 // watchViews keeps the newest view in views, which has a capacity of 1.
 func (m *member) watchViews(ctx context.Context, views chan timedView) error {
-	_, err := m.workload.waitForView(ctx, m.client, func(view client.View) bool {
+	for tag := ""; ctx.Err() == nil; {
+		if m.isInCohort && m.isOffline(m.workload.GetProgress().Version) {
+			wait.Sleep(ctx, checkPollPeriod)
+			continue
+		}
+		view, err := m.workload.readView(ctx, m.client, tag, protocol.ReadinessReady)
+		if err != nil {
+			return err
+		}
+		if tag = view.Tag; m.isOffline(view.Version) {
+			continue
+		}
 		select {
 		case <-views:
 		default:
 		}
 		views <- timedView{view, time.Now()}
-		return false
-	})
-	return err
+	}
+	return ctx.Err()
 }
 
-// runRounds is the cycle of an agent: download the newest version, train, wait for the hold, upload.
+// runRounds is the cycle of an agent: download the newest version, train, upload.
 func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err error) {
 	var view timedView
 	for attemptedRound := uint32(0); err == nil; {
@@ -91,8 +108,9 @@ func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err err
 			wait.Sleep(ctx, checkPollPeriod)
 			err = ctx.Err()
 		case canContribute(view.View) && view.Round.Round > attemptedRound:
-			attemptedRound = view.Round.Round
-			view, err = m.contributeUpdate(ctx, view, views)
+			if attemptedRound = view.Round.Round; !m.isDelaying || attemptedRound%delayingUploadPeriod == 1 {
+				view, err = m.contributeUpdate(ctx, view, views)
+			}
 		default:
 			select {
 			case view = <-views:
@@ -106,29 +124,31 @@ func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err err
 
 // contributeUpdate trains and uploads, unless the round of view closes first. It returns the newest view.
 func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-chan timedView) (timedView, error) {
-	descriptor, trained := view.Round, time.After(m.trainingTime)
+	descriptor, startTime, trainingTime := view.Round, time.Now(), m.fixedTrainingTime
+	if m.isScheduled {
+		trainingTime = m.planner.PlanTraining(view.View, time.Since(view.receiveTime))
+	}
 	update, err := m.prepareUpload(view.View)
 	if err != nil {
 		return view, err
 	}
-	released := view.startHoldTimer()
-	for trained != nil || released != nil {
-		if !view.RoundOpen || view.Round.Round != descriptor.Round {
-			return view, nil
-		}
+	isTrained := false
+	for !isTrained && ctx.Err() == nil && view.RoundOpen && view.Round.Round == descriptor.Round {
 		select {
-		case <-trained:
-			trained = nil
-			m.workload.recorder.recordTrained(descriptor)
-		case <-released:
-			released = nil
+		case <-time.After(trainingTime - time.Since(startTime)):
+			isTrained = true
 		case view = <-views:
-			released = view.startHoldTimer()
 		case <-ctx.Done():
-			return view, ctx.Err()
 		}
 	}
-	if err := m.sendTimedUpload(ctx, update); err != nil || m.random.IntN(resendPeriod) > 0 {
+	m.workload.recorder.recordTrainingTime(m.id, min(trainingTime, time.Since(startTime)))
+	if !isTrained {
+		return view, ctx.Err()
+	}
+	m.workload.recorder.recordTrained(descriptor)
+	transferTime, err := m.sendTimedUpload(ctx, update)
+	m.planner.RecordUpload(descriptor.Plan.ByteLimit, transferTime)
+	if err != nil || m.random.IntN(resendPeriod) > 0 {
 		return view, err
 	}
 	return view, m.resendFirstUpload(ctx)

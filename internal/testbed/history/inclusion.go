@@ -1,0 +1,80 @@
+package history
+
+import (
+	"math"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// inclusionWindow is the number of rounds with a saved update within which every live honest member is saved.
+	inclusionWindow = 10
+	// nearlyEmptyDivisor makes an update with less than 5% of the entry limit too small to hide another.
+	nearlyEmptyDivisor = 20
+)
+
+// checkInclusion verifies that no live honest member is left out of inclusionWindow rounds. A round counts only if the
+// history proves that the member was live: it saw the round open, and either began its upload before the target time or
+// was not given until then. It requires c.mutex.
+func (c *Checker) checkInclusion(manifest protocol.Manifest, record *roundRecord) {
+	if len(manifest.Updates) == 0 {
+		return
+	}
+	isOnTime := map[uint32]bool{}
+	for _, submission := range record.submissions {
+		if submission.startTime.Before(record.targetTime) {
+			isOnTime[submission.update.Member] = true
+		}
+	}
+	for id, member := range c.members {
+		switch {
+		case member.lastSavedRound == manifest.Version:
+			member.excludedCount = 0
+		case member.IsHonest && record.readers[id] && (isOnTime[id] || record.closedBefore.Before(record.targetTime)):
+			if member.excludedCount++; member.excludedCount == inclusionWindow {
+				c.addViolation(Inclusion, "member %d was live in %d rounds from round %d to round %d, and was saved in none",
+					id, inclusionWindow, member.lastSavedRound+1, manifest.Version)
+			}
+		}
+	}
+}
+
+// checkMinimumUpdates verifies that a version with the given updates does not show one member's update to another.
+func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []int) {
+	count := 0
+	for _, entryCount := range entryCounts {
+		if entryCount >= max(1, min(manifest.Plan.EntryLimit, manifest.Plan.ByteLimit)/nearlyEmptyDivisor) {
+			count++
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	minimum := c.config.MinimumUpdates
+	if minimum > 1 && len(entryCounts) > 0 && count < minimum {
+		c.addViolation(MinimumUpdates, "version %d has %d updates that are not nearly empty, expected at least %d", manifest.Version, count, minimum)
+	}
+	// Only nearly empty updates, which do not count for the minimum, can take a round beyond its quorum.
+	descriptor := c.getRound(manifest.Version).descriptor
+	if descriptor != nil && len(manifest.Updates) > descriptor.QuorumCount && (minimum <= 1 || count > minimum) {
+		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", manifest.Version, len(manifest.Updates), descriptor.QuorumCount)
+	}
+}
+
+// computeWeightCaps returns the range of the cap on weights in a round. It is one value if the roster holds every
+// member, and otherwise allows for the lightest or the heaviest members being suspended. It requires c.mutex.
+func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, maximum uint32) {
+	if c.config.WeightCapRatio == 0 {
+		return math.MaxUint32, math.MaxUint32
+	}
+	var weights []float64
+	for _, member := range c.members {
+		weights = append(weights, min(c.config.WeightCapRatio*float64(member.Weight), math.MaxUint32))
+	}
+	slices.Sort(weights)
+	rosterCount := 1
+	if descriptor != nil {
+		rosterCount = min(max(descriptor.RosterCount, 1), len(weights))
+	}
+	return uint32(weights[(rosterCount-1)/2]), uint32(weights[len(weights)-rosterCount+(rosterCount-1)/2])
+}
