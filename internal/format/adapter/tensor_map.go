@@ -94,8 +94,10 @@ func (m *tensorMap) addLowRankTerm(rows *mat.Dense, core mat.Matrix) {
 		return
 	}
 	vectors := convertMatrix(m.vectors, m.rowLength)
-	var term mat.Dense
-	term.Product(rows, vectors, core, vectors.T())
+	var projections, scaled, term mat.Dense
+	projections.Mul(rows, vectors)
+	scaled.Mul(&projections, core)
+	term.Mul(&scaled, vectors.T())
 	rows.Add(rows, &term)
 }
 
@@ -112,8 +114,9 @@ func (m *tensorMap) buildInverseCore() (core mat.Matrix, err error) {
 		return core, nil
 	}
 	vectors := convertMatrix(m.vectors, m.rowLength)
-	var capacitance, inverse, product mat.Dense
-	capacitance.Product(core, vectors.T(), vectors)
+	var gram, capacitance, inverse, product mat.Dense
+	gram.Mul(vectors.T(), vectors)
+	capacitance.Mul(core, &gram)
 	for index := range m.coefficients {
 		capacitance.Set(index, index, capacitance.At(index, index)+1)
 	}
