@@ -25,12 +25,12 @@ import (
 func Run(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
 	server := aggregator.NewServer(aggregator.ServerConfig{
 		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
-		Client: client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), client.TransportOptions{Proxy: node.Proxy}),
+		Client: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), client.TransportOptions{Proxy: node.Proxy})),
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error {
-		return httpserver.Serve(ctx, node.Listen, credentials.GetServerTLS(), newHandler(credentials, server.NewHandler()), logger)
+		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server.NewHandler()), logger)
 	})
 	return group.Wait()
 }

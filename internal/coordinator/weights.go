@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -75,9 +76,12 @@ func (c *coordinator) followVersions(ctx context.Context) error {
 	var parameterCount int
 	var version, dueVersion uint32
 	c.machine.read(func(state *round.State) {
-		if last := state.GetLastRun(); last != nil && (last.Ending == "" || last.Ending == protocol.RunStopping) {
+		if last := state.GetLastRun(); last != nil && last.Ending != protocol.RunRestored {
 			run, parameterCount, version = last.ID, last.ParameterCount, last.GetVersion()
 			dueVersion = last.GetLastCheckpoint() + last.Settings.CheckpointInterval
+			if last.Ending == protocol.RunFinished { // Members still download its last version, but it needs no further checkpoint.
+				dueVersion = math.MaxUint32
+			}
 		}
 	})
 	cache := &c.weights
