@@ -116,15 +116,15 @@ func (d *blockDecoder) decodeMatrix() error {
 	d.predictions, d.symbols = resizeSlice(d.predictions, shape.getPaddedWidth()), resizeSlice(d.symbols, shape.getPaddedWidth())
 	fillSlice(d.activities, d.model.initialActivity)
 	for row, scaleOffset := range d.model.scaleOffsets {
-		kernels.predictRow(d.predictions, d.values, shape.getStride(), d.model.getCoefficients(row))
-		kernels.selectContexts(d.symbols, d.predictions, d.activities, scaleOffset)
-		d.words = d.words[kernels.decodeTokens(d.symbols, d.words, &d.states, d.table):]
+		predictRow(d.predictions, d.values, shape.getStride(), d.model.getCoefficients(row))
+		selectContexts(d.symbols, d.predictions, d.activities, scaleOffset)
+		d.words = d.words[decodeTokens(d.symbols, d.words, &d.states, d.table):]
 		if len(d.words) < wordPaddingSize {
 			return newMalformedError("words of a block end in row %d of a matrix", row)
 		}
 		sums, values := getRow(d.sums, shape, row), getRow(d.values, shape, row)
-		kernels.reconstructRow(sums, values, d.symbols, d.predictions)
-		_, escapeCount := kernels.addMagnitudes(d.activities, d.symbols)
+		reconstructRow(sums, values, d.symbols, d.predictions)
+		_, escapeCount := addMagnitudes(d.activities, d.symbols)
 		for column := 0; escapeCount > 0; column++ {
 			if d.symbols[column]%tokenCount != escapeToken {
 				continue

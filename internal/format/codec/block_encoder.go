@@ -49,7 +49,7 @@ func appendBlock(output []byte, sums []int32, matrices []matrixShape) []byte {
 	var states laneStates
 	fillSlice(states[:], minimumState)
 	e.words = resizeSlice(e.words, 2*symbolCount+wordPaddingSize)
-	words := e.words[kernels.encodeTokens(e.words, e.symbols, &states, &e.table):]
+	words := e.words[encodeTokens(e.words, e.symbols, &states, &e.table):]
 
 	sections := [][]byte{tables, modelWriter.finishBytes(), e.escapes}
 	output = slices.Grow(output, len(sections)*binary.MaxVarintLen32+len(tables)+len(sections[1])+len(e.escapes)+statesSize+len(words))
@@ -73,7 +73,7 @@ func (e *blockEncoder) loadMatrix(shape matrixShape, sums []int32) {
 			copy(rowSums, sums[row*shape.width:][:shape.width])
 		}
 		clear(rowSums[shape.width:])
-		kernels.narrowRow(getRow(e.values, shape, row), rowSums)
+		narrowRow(getRow(e.values, shape, row), rowSums)
 	}
 }
 
@@ -93,10 +93,10 @@ func (e *blockEncoder) modelMatrix(symbols []uint16) {
 			e.firstActivities = append(e.firstActivities[:0], e.activities[:shape.width]...)
 		}
 		rowSymbols, predictions := symbols[row*width:][:width], getRow(e.predictions, shape, row)
-		kernels.predictRow(predictions, e.values, shape.getStride(), e.model.getCoefficients(row))
-		kernels.tokenizeRow(rowSymbols, getRow(e.values, shape, row), predictions)
+		predictRow(predictions, e.values, shape.getStride(), e.model.getCoefficients(row))
+		tokenizeRow(rowSymbols, getRow(e.values, shape, row), predictions)
 		var escapeCount uint32
-		rowMagnitudes[row], escapeCount = kernels.addMagnitudes(e.activities, rowSymbols)
+		rowMagnitudes[row], escapeCount = addMagnitudes(e.activities, rowSymbols)
 		for column := 0; escapeCount > 0; column++ {
 			if rowSymbols[column] == escapeToken {
 				e.escapes = binary.AppendVarint(e.escapes, int64(getRow(e.sums, shape, row)[column]))
@@ -108,8 +108,8 @@ func (e *blockEncoder) modelMatrix(symbols []uint16) {
 	fillSlice(e.activities, e.model.initialActivity)
 	for row, scaleOffset := range e.model.scaleOffsets {
 		rowSymbols := symbols[row*width:][:width]
-		kernels.selectContexts(rowSymbols, getRow(e.predictions, shape, row), e.activities, scaleOffset)
-		kernels.addMagnitudes(e.activities, rowSymbols)
+		selectContexts(rowSymbols, getRow(e.predictions, shape, row), e.activities, scaleOffset)
+		addMagnitudes(e.activities, rowSymbols)
 		e.countSymbols(rowSymbols)
 	}
 }

@@ -40,17 +40,13 @@ func (s *SumStatistics) Add(other SumStatistics) {
 }
 
 func measureStripe(sums []int32) (dotProduct uint64, squaredNorm float64) {
-	measure := measureSumsPortable
-	if len(sums) == StripeLength {
-		measure = kernels.measureSums
-	}
-	dotProduct, low, high := measure(sums)
+	dotProduct, low, high := measureSums(sums)
 	return dotProduct, float64(high)*(1<<32) + float64(low)
 }
 
-// measureSumsPortable returns the dot product with offsetHashes, and the totals of the low and the
-// high 32 bits of the squares, which cannot overflow. The assembly needs a whole stripe.
-func measureSumsPortable(sums []int32) (dotProduct, low, high uint64) {
+// measureSums returns the dot product with offsetHashes, and the totals of the low and the
+// high 32 bits of the squares, which cannot overflow.
+func measureSums(sums []int32) (dotProduct, low, high uint64) {
 	hashes := offsetHashes[:len(sums)]
 	for offset, sum := range sums {
 		square := uint64(sum) * uint64(sum)

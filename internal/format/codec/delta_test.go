@@ -26,20 +26,12 @@ func encodeDelta(t require.TestingT, sums []int32, shapes ...[]int) []byte {
 	return delta
 }
 
-// requireDeltaRoundTrip also requires the same bytes and sums from the portable kernels.
 func requireDeltaRoundTrip(t require.TestingT, sums []int32, shapes ...[]int) {
-	p, expectedDelta := newPartitioning(t, len(sums)), encodeDelta(t, sums, shapes...)
-	require.LessOrEqual(t, int64(len(expectedDelta)), p.GetMaximumEncodedSize())
-	check := func() {
-		decoded, err := codectest.DecodeDelta(p, expectedDelta)
-		require.NoError(t, err)
-		require.True(t, slices.Equal(sums, decoded), "sums differ")
-	}
-	check()
-	codec.RunWithPortableKernels(func() {
-		require.True(t, bytes.Equal(expectedDelta, encodeDelta(t, sums, shapes...)), "bytes differ")
-		check()
-	})
+	p, delta := newPartitioning(t, len(sums)), encodeDelta(t, sums, shapes...)
+	require.LessOrEqual(t, int64(len(delta)), p.GetMaximumEncodedSize())
+	decoded, err := codectest.DecodeDelta(p, delta)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(sums, decoded), "sums differ")
 }
 
 func TestDeltaRoundTrip(t *testing.T) {
@@ -135,20 +127,13 @@ func listSeedDeltas(t require.TestingT) (deltas [][]byte) {
 	return [][]byte{encodeDelta(t, make([]int32, fuzzParameterCount)), encodeDelta(t, sums, shapes...), encodeDelta(t, codectest.GenerateSums(shapes, 0.15, 2))}
 }
 
-// checkDecoder requires that decode has the same outcome with both kernel sets, and refuses with ErrMalformed.
-func checkDecoder(t require.TestingT, decode func() ([]int32, error)) {
-	sums, err := decode()
+func requireValidOrMalformed(t require.TestingT, err error) {
 	if err != nil {
 		require.ErrorIs(t, err, codec.ErrMalformed)
 	}
-	codec.RunWithPortableKernels(func() {
-		portableSums, portableError := decode()
-		require.Equal(t, portableError == nil, err == nil)
-		require.True(t, slices.Equal(portableSums, sums), "sums differ")
-	})
 }
 
-func TestDamagedDeltasAreRefusedOrDecodedIdentically(t *testing.T) {
+func TestDamagedDeltasAreRefusedOrValid(t *testing.T) {
 	p := newPartitioning(t, fuzzParameterCount)
 	for _, delta := range listSeedDeltas(t) {
 		_, err := codectest.DecodeDelta(p, append(slices.Clone(delta), 0))
@@ -158,7 +143,8 @@ func TestDamagedDeltasAreRefusedOrDecodedIdentically(t *testing.T) {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 			damaged := slices.Clone(delta)
 			damaged[position] ^= 1 << (position % 8)
-			checkDecoder(t, func() ([]int32, error) { return codectest.DecodeDelta(p, damaged) })
+			_, err = codectest.DecodeDelta(p, damaged)
+			requireValidOrMalformed(t, err)
 		}
 	}
 }
@@ -169,21 +155,18 @@ func FuzzDelta(f *testing.F) {
 	}
 	p := newPartitioning(f, fuzzParameterCount)
 	f.Fuzz(func(t *testing.T, delta []byte) {
-		checkDecoder(t, func() ([]int32, error) { return codectest.DecodeDelta(p, delta) })
+		_, err := codectest.DecodeDelta(p, delta)
+		requireValidOrMalformed(t, err)
 	})
 }
 
-// FuzzBlock compares the sums also when decoding fails, since most mutations fail only at the end.
 func FuzzBlock(f *testing.F) {
 	const headerSizes = 5 + 8
 	for _, delta := range listSeedDeltas(f) {
 		f.Add(delta[headerSizes:], uint16(fuzzParameterCount))
 	}
 	f.Fuzz(func(t *testing.T, block []byte, length uint16) {
-		checkDecoder(t, func() ([]int32, error) {
-			sums := make([]int32, length)
-			return sums, codec.DecodeBlock(sums, block)
-		})
+		requireValidOrMalformed(t, codec.DecodeBlock(make([]int32, length), block))
 	})
 }
 

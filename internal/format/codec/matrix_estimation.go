@@ -23,7 +23,7 @@ func estimateCoefficients(coefficients []int16, buffers *matrixBuffers) []int16 
 	var gainPerColumn float64
 	for row := range shape.depth {
 		for other := range row + 1 {
-			products[other] = float64(kernels.multiplyRows(getRow(buffers.values, shape, row), getRow(buffers.values, shape, other)))
+			products[other] = float64(multiplyRows(getRow(buffers.values, shape, row), getRow(buffers.values, shape, other)))
 		}
 		// The added 1 regularizes rows of zeros.
 		residuals[row] = products[row] + 1

@@ -2,7 +2,7 @@ package codec
 
 import "math"
 
-// This file holds the portable row kernels. Every row has a positive multiple of laneCount
+// This file holds the row  Every row has a positive multiple of laneCount
 // elements, and 16-bit arithmetic wraps unless it is said to saturate.
 //
 // A symbol is context<<8 | token. The token is the zigzag code of the difference between a sum and
@@ -22,22 +22,22 @@ func saturateSum(sum int32) int16 {
 	return int16(min(max(sum, math.MinInt16), math.MaxInt16))
 }
 
-func narrowRowPortable(values []int16, sums []int32) {
+func narrowRow(values []int16, sums []int32) {
 	for column, sum := range sums {
 		values[column] = saturateSum(sum)
 	}
 }
 
-// multiplyRowsPortable returns the dot product mod 2^32.
-func multiplyRowsPortable(left, right []int16) (product int32) {
+// multiplyRows returns the dot product mod 2^32.
+func multiplyRows(left, right []int16) (product int32) {
 	for column, value := range left {
 		product += int32(value) * int32(right[column])
 	}
 	return product
 }
 
-// predictRowPortable combines the first len(coefficients) rows of values.
-func predictRowPortable(predictions, values []int16, stride int, coefficients []int16) {
+// predictRow combines the first len(coefficients) rows of values.
+func predictRow(predictions, values []int16, stride int, coefficients []int16) {
 	clear(predictions)
 	for row, coefficient := range coefficients {
 		if coefficient == 0 {
@@ -55,15 +55,15 @@ func splitPrediction(prediction int16) (sign int16, halves uint16) {
 	return sign, (uint16((prediction^sign)-sign) + 1<<(coefficientBits-2)) >> (coefficientBits - 1)
 }
 
-func tokenizeRowPortable(symbols []uint16, values, predictions []int16) {
+func tokenizeRow(symbols []uint16, values, predictions []int16) {
 	for column, prediction := range predictions {
 		sign, halves := splitPrediction(prediction)
 		symbols[column] = min(encodeZigzag((values[column]^sign)-sign-int16(halves/2)), escapeToken)
 	}
 }
 
-// reconstructRowPortable is the inverse of tokenizeRowPortable, except for escapes.
-func reconstructRowPortable(sums []int32, values []int16, symbols []uint16, predictions []int16) {
+// reconstructRow is the inverse of tokenizeRow, except for escapes.
+func reconstructRow(sums []int32, values []int16, symbols []uint16, predictions []int16) {
 	for column, prediction := range predictions {
 		sign, halves := splitPrediction(prediction)
 		value := ((decodeZigzag(symbols[column]%tokenCount) + int16(halves/2)) ^ sign) - sign
@@ -71,8 +71,8 @@ func reconstructRowPortable(sums []int32, values []int16, symbols []uint16, pred
 	}
 }
 
-// selectContextsPortable replaces the context of each symbol.
-func selectContextsPortable(symbols []uint16, predictions []int16, activities []uint16, scaleOffset int16) {
+// selectContexts replaces the context of each symbol.
+func selectContexts(symbols []uint16, predictions []int16, activities []uint16, scaleOffset int16) {
 	for column, prediction := range predictions {
 		_, halves := splitPrediction(prediction)
 		// The exponent and the first two fraction bits give the logarithm in quarter octaves.
@@ -83,9 +83,9 @@ func selectContextsPortable(symbols []uint16, predictions []int16, activities []
 	}
 }
 
-// addMagnitudesPortable adds each token's magnitude to its column's activity, with saturation, and
+// addMagnitudes adds each token's magnitude to its column's activity, with saturation, and
 // returns the sum of the magnitudes and the number of escapes.
-func addMagnitudesPortable(activities, symbols []uint16) (total, escapeCount uint32) {
+func addMagnitudes(activities, symbols []uint16) (total, escapeCount uint32) {
 	for column, symbol := range symbols {
 		successor := uint32(symbol%tokenCount) + 1
 		activities[column] = uint16(min(uint32(activities[column])+successor/2<<activityBits, math.MaxUint16))
@@ -94,24 +94,8 @@ func addMagnitudesPortable(activities, symbols []uint16) (total, escapeCount uin
 	return total, escapeCount
 }
 
-const tileSize = 8
-
 // transposeMatrix sets destination[column][row] = source[row][column] for the rows and columns of source.
 func transposeMatrix(destination []int32, destinationStride int, source []int32, sourceStride, rowCount, columnCount int) {
-	tiledRows, tiledColumns := rowCount/tileSize*tileSize, columnCount/tileSize*tileSize
-	if tiledRows > 0 && tiledColumns > 0 {
-		kernels.transposeTiles(destination, destinationStride, source, sourceStride, tiledRows, tiledColumns)
-	}
-	if tiledRows < rowCount {
-		transposeTilesPortable(destination[tiledRows:], destinationStride, source[tiledRows*sourceStride:], sourceStride, rowCount-tiledRows, columnCount)
-	}
-	if tiledColumns < columnCount {
-		transposeTilesPortable(destination[tiledColumns*destinationStride:], destinationStride, source[tiledColumns:], sourceStride, tiledRows, columnCount-tiledColumns)
-	}
-}
-
-// transposeTilesPortable accepts any counts; the assembly needs positive multiples of tileSize.
-func transposeTilesPortable(destination []int32, destinationStride int, source []int32, sourceStride, rowCount, columnCount int) {
 	for row := range rowCount {
 		for column, value := range source[row*sourceStride:][:columnCount] {
 			destination[column*destinationStride+row] = value

@@ -37,9 +37,9 @@ type (
 	slotTable [contextCount * slotCount]tokenRange
 )
 
-// encodeTokensPortable codes symbols from last to first, fills output from its end, and returns the
+// encodeTokens codes symbols from last to first, fills output from its end, and returns the
 // offset of the first word. output has 2 bytes per symbol and wordPaddingSize more.
-func encodeTokensPortable(output []byte, symbols []uint16, states *laneStates, table *symbolTable) int {
+func encodeTokens(output []byte, symbols []uint16, states *laneStates, table *symbolTable) int {
 	offset := len(output)
 	for position, symbol := range slices.Backward(symbols) {
 		state, entry := states[position%laneCount], table[symbol]
@@ -54,9 +54,9 @@ func encodeTokensPortable(output []byte, symbols []uint16, states *laneStates, t
 	return offset
 }
 
-// decodeTokensPortable sets the token of each symbol and returns the number of bytes read. It stops
+// decodeTokens sets the token of each symbol and returns the number of bytes read. It stops
 // early once it has read into the last wordPaddingSize bytes of input, which are padding.
-func decodeTokensPortable(symbols []uint16, input []byte, states *laneStates, table *slotTable) int {
+func decodeTokens(symbols []uint16, input []byte, states *laneStates, table *slotTable) int {
 	offset := 0
 	for ; len(symbols) > 0 && offset <= len(input)-wordPaddingSize; symbols = symbols[laneCount:] {
 		for lane, symbol := range symbols[:laneCount] {

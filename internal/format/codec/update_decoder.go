@@ -144,7 +144,7 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int) ([]localEn
 		d.buffer = make([]localEntry, 2*count)
 	}
 	entries := d.buffer[:count]
-	result := kernels.decodeEntries(entries, &update.tables, update.frame.body[start+size:end+updatePaddingSize])
+	result := decodeEntries(entries, &update.tables, update.frame.body[start+size:end+updatePaddingSize])
 	switch {
 	case (result.bitCount+7)/8 != uint64(end-start-size) || result.states != 0:
 		return nil, newMalformedError("%d entries of partition %d do not end with its %d bytes", count, partition, end-start)
@@ -168,9 +168,9 @@ type segmentResult struct {
 	states uint64
 }
 
-// decodeEntriesPortable fills entries, which is not empty, from input, which includes
+// decodeEntries fills entries, which is not empty, from input, which includes
 // updatePaddingSize bytes after the segment.
-func decodeEntriesPortable(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) segmentResult {
+func decodeEntries(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) segmentResult {
 	window := binary.LittleEndian.Uint64(input)
 	gapState, magnitudeState := window%stateCount, window>>stateBits%stateCount
 	result := segmentResult{bitCount: 2 * stateBits}

@@ -47,7 +47,7 @@ func countExtraBits(class uint32) uint32 {
 	return max(class/2, 1) - 1
 }
 
-// decodingState is one state of a tANS decoding table. The assembly depends on its layout.
+// decodingState is one state of a tANS decoding table.
 type decodingState struct {
 	// bitCount is stateBitCount plus the number of extra bits.
 	bitCount      uint8

@@ -71,7 +71,6 @@ func TestUpdateRoundTrip(t *testing.T) {
 		payload := encodeUpdate(t, p, entries)
 		require.LessOrEqual(t, int64(len(payload)), p.GetMaximumEncodedSize())
 		requireEqualEntries(t, entries, requireConsistentDecoders(t, p, payload))
-		codec.RunWithPortableKernels(func() { requireEqualEntries(t, entries, requireConsistentDecoders(t, p, payload)) })
 	})
 }
 
@@ -118,12 +117,7 @@ func TestEncodeUpdateRefusesInvalidEntries(t *testing.T) {
 
 // checkUpdateDecoders requires that all decoders refuse payload, or that all accept the same valid entries.
 func checkUpdateDecoders(t require.TestingT, p *codec.Partitioning, payload []byte) {
-	summary, err := codec.InspectUpdate(p, payload)
-	codec.RunWithPortableKernels(func() {
-		portableSummary, portableError := codec.InspectUpdate(p, payload)
-		require.Equal(t, portableSummary, summary)
-		require.Equal(t, portableError, err)
-	})
+	_, err := codec.InspectUpdate(p, payload)
 	if err != nil {
 		require.ErrorIs(t, err, codec.ErrMalformed)
 		_, err = codec.DecodeUpdate(p, payload)

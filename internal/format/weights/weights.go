@@ -47,6 +47,14 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 	return combineDigests(p, chunkDigests), nil
 }
 
+func addScaledSums(destination, source []float32, sums []int32, factor float32) {
+	destination, source = destination[:len(sums)], source[:len(sums)]
+	for index, sum := range sums {
+		// The explicit conversion rounds the product, which forbids a fused multiply-add.
+		destination[index] = source[index] + float32(factor*float32(sum))
+	}
+}
+
 // ComputeDigest returns the digest of values: the SHA-256 of the SHA-256 digests of their chunks.
 func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(values)))

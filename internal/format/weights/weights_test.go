@@ -61,24 +61,6 @@ func TestApplyRoundsTheProductAndTheSumSeparately(t *testing.T) {
 	}
 }
 
-func TestVectorAndPortableSumsHaveIdenticalBits(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	// Without the exponent's highest bit, a float32 is below 2; the shift yields subnormal numbers too.
-	drawFloat := func() float32 {
-		return math.Float32frombits(random.Uint32()<<31 | random.Uint32()>>(2+10*random.IntN(2)))
-	}
-	for length := range 300 {
-		source, sums, factor := make([]float32, length), make([]int32, length), drawFloat()
-		for index := range length {
-			source[index], sums[index] = drawFloat(), int32(random.Uint32())>>random.IntN(32)
-		}
-		expected, actual := make([]float32, length), make([]float32, length)
-		addScaledPortable(expected, source, sums, factor)
-		addScaledSums(actual, source, sums, factor)
-		require.Equal(t, ViewBytes(expected), ViewBytes(actual))
-	}
-}
-
 func TestApplyReportsErrors(t *testing.T) {
 	version := createVersion(t, 1000)
 	p, values := version.partitioning, version.source
