@@ -46,8 +46,8 @@ type Config struct {
 	Join bool
 	// Disk is the content of the log. The Core takes ownership of it.
 	Disk *Disk
-	// Marker is the stamp in the runtime marker, or nil if there is no valid marker.
-	Marker *Stamp
+	// Marker is the write ID in the runtime marker, or nil if there is no valid marker.
+	Marker *WriteID
 	Blobs  BlobStore
 	// A snapshot is taken once the entries since the last one reach either limit.
 	SnapshotEntryCount uint64
@@ -108,15 +108,22 @@ func New(config Config) (*Core, error) {
 	if err := c.loadDisk(); err != nil {
 		return nil, err
 	}
-	if config.Marker != nil && config.Disk.Stamp.Covers(*config.Marker) {
-		c.storage.stamp = config.Disk.Stamp
+	if config.Marker != nil && config.Disk.WriteID.Covers(*config.Marker) {
+		c.storage.writeID = config.Disk.WriteID
 		c.storage.next.required = true // renews the marker before any response relies on the disk
 		c.startRaft()
 	} else {
-		c.storage.stamp = Stamp{Epoch: config.Random.Uint64()}
+		// An empty disk has incompleteEpoch, and a marker that the log does not cover proves that it is old.
+		if config.Marker == nil && config.Disk.WriteID.Epoch != incompleteEpoch {
+			c.storage.writeID.Epoch = c.drawEpoch()
+		}
 		c.startRecovery()
 	}
 	return c, nil
+}
+
+func (c *Core) drawEpoch() uint64 {
+	return max(c.config.Random.Uint64(), incompleteEpoch+1)
 }
 
 func (c *Core) startRaft() {

@@ -9,23 +9,26 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Stamp identifies one write of the log. The log and the runtime marker both hold the latest stamp.
-type Stamp struct {
+// incompleteEpoch marks the writes of a LogIncomplete log, so that it stays incomplete across a reboot.
+const incompleteEpoch = 0
+
+// WriteID identifies one write of the log. The log and the runtime marker both hold the latest write ID.
+type WriteID struct {
 	// Epoch is random and changes with every recovery, so that two histories of one disk never compare.
 	Epoch    uint64 `json:"epoch"`
 	Sequence uint64 `json:"sequence"`
 }
 
-// Covers reports whether a log with stamp s holds every write up to marker. The log may be ahead of the
+// Covers reports whether a log with write ID s holds every write up to marker. The log may be ahead of the
 // marker: a process that is killed between the fsync and the marker update has sent nothing about that write.
-func (s Stamp) Covers(marker Stamp) bool {
+func (s WriteID) Covers(marker WriteID) bool {
 	return s.Epoch == marker.Epoch && s.Sequence >= marker.Sequence
 }
 
 // Write is one atomic change of the log.
 type Write struct {
-	Stamp Stamp
-	// Recovered selects what happens to the runtime marker: if true it is set to Stamp after the fsync,
+	WriteID WriteID
+	// Recovered selects what happens to the runtime marker: if true it is set to WriteID after the fsync,
 	// otherwise it is removed before the write.
 	Recovered bool
 	HardState *raftpb.HardState
@@ -37,8 +40,8 @@ type Write struct {
 
 // Disk is the state that a sequence of writes produces.
 type Disk struct {
-	Stamp Stamp
-	Log   *raft.MemoryStorage
+	WriteID WriteID
+	Log     *raft.MemoryStorage
 }
 
 // NewDisk returns the state of an empty disk.
@@ -48,7 +51,7 @@ func NewDisk() *Disk {
 
 // Apply changes the state by write.
 func (d *Disk) Apply(write *Write) error {
-	d.Stamp = write.Stamp
+	d.WriteID = write.WriteID
 	if write.Snapshot != nil {
 		if err := d.Log.ApplySnapshot(write.Snapshot); err != nil {
 			return fmt.Errorf("apply the snapshot at index %d: %w", write.Snapshot.GetMetadata().GetIndex(), err)

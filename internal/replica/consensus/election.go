@@ -82,7 +82,7 @@ func (c *Core) tickElection() {
 		_ = c.node.ForgetLeader() // never fails
 	}
 	isPersistingVote := c.role == raft.StateCandidate && c.storage.current != nil
-	isYielding := c.getImpairment() != nil && c.tickCount%4 != 0 // lets a healthy replica campaign first
+	isYielding := c.getDiskError() != nil && c.tickCount%4 != 0 // lets a healthy replica campaign first
 	if c.recovery != nil || c.storage.failure != nil || isPersistingVote || isYielding {
 		return
 	}
@@ -102,6 +102,7 @@ func (c *Core) observeElectionMessage(message *raftpb.Message) {
 		if message.GetFrom() == c.leader && message.GetTerm() > c.term {
 			_ = c.node.ForgetLeader() // the leader has stepped down, so its lease protects nothing
 		}
+		c.reachTerm(message.GetTerm() - 1) // so a candidate's term exceeds that of a majority by at most 1
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// healthTicks is the interval between Health messages.
 	healthTicks = 5
-	// impairedTicks is how long a replica counts as impaired after it failed to store or to repair a blob.
-	impairedTicks = 100
+	// blobFailureTicks is how long a replica reports a disk error after it failed to store or to repair a blob.
+	blobFailureTicks = 100
 
 	// A leader hands over if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
 	slowDiskFactor = 4
@@ -39,9 +39,9 @@ type Health struct {
 	HoldingSnapshot bool
 }
 
-// getImpairment returns the reason why this replica should not lead, or nil.
-func (c *Core) getImpairment() error {
-	if c.storage.failure == nil && c.tickCount < c.election.blobFailureTick+impairedTicks {
+// getDiskError returns the reason why this replica should not lead, or nil.
+func (c *Core) getDiskError() error {
+	if c.storage.failure == nil && c.tickCount < c.election.blobFailureTick+blobFailureTicks {
 		return c.election.blobFailure
 	}
 	return c.storage.failure
@@ -65,7 +65,7 @@ func (c *Core) measureDisk() {
 
 func (c *Core) broadcastHealth() {
 	health := Health{
-		Eligible: c.recovery == nil && c.getImpairment() == nil, Isolated: c.isIsolated(),
+		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(),
 		WriteAge: c.getWriteAge(), HoldingSnapshot: c.isHoldingSnapshot(),
 	}
 	if latencies := c.storage.latencies; len(latencies) > 0 {
@@ -107,8 +107,8 @@ func (c *Core) checkLeaderDisk() {
 	if age := c.getWriteAge(); age >= hungDuration {
 		latency = max(latency, age)
 	}
-	impairment := c.getImpairment()
-	if impairment == nil && latency < slowDiskMargin {
+	diskError := c.getDiskError()
+	if diskError == nil && latency < slowDiskMargin {
 		return
 	}
 	successor := c.selectSuccessor()
@@ -116,9 +116,9 @@ func (c *Core) checkLeaderDisk() {
 		return
 	}
 	health := c.election.health[successor]
-	if impairment != nil || latency > slowDiskFactor*max(health.WriteLatency, health.WriteAge)+slowDiskMargin {
+	if diskError != nil || latency > slowDiskFactor*max(health.WriteLatency, health.WriteAge)+slowDiskMargin {
 		c.config.Logger.Warn("transferring the leadership because the disk is slow or failing",
-			"successor", successor, "write_latency", latency, "error", impairment)
+			"successor", successor, "write_latency", latency, "error", diskError)
 		c.storage.latencies = nil
 		c.node.TransferLeader(successor)
 	}

@@ -46,7 +46,7 @@ type snapshotTransfer struct {
 // holdingState keeps MsgApp and MsgSnap from Raft until their blobs are durable. So an entry that a replica
 // acknowledges has its blobs on that replica's disk, and a committed entry has them on a majority.
 type holdingState struct {
-	// messages are from one leader, in order of arrival.
+	// messages are from one leader, in order of incoming blob.
 	messages  []*heldMessage
 	fetching  map[digest.Digest]bool
 	transfers map[uint64]*snapshotTransfer

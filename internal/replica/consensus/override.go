@@ -21,7 +21,7 @@ func (c *Core) OverrideRecovery() error {
 		return ErrNotRecovering
 	}
 	c.config.Logger.Warn("recovery overridden by the operator", "awaited_peers", c.listAwaitedPeers())
-	c.startProbeRound(&survey{isOverride: true})
+	c.startProbing(true)
 	return nil
 }
 

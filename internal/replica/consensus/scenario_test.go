@@ -32,12 +32,12 @@ func (s *simulator) requireCommit(t *testing.T, origin *simulatedReplica) {
 func isAppend(message Message) bool { return message.Raft.GetType() == raftpb.MsgApp }
 
 // With one probe round, a replica can miss an entry that it acknowledged and that is committed afterwards.
-func TestSecondProbeRoundFindsEntryCommittedDuringFirst(t *testing.T) {
-	for _, weakened := range []weakening{"", withoutSecondRound} {
+func TestLaterProbeRoundFindsEntryCommittedDuringFirst(t *testing.T) {
+	for _, mutated := range []mutation{"", withoutLaterRounds} {
 		s := newSimulator(1, 3)
 		leader, followers := s.startCluster(t)
 		damaged, origin := followers[0], followers[1]
-		s.weakening = weakened
+		s.mutation = mutated
 		found := catchViolation(func() {
 			// The leader sends an entry that it has not synced. Only one follower receives and acknowledges it.
 			leader.diskLatency, leader.disk.blobs[getCommandBlob(s.lastRequestID+1)] = time.Minute, true
@@ -60,8 +60,8 @@ func TestSecondProbeRoundFindsEntryCommittedDuringFirst(t *testing.T) {
 			s.setIsolation(origin.id, false)
 			s.requireCommit(t, damaged)
 		})
-		require.Equal(t, weakened != "", found != nil && found.isDataLoss, "%+v", found)
-		require.Equal(t, weakened != "", found != nil, "%+v", found)
+		require.Equal(t, mutated != "", found != nil && found.isDataLoss, "%+v", found)
+		require.Equal(t, mutated != "", found != nil, "%+v", found)
 	}
 }
 
@@ -78,7 +78,7 @@ func TestRecoveryDoesNotWaitForLostUncommittedEntry(t *testing.T) {
 		follower.start()
 	}
 	s.runFor(time.Second)
-	require.Equal(t, leader.core.config.Disk.getPosition(), followers[0].core.recovery.floor.position)
+	require.Equal(t, leader.core.config.Disk.getPosition(), followers[0].core.recovery.target.position)
 	leader.replaceDisk(newSimulatedDisk())
 	leader.start()
 	s.isDropped = nil
@@ -93,7 +93,7 @@ func TestLogAheadOfMarkerNeedsNoRecovery(t *testing.T) {
 	s.submitCommand(leader, func(error) {})
 	require.True(t, s.runUntil(time.Second, func() bool { return followers[0].currentWrite != nil }))
 	followers[0].crash(true)
-	require.NotEqual(t, *followers[0].marker, followers[0].disk.replayWrites().Stamp)
+	require.NotEqual(t, *followers[0].marker, followers[0].disk.replayWrites().WriteID)
 	followers[0].start()
 	s.requireCommit(t, followers[0])
 }
@@ -111,7 +111,7 @@ func TestCopyFromEarlierEpochNeedsRecovery(t *testing.T) {
 	damaged.start()
 	require.True(t, s.retryRequest(scenarioTimeout, damaged, s.submitRead))
 	s.runFor(time.Second)
-	require.Greater(t, oldCopy.replayWrites().Stamp.Sequence, damaged.marker.Sequence)
+	require.Greater(t, oldCopy.replayWrites().WriteID.Sequence, damaged.marker.Sequence)
 	damaged.replaceDisk(oldCopy)
 	damaged.start()
 	require.True(t, damaged.core.GetStatus().Recovering)

@@ -15,7 +15,7 @@ import (
 
 var (
 	scheduleCount = flag.Uint64("schedules", 60, "number of random fault schedules for each voter count")
-	disabledStep  = flag.String("without", "", "recovery step to turn off: recovery, floor, new-term or second-round")
+	disabledRule  = flag.String("without", "", "rule of the recovery to turn off; see mutation_test.go")
 )
 
 const faultPeriod = 30 * time.Second
@@ -25,25 +25,95 @@ type schedule struct {
 	*simulator
 	diskCopies map[uint64][]simulatedDisk
 	isOver     bool
+	hasOutage  bool
+	// With allowsOneOldDisk, a damaged disk is empty while lastOldDisk has not recovered.
+	allowsOneOldDisk bool
+	lastOldDisk      *simulatedReplica
 }
 
-// runSchedule returns the violation that the schedule of seed provokes, or nil.
-func runSchedule(seed uint64, voterCount int, weakened weakening) (*simulator, *violation) {
-	s := schedule{simulator: newSimulator(seed, voterCount), diskCopies: map[uint64][]simulatedDisk{}}
-	s.weakening = weakened
+type faultFunc = func(target *simulatedReplica, duration time.Duration)
+
+// scheduleFunc returns the violation that the schedule of seed provokes, or nil.
+type scheduleFunc func(seed uint64, voterCount int, mutated mutation) (*simulator, *violation)
+
+func newSchedule(seed uint64, voterCount int, mutated mutation) *schedule {
+	s := &schedule{simulator: newSimulator(seed, voterCount), diskCopies: map[uint64][]simulatedDisk{}}
+	s.mutation = mutated
 	s.latency = []time.Duration{time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond}[seed%3]
+	return s
+}
+
+// runSchedule injects every kind of fault, each for a few seconds.
+func runSchedule(seed uint64, voterCount int, mutated mutation) (*simulator, *violation) {
+	s := newSchedule(seed, voterCount, mutated)
+	return s.simulator, catchViolation(func() {
+		s.runFaultPeriod(seed, s.listFaults())
+		s.checkConvergence()
+	})
+}
+
+// runOutageSchedule also stops the leader, after it has committed with a bare majority, for the rest of the fault period.
+func runOutageSchedule(seed uint64, voterCount int, mutated mutation) (*simulator, *violation) {
+	s := newSchedule(seed, voterCount, mutated)
+	s.allowsOneOldDisk = true
+	return s.simulator, catchViolation(func() {
+		s.repeatAction(4*time.Second, func() { s.startOutage(s.damageDisk) })
+		s.runFaultPeriod(seed, s.listFaults())
+		for _, replica := range s.replicas {
+			replica.isDown = false
+			replica.start()
+		}
+		s.checkConvergence()
+	})
+}
+
+// runPermanentOutageSchedule damages no disk, and requires progress without the voter that is down.
+func runPermanentOutageSchedule(seed uint64, voterCount int, mutated mutation) (*simulator, *violation) {
+	s := newSchedule(seed, voterCount, mutated)
 	return s.simulator, catchViolation(func() {
 		s.startAll()
-		s.repeatAction(150*time.Millisecond, func() { s.submitCommand(s.drawReplica(), func(error) {}) })
-		s.repeatAction(400*time.Millisecond, func() { s.submitRead(s.drawReplica(), func(error) {}) })
-		s.repeatAction(time.Second, func() {
-			replica := s.drawReplica()
-			s.diskCopies[replica.id] = append(s.diskCopies[replica.id], replica.disk.clone())
+		s.runFor(5 * time.Second)
+		s.startOutage(s.cutPower)
+		s.runFaultPeriod(seed, []faultFunc{
+			s.killProcess, s.cutPower, s.cutPower, s.isolateReplica, s.blockLink, s.delayLink, s.slowDownDisk, s.fillDisk, (*simulatedReplica).pause,
 		})
-		s.repeatAction(time.Duration(1+seed%4)*600*time.Millisecond, s.injectFault)
-		s.runFor(faultPeriod)
-		s.isOver = true
 		s.checkConvergence()
+	})
+}
+
+func (s *schedule) runFaultPeriod(seed uint64, faults []faultFunc) {
+	s.startAll()
+	s.repeatAction(150*time.Millisecond, func() { s.submitCommand(s.drawReplica(), func(error) {}) })
+	s.repeatAction(400*time.Millisecond, func() { s.submitRead(s.drawReplica(), func(error) {}) })
+	s.repeatAction(time.Second, func() {
+		replica := s.drawReplica()
+		s.diskCopies[replica.id] = append(s.diskCopies[replica.id], replica.disk.clone())
+	})
+	s.repeatAction(time.Duration(1+seed%4)*600*time.Millisecond, func() { s.injectFault(faults) })
+	s.runFor(faultPeriod)
+	s.isOver = true
+}
+
+// startOutage, once per schedule, lets a bare majority commit and stops its leader. Then fault hits some of the others.
+func (s *schedule) startOutage(fault faultFunc) {
+	leader := s.findLeader()
+	if leader == nil || s.hasOutage {
+		return
+	}
+	s.hasOutage = true
+	others := slices.DeleteFunc(slices.Clone(s.replicas), func(replica *simulatedReplica) bool { return replica == leader })
+	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, lagging := range others[:len(s.peers)/2] {
+		s.blockedLinks[link{leader.id, lagging.id}] = true
+	}
+	s.scheduleEvent(s.drawDuration(time.Second), func() {
+		leader.crash(false)
+		leader.isDown = true
+		for _, current := range others[len(s.peers)/2:] {
+			if s.random.IntN(3) > 0 {
+				fault(current, s.drawDuration(4*time.Second))
+			}
+		}
 	})
 }
 
@@ -60,14 +130,17 @@ func (s *schedule) drawReplica() *simulatedReplica {
 	return s.replicas[s.random.IntN(len(s.replicas))]
 }
 
-func (s *schedule) injectFault() {
+func (s *schedule) listFaults() []faultFunc {
+	return []faultFunc{
+		s.killProcess, s.killProcess, s.cutPower, s.damageDisk, s.damageDisk, s.isolateReplica, s.blockLink, s.delayLink,
+		s.slowDownDisk, s.fillDisk, s.replaceVoter, s.damageDiskOfMajority, (*simulatedReplica).pause,
+	}
+}
+
+func (s *schedule) injectFault(faults []faultFunc) {
 	target, duration := s.drawReplica(), s.drawDuration(4*time.Second)
 	if leader := s.findLeader(); leader != nil && s.random.IntN(3) == 0 {
 		target = leader
-	}
-	faults := []func(*simulatedReplica, time.Duration){
-		s.killProcess, s.killProcess, s.cutPower, s.damageDisk, s.damageDisk, s.isolateReplica, s.blockLink, s.delayLink,
-		s.slowDownDisk, s.fillDisk, s.replaceVoter, s.damageDiskOfMajority, (*simulatedReplica).pause,
 	}
 	faults[s.random.IntN(len(faults))](target, duration)
 }
@@ -101,8 +174,9 @@ func (s *schedule) damageDisk(target *simulatedReplica, duration time.Duration) 
 		return
 	}
 	disk := newSimulatedDisk()
-	if copies := s.diskCopies[target.id]; len(copies) > 0 && s.random.IntN(3) > 0 {
-		disk = copies[s.random.IntN(len(copies))].clone()
+	mayBeOld := !s.allowsOneOldDisk || s.lastOldDisk == nil || !s.lastOldDisk.isDamaged
+	if copies := s.diskCopies[target.id]; len(copies) > 0 && mayBeOld && s.random.IntN(3) > 0 {
+		disk, s.lastOldDisk = copies[s.random.IntN(len(copies))].clone(), target
 	}
 	target.replaceDisk(disk)
 	if s.random.IntN(2) == 0 {
@@ -176,6 +250,9 @@ func (s *schedule) checkConvergence() {
 	}
 	for _, id := range s.findLeader().core.applied.membership.Voters {
 		replica := s.getReplica(id)
+		if replica.isDown {
+			continue
+		}
 		if !s.retryRequest(10*time.Second, replica, s.submitCommand) || !s.retryRequest(10*time.Second, replica, s.submitRead) {
 			s.reportViolation(false, "replica %d does not answer: %s", id, s.describeReplicas())
 		}
@@ -186,7 +263,7 @@ func (s *schedule) checkConvergence() {
 	}
 	s.runFor(time.Second)
 	for _, id := range leader.core.applied.membership.Voters {
-		if blobCount := len(s.getReplica(id).disk.blobs); blobCount > 3*simulatedSnapshotEntryCount+retainedBlobCount {
+		if blobCount := len(s.getReplica(id).disk.blobs); !s.getReplica(id).isDown && blobCount > 3*simulatedSnapshotEntryCount+retainedBlobCount {
 			s.reportViolation(false, "replica %d keeps %d blobs", id, blobCount)
 		}
 	}
@@ -202,14 +279,14 @@ func (s *simulator) describeReplicas() (text string) {
 }
 
 // runSchedules returns the violations by seed, and the number of acknowledged commands.
-func runSchedules(voterCount int, weakened weakening) (violations map[uint64]violation, acknowledgedCount int) {
+func runSchedules(run scheduleFunc, voterCount int, mutated mutation) (violations map[uint64]violation, acknowledgedCount int) {
 	violations = map[uint64]violation{}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := range *scheduleCount {
 		group.Go(func() error {
-			finished, found := runSchedule(seed, voterCount, weakened)
+			finished, found := run(seed, voterCount, mutated)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if acknowledgedCount += finished.acknowledgedCount; found != nil {
@@ -224,9 +301,17 @@ func runSchedules(voterCount int, weakened weakening) (violations map[uint64]vio
 
 // Promise: no fault loses an acknowledged command or its blob, or makes a read stale.
 func TestRandomFaultSchedules(t *testing.T) {
-	for _, voterCount := range []int{1, 3, 5} {
-		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
-			violations, acknowledgedCount := runSchedules(voterCount, weakening(*disabledStep))
+	for _, test := range []struct {
+		name       string
+		voterCount int
+		run        scheduleFunc
+	}{
+		{"1 voter", 1, runSchedule}, {"3 voters", 3, runSchedule}, {"5 voters", 5, runSchedule},
+		{"3 voters, outage", 3, runOutageSchedule}, {"5 voters, outage", 5, runOutageSchedule},
+		{"5 voters, permanent outage", 5, runPermanentOutageSchedule},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			violations, acknowledgedCount := runSchedules(test.run, test.voterCount, mutation(*disabledRule))
 			lossCount := 0
 			for seed, found := range violations {
 				if t.Errorf("seed %d: %s", seed, found.text); found.isDataLoss {
@@ -241,16 +326,26 @@ func TestRandomFaultSchedules(t *testing.T) {
 
 // The simulation can fail: without recovery, some of the same schedules lose acknowledged commands.
 func TestRandomFaultSchedulesLoseDataWithoutRecovery(t *testing.T) {
-	for _, weakened := range []weakening{withoutRecovery, withoutFloor} {
+	for _, mutated := range []mutation{withoutRecovery, withoutTarget} {
 		for _, voterCount := range []int{3, 5} {
-			isDataLoss := false
-			for seed := uint64(0); seed < 60 && !isDataLoss; seed++ {
-				_, found := runSchedule(seed, voterCount, weakened)
-				isDataLoss = found != nil && found.isDataLoss
-			}
-			require.True(t, isDataLoss, "%d voters without %s", voterCount, weakened)
+			require.True(t, findDataLoss(runSchedule, voterCount, mutated), "%d voters without %s", voterCount, mutated)
 		}
 	}
+}
+
+func TestRandomFaultSchedulesLoseDataWithWeakerRecoveryQuorum(t *testing.T) {
+	for _, mutated := range []mutation{withoutSelfExclusion, withoutLogStates} {
+		require.True(t, findDataLoss(runOutageSchedule, 5, mutated), "without %s", mutated)
+	}
+}
+
+func findDataLoss(run scheduleFunc, voterCount int, mutated mutation) bool {
+	for seed := range uint64(60) {
+		if _, found := run(seed, voterCount, mutated); found != nil && found.isDataLoss {
+			return true
+		}
+	}
+	return false
 }
 
 func TestSeedDeterminesHistory(t *testing.T) {

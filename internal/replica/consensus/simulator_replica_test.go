@@ -89,9 +89,10 @@ type simulatedReplica struct {
 	id        uint64
 
 	disk         simulatedDisk
-	marker       *Stamp
+	marker       *WriteID
 	diskLatency  time.Duration
 	isDiskFull   bool
+	isDown       bool // prevents a start
 	damageCount  int
 	isDamaged    bool // from the loss of the disk until the end of the recovery
 	pausedUntil  time.Duration
@@ -130,12 +131,12 @@ func (r *simulatedReplica) Pin(names ...digest.Digest) func() {
 }
 
 func (r *simulatedReplica) start() {
-	if r.core != nil {
+	if r.core != nil || r.isDown {
 		return
 	}
 	s, disk, marker := r.simulator, r.disk.replayWrites(), r.marker
-	if s.weakening == withoutRecovery && r.isDamaged {
-		marker = &disk.Stamp
+	if s.mutation == withoutRecovery && r.isDamaged {
+		marker = &disk.WriteID
 	}
 	r.machine, r.pinCounts, r.callbacks = &historyMachine{replica: r}, map[digest.Digest]int{}, map[uint64]func(Result){}
 	r.bufferedBlobs = map[digest.Digest]bool{}
@@ -145,9 +146,6 @@ func (r *simulatedReplica) start() {
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 	})
 	checkInvariant(err)
-	if s.weakening == withoutSecondRound && core.recovery != nil {
-		core.recovery.survey.roundIndex = probeRoundCount - 1
-	}
 	r.core = core
 	r.process(func() {})
 	r.scheduleWhileRunning(s.drawDuration(TickInterval), r.tick)
@@ -250,7 +248,7 @@ func (r *simulatedReplica) startWrite(write *Write) {
 			return
 		}
 		if r.disk.appendWrite(write); write.Recovered {
-			r.marker = new(write.Stamp)
+			r.marker = new(write.WriteID)
 		}
 		r.core.CompleteWrite(latency, nil)
 	})

@@ -44,23 +44,13 @@ type laneKey struct {
 	lane Lane
 }
 
-// weakening turns one step of the recovery protocol off, to show that the simulation notices.
-type weakening string
-
-const (
-	withoutRecovery    weakening = "recovery"
-	withoutFloor       weakening = "floor"
-	withoutNewTerm     weakening = "new-term"
-	withoutSecondRound weakening = "second-round"
-)
-
 // simulator runs Cores on a virtual clock, network and disks. One seed gives one history.
 type simulator struct {
 	random     *rand.Rand
 	now        time.Duration
 	events     eventQueue
 	eventCount int
-	weakening  weakening
+	mutation   mutation
 
 	peers    map[uint64]string
 	replicas []*simulatedReplica // by ID - 1
@@ -161,16 +151,11 @@ func (s *simulator) sendMessage(message Message) {
 	if s.blockedLinks[route] || s.isDropped != nil && s.isDropped(message) {
 		return
 	}
-	if report := message.Report; report != nil && s.weakening == withoutFloor {
-		report.Position = Position{}
-	} else if report != nil && s.weakening == withoutNewTerm {
-		report.Term = 0
-	}
 	key := laneKey{route, message.GetLane()}
 	s.laneDeadlines[key] = max(s.laneDeadlines[key], s.now+s.drawLinkDelay(route))
 	s.scheduleEvent(s.laneDeadlines[key]-s.now, func() {
 		receiver := s.getReplica(message.To)
-		receiver.process(func() { receiver.core.Receive(message) })
+		receiver.process(func() { s.mutation.deliverMessage(receiver.core, message) })
 	})
 }
 
@@ -256,7 +241,7 @@ func (s *simulator) checkAcknowledgement(command uint64, result []byte) {
 			copyCount++
 		}
 	}
-	if isRetained := len(s.history)-position <= retainedBlobCount; isRetained && copyCount <= len(s.peers)/2 && s.weakening == "" {
+	if isRetained := len(s.history)-position <= retainedBlobCount; isRetained && copyCount <= len(s.peers)/2 && s.mutation == "" {
 		s.reportViolation(true, "the blob of acknowledged command %d is on %d disks", command, copyCount)
 	}
 }

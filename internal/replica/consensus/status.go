@@ -26,7 +26,7 @@ type Status struct {
 	// Ready reports that the replica has caught up since it started, so that it may answer clients.
 	Ready      bool `json:"ready"`
 	Recovering bool `json:"recovering"`
-	// AwaitedPeers are the replicas without which the recovery cannot continue.
+	// AwaitedPeers are the replicas that the recovery waits for.
 	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
 	// DiskError is the current failure of the local disk.
 	DiskError string `json:"disk_error,omitempty"`
@@ -68,8 +68,8 @@ func (c *Core) GetStatus() Status {
 			membership = c.recovery.membership
 		}
 	}
-	if impairment := c.getImpairment(); impairment != nil {
-		status.DiskError = impairment.Error()
+	if diskError := c.getDiskError(); diskError != nil {
+		status.DiskError = diskError.Error()
 	}
 	if membership.Index == 0 {
 		membership.Addresses = c.config.Peers

@@ -37,7 +37,7 @@ type reference struct {
 // storageState is the write queue. Raft's appends accumulate in next while current is on its way to the
 // disk, so that one fsync serves all of them.
 type storageState struct {
-	stamp     Stamp
+	writeID   WriteID
 	hardState *raftpb.HardState
 	// lastIndex is the end of Raft's log, including entries that are not durable yet.
 	lastIndex uint64
@@ -191,9 +191,9 @@ func (c *Core) startWrite() (completed bool) {
 		c.deliverResponses(&started)
 		return len(started.responses)+len(started.callbacks) > 0
 	}
-	storage.stamp.Sequence++
+	storage.writeID.Sequence++
 	started.startTick = c.tickCount
-	started.write.Stamp, started.write.Recovered = storage.stamp, c.recovery == nil
+	started.write.WriteID, started.write.Recovered = storage.writeID, c.recovery == nil
 	storage.current, c.output.Write = &started, &started.write
 	return false
 }

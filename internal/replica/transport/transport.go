@@ -62,10 +62,10 @@ type Transport struct {
 	downloadSlots   *semaphore.Weighted
 	fetches         singleflight.Group
 
-	mutex     sync.Mutex
-	addresses map[uint64]string
-	peers     map[uint64]*peer
-	arrivals  map[digest.Digest]*arrival
+	mutex         sync.Mutex
+	addresses     map[uint64]string
+	peers         map[uint64]*peer
+	incomingBlobs map[digest.Digest]*incomingBlob
 }
 
 // New returns a transport without peers.
@@ -76,7 +76,7 @@ func New(config Config) *Transport {
 		localWriteBytes: semaphore.NewWeighted(maximumQueuedBytes),
 		downloadSlots:   semaphore.NewWeighted(maximumDownloadCount),
 		peers:           make(map[uint64]*peer),
-		arrivals:        make(map[digest.Digest]*arrival),
+		incomingBlobs:   make(map[digest.Digest]*incomingBlob),
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	bootIDPath   = "/proc/sys/kernel/random/boot_id"
 )
 
-// marker holds the stamp of the latest write outside the data directory. It is never synced, so it is valid
+// marker holds the write ID of the latest write outside the data directory. It is never synced, so it is valid
 // only within one boot of the machine. Where the kernel has no boot ID, every start is a recovery.
 type marker struct {
 	path   string
@@ -26,8 +26,8 @@ type marker struct {
 	file   *os.File
 }
 
-// openMarker returns the stamp of the existing marker, or nil if there is none from this boot.
-func openMarker(runtimeDirectory string) (*marker, *consensus.Stamp, error) {
+// openMarker returns the write ID of the existing marker, or nil if there is none from this boot.
+func openMarker(runtimeDirectory string) (*marker, *consensus.WriteID, error) {
 	if err := durable.MakeDirectory(runtimeDirectory); err != nil {
 		return nil, nil, err
 	}
@@ -38,20 +38,20 @@ func openMarker(runtimeDirectory string) (*marker, *consensus.Stamp, error) {
 		return nil, nil, fmt.Errorf("read the runtime marker: %w", err)
 	}
 	var markerBootID string
-	var stamp consensus.Stamp
-	fieldCount, _ := fmt.Sscanf(string(content), markerFormat, &markerBootID, &stamp.Epoch, &stamp.Sequence)
+	var writeID consensus.WriteID
+	fieldCount, _ := fmt.Sscanf(string(content), markerFormat, &markerBootID, &writeID.Epoch, &writeID.Sequence)
 	if markerBootID != opened.bootID || fieldCount != 3 {
 		return opened, nil, nil
 	}
-	return opened, &stamp, nil
+	return opened, &writeID, nil
 }
 
-func (m *marker) write(stamp consensus.Stamp) (err error) {
+func (m *marker) write(writeID consensus.WriteID) (err error) {
 	if m.file == nil {
 		m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
 	if err == nil {
-		_, err = m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.bootID, stamp.Epoch, stamp.Sequence), 0)
+		_, err = m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.bootID, writeID.Epoch, writeID.Sequence), 0)
 	}
 	if err != nil {
 		return fmt.Errorf("write the runtime marker: %w", err)

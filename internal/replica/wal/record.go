@@ -19,7 +19,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 type recordHeader struct {
 	BodySize  uint64
 	ReplicaID uint64
-	Stamp     consensus.Stamp
+	WriteID   consensus.WriteID
 }
 
 type record struct {
@@ -32,7 +32,7 @@ func encodeRecord(replicaID uint64, write *consensus.Write) ([]byte, error) {
 		Term: write.HardState.Term, Vote: write.HardState.Vote, Commit: write.HardState.Commit,
 		Snapshot: write.Snapshot, Entries: write.Entries,
 	}
-	header := recordHeader{BodySize: uint64(proto.Size(body)), ReplicaID: replicaID, Stamp: write.Stamp}
+	header := recordHeader{BodySize: uint64(proto.Size(body)), ReplicaID: replicaID, WriteID: write.WriteID}
 	encoded, err := binary.Append(make([]byte, checksumSize), binary.LittleEndian, header)
 	if err == nil {
 		encoded, err = proto.MarshalOptions{}.MarshalAppend(encoded, body)
@@ -62,7 +62,7 @@ func decodeRecord(content []byte) (decoded *record, size int) {
 		return nil, 0
 	}
 	return &record{replicaID: header.ReplicaID, write: consensus.Write{
-		Stamp:     header.Stamp,
+		WriteID:   header.WriteID,
 		HardState: &raftpb.HardState{Term: body.Term, Vote: body.Vote, Commit: body.Commit},
 		Snapshot:  body.GetSnapshot(), Entries: body.GetEntries(),
 	}}, size

@@ -30,15 +30,15 @@ type Log struct {
 	file *os.File
 	// size is the end of the last complete record.
 	size int64
-	// stamp is that of the last write that reached the disk.
-	stamp consensus.Stamp
+	// writeID is that of the last write that reached the disk.
+	writeID consensus.WriteID
 }
 
 // State is what a replica finds at start-up.
 type State struct {
 	Disk *consensus.Disk
 	// Marker is nil without a valid runtime marker.
-	Marker *consensus.Stamp
+	Marker *consensus.WriteID
 }
 
 // Open reads the log of replica id. The caller must hold the lock of dataDirectory.
@@ -114,16 +114,16 @@ func (l *Log) Write(write *consensus.Write) error {
 			return err
 		}
 	}
-	if write.Stamp != l.stamp { // equal if only the marker failed
+	if write.WriteID != l.writeID { // equal if only the marker failed
 		if err := l.writeRecord(write); err != nil {
 			return err
 		}
-		l.stamp = write.Stamp
+		l.writeID = write.WriteID
 	}
 	if !write.Recovered {
 		return nil
 	}
-	return l.marker.write(write.Stamp)
+	return l.marker.write(write.WriteID)
 }
 
 func (l *Log) writeRecord(write *consensus.Write) error {

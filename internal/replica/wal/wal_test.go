@@ -32,7 +32,7 @@ func (d directories) openLog(t *testing.T) (*Log, State) {
 // newWrite returns a write of one entry whose data is its sequence number.
 func newWrite(sequence, term, index uint64) *consensus.Write {
 	return &consensus.Write{
-		Stamp: consensus.Stamp{Epoch: 7, Sequence: sequence}, Recovered: true,
+		WriteID: consensus.WriteID{Epoch: 7, Sequence: sequence}, Recovered: true,
 		HardState: &raftpb.HardState{Term: &term, Vote: new(uint64(2)), Commit: new(index - 1)},
 		Entries:   []*raftpb.Entry{{Term: &term, Index: &index, Data: []byte{byte(sequence)}}},
 	}
@@ -68,7 +68,7 @@ func TestReopenReplaysOverwritesAndSnapshots(t *testing.T) {
 	require.NoError(t, log.Write(newWrite(4, 2, 2)))
 	log, state := d.openLog(t)
 	require.Equal(t, []byte{1, 4}, readEntryData(t, state))
-	require.Equal(t, &consensus.Stamp{Epoch: 7, Sequence: 4}, state.Marker)
+	require.Equal(t, &consensus.WriteID{Epoch: 7, Sequence: 4}, state.Marker)
 	hardState, _, err := state.Disk.Log.InitialState()
 	require.NoError(t, err)
 	require.Equal(t, []uint64{2, 2, 1}, []uint64{hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()})
@@ -101,7 +101,7 @@ func TestDamagedRecordEndsLogAndInvalidatesMarker(t *testing.T) {
 			require.NoError(t, os.WriteFile(d.getLogPath(), damaged, 0o600))
 			_, state := d.openLog(t)
 			require.Equal(t, expected, readEntryData(t, state), "offset %d", offset)
-			require.False(t, state.Disk.Stamp.Covers(*state.Marker))
+			require.False(t, state.Disk.WriteID.Covers(*state.Marker))
 		}
 	}
 }
@@ -154,7 +154,7 @@ func TestFailedWriteCanBeRepeated(t *testing.T) {
 	require.NoError(t, log.Write(write))
 	_, state := d.openLog(t)
 	require.Equal(t, []byte{1, 2, 3, 4}, readEntryData(t, state))
-	require.Equal(t, write.Stamp, *state.Marker)
+	require.Equal(t, write.WriteID, *state.Marker)
 }
 
 func FuzzDecodeRecord(f *testing.F) {

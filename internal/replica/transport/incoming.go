@@ -9,8 +9,8 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// arrival coordinates the local write, the push and the fetch of one blob, so that it is written once.
-type arrival struct {
+// incomingBlob coordinates the local write, the push and the fetch of one blob, so that it is written once.
+type incomingBlob struct {
 	// writer holds a token while a goroutine writes the blob.
 	writer chan struct{}
 	// done is closed when a write has succeeded.
@@ -23,15 +23,15 @@ type arrival struct {
 	content []byte
 }
 
-// joinArrival pins the blob and returns its arrival. The caller must call leave.
-func (t *Transport) joinArrival(name digest.Digest) (joined *arrival, leave func()) {
+// joinIncomingBlob pins the blob and returns its shared state. The caller must call leave.
+func (t *Transport) joinIncomingBlob(name digest.Digest) (joined *incomingBlob, leave func()) {
 	release := t.config.Store.Pin(name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if joined = t.arrivals[name]; joined == nil {
+	if joined = t.incomingBlobs[name]; joined == nil {
 		done := make(chan struct{})
-		joined = &arrival{writer: make(chan struct{}, 1), done: done, markDone: sync.OnceFunc(func() { close(done) })}
-		t.arrivals[name] = joined
+		joined = &incomingBlob{writer: make(chan struct{}, 1), done: done, markDone: sync.OnceFunc(func() { close(done) })}
+		t.incomingBlobs[name] = joined
 	}
 	joined.userCount++
 	return joined, func() {
@@ -39,7 +39,7 @@ func (t *Transport) joinArrival(name digest.Digest) (joined *arrival, leave func
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if joined.userCount--; joined.userCount == 0 {
-			delete(t.arrivals, name)
+			delete(t.incomingBlobs, name)
 		}
 	}
 }
@@ -47,7 +47,7 @@ func (t *Transport) joinArrival(name digest.Digest) (joined *arrival, leave func
 func (t *Transport) findBufferedContent(name digest.Digest) []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if found := t.arrivals[name]; found != nil {
+	if found := t.incomingBlobs[name]; found != nil {
 		return found.content
 	}
 	return nil
@@ -56,7 +56,7 @@ func (t *Transport) findBufferedContent(name digest.Digest) []byte {
 // claimBlob makes the caller the only writer of a blob, who must then call release. It returns nil if the
 // blob is present or has a writer. content is nil unless the caller has it in memory.
 func (t *Transport) claimBlob(name digest.Digest, content []byte) (release func()) {
-	joined, leave := t.joinArrival(name)
+	joined, leave := t.joinIncomingBlob(name)
 	select {
 	case joined.writer <- struct{}{}:
 	default:
@@ -82,7 +82,7 @@ func (t *Transport) claimBlob(name digest.Digest, content []byte) (release func(
 
 // waitForBlob returns once the blob is present, or timeout has passed and it has no writer.
 func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout time.Duration) (isPresent bool) {
-	joined, leave := t.joinArrival(name)
+	joined, leave := t.joinIncomingBlob(name)
 	defer leave()
 	if t.config.Store.Has(name) {
 		return true

@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// overrideTicks is how long a probe round waits for reports after an override.
+const overrideTicks = 13
+
+// The probe rounds of a recovery. They maintain, as the elections do, that no term exceeds by more than 1 the term
+// that a majority has reached. So the highest term of readTermRound, plus 1, bounds every term of the lost disk, even
+// if a voter does not answer. See journal/recovery-quorum.md.
+const (
+	readTermRound = iota
+	// spreadTermRound brings the peers to the highest term.
+	spreadTermRound
+	// fenceRound brings them to the next term before they report their positions. After that, no leader can commit
+	// an unreported entry with an acknowledgement from the lost disk.
+	fenceRound
+)
+
+// Probe asks a replica to reach Term, and then to send a Report.
+type Probe struct {
+	Nonce uint64
+	Term  uint64
+}
+
+// Report describes a replica's durable state at some time after the Probe with the same Nonce was sent.
+type Report struct {
+	Nonce    uint64
+	Term     uint64
+	LogState LogState
+	// Position is zero unless the replica is a voter.
+	Position   Position
+	Membership Membership
+	// LastChangeIndex is the index of the last configuration change in the log, applied or not.
+	LastChangeIndex uint64
+}
+
+type probingState struct {
+	roundIndex     int
+	probe          Probe
+	roundStartTick int
+	// logStates holds the answers of the current round.
+	logStates map[uint64]LogState
+	// isOverride makes each round end after overrideTicks, with the reports that it has.
+	isOverride bool
+
+	startTick int
+	// reportTicks holds the tick of each peer's last report in any round.
+	reportTicks map[uint64]int
+	// The maxima over all reports.
+	term   uint64
+	target recoveryTarget
+}
+
+func (c *Core) startProbing(isOverride bool) {
+	c.recovery.probing = &probingState{isOverride: isOverride, startTick: c.tickCount, reportTicks: make(map[uint64]int)}
+	c.startProbeRound()
+}
+
+func (c *Core) startProbeRound() {
+	probing := c.recovery.probing
+	probing.probe.Nonce, probing.logStates, probing.roundStartTick = c.config.Random.Uint64(), make(map[uint64]LogState), c.tickCount
+	switch {
+	case c.recovery.target != nil: // the first probing has fenced the lost disk
+	case probing.roundIndex == spreadTermRound:
+		probing.probe.Term = max(probing.term, c.storage.hardState.GetTerm(), bootstrapIndex)
+	case probing.roundIndex == fenceRound:
+		probing.probe.Term++
+	}
+	c.sendProbes()
+}
+
+func (c *Core) sendProbes() {
+	for _, id := range c.listPeers() {
+		c.send(id, Message{Probe: new(c.recovery.probing.probe)})
+	}
+}
+
+func (c *Core) tickProbing() {
+	probing := c.recovery.probing
+	if probing.isOverride && c.tickCount >= probing.roundStartTick+overrideTicks || c.isProbeRoundComplete() {
+		c.finishProbeRound()
+	} else if c.tickCount%heartbeatTicks == 0 {
+		c.sendProbes()
+	}
+}
+
+func (c *Core) finishProbeRound() {
+	if c.recovery.probing.roundIndex == fenceRound {
+		c.finishProbing()
+		return
+	}
+	c.recovery.probing.roundIndex++
+	c.startProbeRound()
+}
+
+// answerProbe reports after the queued writes, because the leader may already have sent their entries.
+// A follower that cannot write reports at once: it has acknowledged only what is on its disk.
+func (c *Core) answerProbe(from uint64, probe Probe) {
+	sendReport := func() {
+		answer := &Report{
+			Nonce: probe.Nonce, Term: c.config.Disk.getHardState().GetTerm(), LogState: c.getLogState(),
+			Membership: c.applied.membership, LastChangeIndex: c.applied.lastChangeIndex,
+		}
+		// A learner or a retired replica never campaigns, so nobody could reach a position that only it holds.
+		// Its committed entries are also on a majority of the voters.
+		if c.isCommittedVoter() {
+			answer.Position = c.config.Disk.getPosition()
+		}
+		c.send(from, Message{Report: answer})
+	}
+	c.reachTerm(probe.Term)
+	if c.storage.failure == nil {
+		c.storage.next.callbacks = append(c.storage.next.callbacks, sendReport)
+	} else if c.role != raft.StateLeader {
+		sendReport()
+	}
+}
+
+// reachTerm queues a write of term if this replica's is lower. Before Raft runs, it does nothing if the replica's
+// answer does not count, or if the write from which Raft will start is already queued.
+func (c *Core) reachTerm(term uint64) {
+	if c.node != nil {
+		if c.drainReady(); term > c.term {
+			c.advanceTerm(term)
+		}
+		return
+	}
+	if storage := &c.storage; term > storage.hardState.GetTerm() && c.recovery.target == nil && c.getLogState() != LogIncomplete {
+		storage.hardState = &raftpb.HardState{Term: &term, Vote: new(c.config.ID), Commit: new(storage.hardState.GetCommit())}
+		storage.next.required = true
+	}
+}
+
+func (c *Core) receiveReport(from uint64, report *Report) {
+	recovery := c.recovery
+	if recovery == nil || recovery.probing == nil {
+		return
+	}
+	probing := recovery.probing
+	if probing.reportTicks[from] = c.tickCount; report.Nonce != probing.probe.Nonce {
+		return
+	}
+	if probing.logStates[from] = report.LogState; report.Term < probing.probe.Term {
+		probing.logStates[from] = LogIncomplete
+	}
+	probing.term = max(probing.term, report.Term)
+	if probing.target.position.isBehind(report.Position) {
+		probing.target = recoveryTarget{position: report.Position, peer: from}
+	}
+	recovery.lastChangeIndex = max(recovery.lastChangeIndex, report.LastChangeIndex)
+	if report.Membership.Index > recovery.membership.Index {
+		recovery.membership = report.Membership
+		c.addAddresses(report.Membership.Addresses)
+	}
+	if c.isProbeRoundComplete() {
+		c.finishProbeRound()
+	}
+}

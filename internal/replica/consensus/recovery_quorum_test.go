@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// canHideEntry reports whether replica 0 can have forgotten an entry that a quorum with it has stored, without any
+// other replica reporting it. A replica that does not answer is LogIncomplete in states.
+func canHideEntry(states []LogState, oldDiskLimit int) bool {
+	for quorum := uint(1); quorum < 1<<len(states); quorum += 2 {
+		counts := map[LogState]int{}
+		for index, state := range states {
+			counts[state] += int(quorum >> index & 1)
+		}
+		if bits.OnesCount(quorum) > len(states)/2 && counts[LogConfirmed] == 0 && counts[LogUnconfirmed] <= oldDiskLimit {
+			return true
+		}
+	}
+	return false
+}
+
+// The rule accepts exactly the safe combinations, so every weaker rule can lose an entry.
+func TestRecoveryQuorumIsSufficientAndNecessary(t *testing.T) {
+	var checkCombinations func(states []LogState)
+	checkCombinations = func(states []LogState) {
+		if voterCount := len(states); voterCount == 3 || voterCount == 5 {
+			require.Equal(t, !canHideEntry(states, voterCount), isRecoveryQuorum(voterCount, states[0], states[1:], false), states)
+			require.Equal(t, !canHideEntry(states, 1), isRecoveryQuorum(voterCount, states[0], states[1:], true), states)
+		}
+		for next := LogIncomplete; next <= LogConfirmed && len(states) < 5; next++ {
+			checkCombinations(append(slices.Clip(states), next))
+		}
+	}
+	checkCombinations([]LogState{LogIncomplete})
+	checkCombinations([]LogState{LogUnconfirmed})
+}
+
+func rebootReplicas(replicas ...*simulatedReplica) {
+	for _, replica := range replicas {
+		replica.crash(false)
+		replica.marker = nil
+		replica.start()
+	}
+}
+
+// commitWithout commits a command that the lagging replicas do not receive.
+func (s *simulator) commitWithout(t *testing.T, leader *simulatedReplica, lagging []*simulatedReplica) {
+	for _, replica := range lagging {
+		s.blockedLinks[link{leader.id, replica.id}] = true
+	}
+	s.requireCommit(t, leader)
+}
+
+func TestFiveVotersWithOneDownSurviveReboots(t *testing.T) {
+	s := newSimulator(1, 5)
+	leader, followers := s.startCluster(t)
+	s.commitWithout(t, leader, followers[2:])
+	leader.crash(false)
+	for rebootCount := 4; rebootCount > 0; rebootCount-- {
+		rebootReplicas(followers[:rebootCount]...)
+		for _, follower := range followers {
+			require.True(t, s.retryRequest(scenarioTimeout, follower, s.submitRead), s.describeReplicas())
+		}
+		s.requireCommit(t, followers[0])
+	}
+}
+
+// The command is on three of five disks. One voter is down and another has an undetectably old disk.
+func TestPowerCutWithOneVoterDownToleratesOneOldDisk(t *testing.T) {
+	s := newSimulator(1, 5)
+	leader, followers := s.startCluster(t)
+	oldCopy := followers[0].disk.clone()
+	s.commitWithout(t, leader, followers[2:])
+	leader.crash(false)
+	followers[0].replaceDisk(oldCopy)
+	rebootReplicas(followers...)
+	require.True(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
+}
+
+// The only copy is on a voter whose answers take 3 s.
+func TestPowerCutWithAllVotersUpToleratesTwoOldDisks(t *testing.T) {
+	s := newSimulator(1, 5)
+	leader, followers := s.startCluster(t)
+	oldCopies := []simulatedDisk{followers[0].disk.clone(), followers[1].disk.clone()}
+	s.commitWithout(t, leader, followers[2:])
+	for index, oldCopy := range oldCopies {
+		followers[index].replaceDisk(oldCopy)
+	}
+	clear(s.blockedLinks)
+	for _, follower := range followers {
+		s.linkDelays[link{leader.id, follower.id}] = 3 * time.Second
+	}
+	rebootReplicas(s.replicas...)
+	s.scheduleEvent(15*time.Second, func() { clear(s.linkDelays) })
+	require.True(t, s.retryRequest(time.Minute, followers[3], s.submitRead))
+}
+
+// A disk that was empty has a log once its probing ends, but lacks the command.
+func TestEmptyDiskDoesNotCountAfterInterruptedRecovery(t *testing.T) {
+	requireViolationOnlyWith(t, withoutLogStates, func(s *simulator, leader *simulatedReplica, followers []*simulatedReplica) {
+		oldCopy := followers[1].disk.clone()
+		s.isDropped = func(message Message) bool { return message.GetLane() == LaneLog && message.To >= followers[2].id }
+		s.requireCommit(t, leader)
+		s.isDropped = func(message Message) bool { return message.GetLane() == LaneLog }
+		followers[0].replaceDisk(newSimulatedDisk())
+		followers[0].start()
+		require.True(t, s.runUntil(time.Second, func() bool { return followers[0].core.node != nil }))
+		leader.crash(false)
+		followers[1].replaceDisk(oldCopy)
+		s.isDropped = nil
+		rebootReplicas(followers...)
+		require.False(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
+		leader.start()
+		require.True(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
+	})
+}
+
+// A leader that the recovery does not reach still holds an acknowledgement from the lost disk.
+func TestFenceStopsLeaderThatDoesNotAnswer(t *testing.T) {
+	requireViolationOnlyWith(t, withoutFence, func(s *simulator, leader *simulatedReplica, followers []*simulatedReplica) {
+		damaged, late := followers[0], followers[1]
+		s.setIsolation(leader.id, true)
+		s.connectReplicas(leader, damaged)
+		s.connectReplicas(leader, late)
+		s.isDropped = func(message Message) bool { return isAppend(message) && message.To == late.id }
+		s.submitCommand(leader, func(error) {})
+		s.runFor(100 * time.Millisecond)
+
+		s.blockedLinks[link{damaged.id, leader.id}], s.blockedLinks[link{leader.id, damaged.id}] = true, true
+		damaged.replaceDisk(newSimulatedDisk())
+		damaged.start()
+		require.True(t, s.runUntil(time.Second, func() bool { return damaged.core.node != nil }))
+		s.isDropped = nil
+		s.setIsolation(late.id, true)
+		s.connectReplicas(leader, late)
+		s.runFor(time.Second)
+		require.True(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
+	})
+}
+
+// A candidate that the recovery does not reach still holds a vote from the lost disk, for a term far above the others'.
+func TestRecoveredTermCoversVoteForCandidateThatDoesNotAnswer(t *testing.T) {
+	requireViolationOnlyWith(t, withoutPreVoteTerm, func(s *simulator, leader *simulatedReplica, followers []*simulatedReplica) {
+		candidate, damaged, votedTerm := followers[0], followers[1], leader.core.term+4
+		s.isDropped = func(message Message) bool {
+			switch message.Raft.GetType() {
+			case raftpb.MsgPreVote:
+				return message.From != candidate.id
+			case raftpb.MsgVote:
+				return message.To != damaged.id || message.Raft.GetTerm() < votedTerm
+			default:
+				return false
+			}
+		}
+		leader.crash(false)
+		leader.start()
+		require.True(t, s.runUntil(scenarioTimeout, func() bool { return damaged.core.term == votedTerm }))
+		s.runFor(20 * time.Millisecond)
+		require.Equal(t, candidate.id, damaged.core.storage.hardState.GetVote())
+
+		s.setIsolation(candidate.id, true)
+		damaged.replaceDisk(newSimulatedDisk())
+		damaged.start()
+		require.True(t, s.runUntil(time.Second, func() bool { return damaged.core.node != nil }))
+		require.Equal(t, raft.StateCandidate, candidate.core.role)
+		if damaged.core.term < votedTerm {
+			s.reportViolation(false, "replica %d has term %d, so it can vote twice in term %d", damaged.id, damaged.core.term, votedTerm)
+		}
+	})
+}
+
+func (s *simulator) connectReplicas(first, second *simulatedReplica) {
+	delete(s.blockedLinks, link{first.id, second.id})
+	delete(s.blockedLinks, link{second.id, first.id})
+}
+
+// requireViolationOnlyWith runs scenario on five voters, with and without the mutation.
+func requireViolationOnlyWith(t *testing.T, mutated mutation, scenario func(s *simulator, leader *simulatedReplica, followers []*simulatedReplica)) {
+	for _, applied := range []mutation{"", mutated} {
+		s := newSimulator(1, 5)
+		leader, followers := s.startCluster(t)
+		s.mutation = applied
+		found := catchViolation(func() { scenario(s, leader, followers) })
+		require.Equal(t, applied != "", found != nil, "without %q: %+v", applied, found)
+		t.Logf("without %q: %+v", applied, found)
+	}
+}
