@@ -42,7 +42,7 @@ func WriteStream(path string, write func(io.Writer) error) error {
 		err = buffer.Flush()
 	}
 	if err == nil {
-		err = file.Sync()
+		err = SyncOpenFile(file.File)
 	}
 	if err == nil {
 		err = file.Rename(path)
@@ -53,7 +53,7 @@ func WriteStream(path string, write func(io.Writer) error) error {
 	return SyncDirectory(directory)
 }
 
-// Temporary is a file that has no final name yet. To publish it, call Sync, Rename and SyncDirectory.
+// Temporary is a file that has no final name yet. To publish it, call SyncOpenFile, Rename and SyncDirectory.
 type Temporary struct {
 	*os.File
 	renamed bool
@@ -129,7 +129,18 @@ func SyncFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(SyncOpenFile(file), file.Close())
+}
+
+// SyncObserver, unless nil, receives the path of each file before its fsync. Only package durabletest sets it.
+var SyncObserver func(path string)
+
+// SyncOpenFile calls fsync. Use it instead of os.File.Sync, so that package durabletest detects a missing call.
+func SyncOpenFile(file *os.File) error {
+	if SyncObserver != nil {
+		SyncObserver(file.Name())
+	}
+	return file.Sync()
 }
 
 // LockDirectory takes the exclusive lock of the existing directory at path, or returns ErrLocked.

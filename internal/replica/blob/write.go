@@ -111,7 +111,7 @@ func (b *Staged) Commit() error {
 		err = flushInChunks(b.file.File, b.size)
 	}
 	if err == nil {
-		err = b.file.Sync()
+		err = durable.SyncOpenFile(b.file.File)
 	}
 	if err == nil {
 		store.nameLocks[b.name[0]].Lock()

@@ -103,7 +103,7 @@ func (l *Log) openFile() (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_WRONLY, 0); err != nil {
 		return err
 	}
-	return errors.Join(l.file.Truncate(l.size), l.file.Sync())
+	return errors.Join(l.file.Truncate(l.size), durable.SyncOpenFile(l.file))
 }
 
 // Write makes write durable and updates the marker. After an error, the next call must repeat the same write.
@@ -157,7 +157,7 @@ func (l *Log) appendRecord(record []byte) error {
 	if _, err := l.file.WriteAt(record, l.size); err != nil {
 		return err
 	}
-	if err := l.file.Sync(); err != nil {
+	if err := durable.SyncOpenFile(l.file); err != nil {
 		return err
 	}
 	l.size += int64(len(record))
