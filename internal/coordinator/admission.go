@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"strconv"
+	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
@@ -20,6 +22,8 @@ type admission struct {
 	run      protocol.RunID
 	header   protocol.UpdateHeader
 	content  []byte
+	// isDeferred is true if the update is valid, and its refusal only asks for a retry.
+	isDeferred bool
 }
 
 func (c *coordinator) handleUpdate(exchange *exchange) (_ any, err error) {
@@ -28,12 +32,15 @@ func (c *coordinator) handleUpdate(exchange *exchange) (_ any, err error) {
 	if upload.run, err = exchange.parseRun(); err != nil {
 		return nil, err
 	}
-	if upload.slot, err = c.uploads.acquire(ctx, exchange.member, exchange.response); err != nil {
+	if upload.slot, err = c.uploads.acquireSlot(ctx, exchange.member, func() { exchange.response.setReadDeadline(time.Now()) }); err != nil {
 		return nil, err
 	}
-	defer upload.slot.release()
+	defer upload.slot.releaseSlot()
 
 	receipt, err := upload.admitUpdate(ctx)
+	if upload.isDeferred {
+		return nil, err
+	}
 	if err != nil {
 		return nil, c.logRefusal(ctx, round.LogRefusal{Run: upload.run, Round: upload.header.Round, Member: exchange.member}, err)
 	}
@@ -58,9 +65,10 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 	if err != nil {
 		return receipt, err
 	}
-	if err := a.readPayload(plan); err != nil {
+	if err := a.readPayload(ctx, plan); err != nil {
 		return receipt, err
 	}
+	receiveTime := time.Now()
 	save := &round.Save{
 		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
 		Update:     round.SavedUpdate{Digest: digest.Compute(a.content), Size: len(a.content)},
@@ -68,6 +76,9 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 	}
 	receipt = protocol.Receipt{Run: a.run, Member: save.Member, Round: save.Round, Update: save.Update.Digest}
 	receipt.Outcome, err = a.decideUpdate(ctx, save, plan, parameterCount)
+	if err == nil {
+		a.exchange.response.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat(time.Since(receiveTime).Seconds(), 'f', 3, 64))
+	}
 	return receipt, err
 }
 
@@ -105,6 +116,9 @@ func (a *admission) readBody(buffer []byte) error {
 func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCount int, err error) {
 	isPublished := false
 	err = a.machine.readRun(a.run, func(run *round.Run) error {
+		if err := run.CheckProtocolLevel(a.exchange.getProtocolLevel()); err != nil {
+			return err
+		}
 		parameterCount, isPublished = run.ParameterCount, a.header.Round <= run.GetVersion()
 		switch {
 		case isPublished:
@@ -122,27 +136,24 @@ func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCo
 	return manifest.Plan, parameterCount, err
 }
 
-func (a *admission) readPayload(plan recipe.Plan) error {
+func (a *admission) readPayload(ctx context.Context, plan recipe.Plan) (err error) {
 	payloadSize := a.exchange.request.ContentLength - int64(protocol.UpdateOverhead)
 	if err := protocol.CheckUpdateSize(plan, payloadSize); err != nil {
 		return err
 	}
-	a.content = append(make([]byte, 0, a.exchange.request.ContentLength), a.content...)[:a.exchange.request.ContentLength]
-	payload := a.content[protocol.UpdateOverhead:]
-	if err := a.readBody(payload); err != nil {
+	if a.content, err = a.slot.receiveContent(ctx, a.Node.DataDirectory, a.content, payloadSize, a.readBody); err != nil {
 		return err
 	}
-	a.slot.finishReading()
-	return a.header.CheckPayload(payload)
+	return a.header.CheckPayload(a.content[protocol.UpdateOverhead:])
 }
 
-// decideUpdate looks the update's key up first, so that a saved update keeps its receipt after a key rotation.
+// decideUpdate looks the update up first, so that a saved or pending update is unaffected by a key rotation.
 func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan recipe.Plan, parameterCount int) (protocol.Outcome, error) {
-	outcome, lookupError := a.lookUpOutcome(ctx, save)
+	outcome, isPending, lookupError := a.lookUpOutcome(ctx, save)
 	if outcome == protocol.OutcomeSaved {
 		return outcome, nil
 	}
-	if !bytes.Equal(a.header.PublicKey[:], a.exchange.peer.MemberKey) {
+	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.exchange.peer.MemberKey) {
 		return "", protocol.Refuse(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
 	}
 	if lookupError != nil {
@@ -153,43 +164,62 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		return "", err
 	}
 	summary, err := protocol.CheckBounds(partitioning, plan, save.Weight, a.content[protocol.UpdateOverhead:])
-	if err != nil {
-		return "", err
+	if err != nil || outcome == protocol.OutcomeStale {
+		return outcome, err
 	}
-	save.Update.Checksum = summary.Checksum
-	defer a.enterGate(ctx, save)()
-	result, err := a.execute(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
-	if err != nil || result.Outcome != "" {
-		return result.Outcome, err
-	}
-	if outcome != "" {
-		return outcome, nil
+	save.Update.Checksum, save.EntryCount = summary.Checksum, summary.EntryCount
+	if outcome, err = a.submitUntilDecided(ctx, save); err != nil || outcome != "" {
+		return outcome, err
 	}
 	// The round was published in the meantime; the barrier brings its manifest to this replica.
 	if err := a.waitForBarrier(ctx); err != nil {
 		return "", err
 	}
-	return a.lookUpOutcome(ctx, save)
+	outcome, _, err = a.lookUpOutcome(ctx, save)
+	return outcome, err
 }
 
-// lookUpOutcome returns the final outcome that the committed state already holds for the update, or "" if its round
-// is open and would save it.
-func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
+// submitUntilDecided keeps a deferred update in memory and submits it again after each change, so that the member
+// uploads it once. A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
+func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
+	for {
+		progress := a.machine.watchProgress()
+		leaveGate := a.enterGate(ctx, save)
+		result, err := a.execute(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
+		leaveGate()
+		a.isDeferred = result.IsDeferred
+		if !a.isDeferred || !requestsHeartbeat(a.exchange.request) || !a.isConnected.Load() || !a.slot.tryHold() {
+			return result.Outcome, err
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return "", err
+		}
+	}
+}
+
+// lookUpOutcome returns the final outcome that the committed state already holds for the update, or "".
+func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (outcome protocol.Outcome, isPending bool, err error) {
 	var result round.Result
 	var changesState bool
-	a.machine.read(func(state *round.State) { result, changesState = state.Preview(&round.Command{Save: save}) })
+	a.machine.read(func(state *round.State) {
+		result, changesState = state.Preview(&round.Command{Save: save})
+		isPending = state.IsPending(save)
+	})
 	switch {
-	case changesState:
-		return "", nil
+	case changesState || result.IsDeferred:
+		return "", isPending, nil
 	case result.Refusal != nil:
-		return "", result.Refusal
+		return "", false, result.Refusal
 	case result.Outcome != "":
-		return result.Outcome, nil
+		return result.Outcome, isPending, nil
 	}
 	manifest, _, err := a.GetManifest(ctx, a.run, save.Round)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	saved, _ := manifest.FindUpdate(save.Member)
-	return save.DecideClosed(saved.Update)
+	outcome, err = save.DecideClosed(saved.Update)
+	return outcome, false, err
 }

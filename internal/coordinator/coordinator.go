@@ -55,6 +55,7 @@ type coordinator struct {
 	// wasLeader is the role at that time.
 	wasLeader    atomic.Bool
 	members      memberTracker
+	contacts     contactTracker
 	uploads      *uploadSlots
 	gate         quorumGate
 	counts       refusalCounts
@@ -79,7 +80,7 @@ func Run(ctx context.Context, settings Config) error {
 	group, serving := errgroup.WithContext(serving)
 	group.Go(func() error { return c.node.Run(serving) })
 	group.Go(func() error {
-		return httpserver.Serve(serving, c.Node.Listen, c.Credentials.GetServerTLS(), c.newHandler(), c.Logger)
+		return httpserver.ServeNode(serving, c.Node.Listen, c.Credentials, c.newHandler(), c.Logger)
 	})
 	c.startTasks(serving, group)
 
@@ -98,7 +99,7 @@ func Run(ctx context.Context, settings Config) error {
 
 func open(settings Config) (c *coordinator, err error) {
 	c = &coordinator{
-		Config: settings, machine: newMachine(), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
+		Config: settings, machine: newMachine(settings.Credentials.AddRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
 		peerClient: settings.newHTTPClient(identity.RoleCoordinator),
 	}
 	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
@@ -121,7 +122,7 @@ func open(settings Config) (c *coordinator, err error) {
 
 // newHTTPClient returns a client that accepts only servers with the given role.
 func (c Config) newHTTPClient(role identity.Role) *http.Client {
-	return client.NewHTTPClient(c.Credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: c.Node.Proxy})
+	return c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: c.Node.Proxy}))
 }
 
 // readPayload returns the codec payload of a saved update.

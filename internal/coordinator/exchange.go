@@ -57,6 +57,10 @@ func (e *exchange) parseRun() (run protocol.RunID, err error) {
 	return run, nil
 }
 
+func (e *exchange) getProtocolLevel() int {
+	return protocol.ParseLevel(e.request.Header.Get(protocol.HeaderProtocol))
+}
+
 func parseVersion(text string) (uint32, error) {
 	version, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {

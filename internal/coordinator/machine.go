@@ -17,15 +17,21 @@ type machine struct {
 	mutex sync.RWMutex
 	state *round.State
 	clock roundClock
-	// progress notifies when any member's view may have changed.
+	// progress notifies when any member's view, or the result of a deferred update, may have changed.
 	progress    wait.Broadcaster
-	progressTag string
-	// admissions signals that an update was saved or a member enrolled.
-	admissions chan struct{}
+	progressKey progressKey
+	// admissions signals that an update was saved, and enrolments that a member enrolled.
+	admissions, enrolments chan struct{}
+	addRevocations         func(protocol.Revocations)
 }
 
-func newMachine() *machine {
-	return &machine{state: round.NewState(), admissions: make(chan struct{}, 1)}
+type progressKey struct {
+	viewTag         string
+	hasSavedUpdates bool
+}
+
+func newMachine(addRevocations func(protocol.Revocations)) *machine {
+	return &machine{state: round.NewState(), admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), addRevocations: addRevocations}
 }
 
 // Apply implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
@@ -37,19 +43,29 @@ func (m *machine) Apply(content []byte) []byte {
 	}
 	m.mutex.Lock()
 	result := m.state.Apply(&command)
-	m.observeChange(command.ChangeMember != nil || command.Invite != nil || (command.Screen != nil && len(command.Screen.Suspensions) > 0))
+	if command.RevokeCertificates != nil || command.Restore != nil {
+		m.addRevocations(m.state.Revocations)
+	}
+	m.observeChange(command.ChangeMember != nil || command.Invite != nil || command.Withdraw != nil || command.UpdateRun != nil ||
+		(command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0) || (command.Screen != nil && len(command.Screen.Suspensions) > 0))
 	m.mutex.Unlock()
-	if command.Save != nil || command.Enrol != nil {
-		select {
-		case m.admissions <- struct{}{}:
-		default:
-		}
+	if command.Save != nil {
+		sendSignal(m.admissions)
+	} else if command.Enrol != nil {
+		sendSignal(m.enrolments)
 	}
 	encoded, err := json.Marshal(result)
 	if err != nil {
 		panic(fmt.Sprintf("encode command result: %v", err))
 	}
 	return encoded
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
 }
 
 // TakeSnapshot implements replica.StateMachine.
@@ -69,14 +85,17 @@ func (m *machine) Restore(content []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state
+	m.addRevocations(state.Revocations)
 	m.observeChange(true)
 	return nil
 }
 
 func (m *machine) observeChange(membersChanged bool) {
-	m.clock.observe(m.state.GetLastRun(), time.Now())
-	if tag := m.state.GetProgressTag(); membersChanged || tag != m.progressTag {
-		m.progressTag = tag
+	run := m.state.GetLastRun()
+	m.clock.observe(run, time.Now())
+	key := progressKey{viewTag: m.state.ComputeViewTag(), hasSavedUpdates: run != nil && run.Round != nil && len(run.Round.Saved) > 0}
+	if membersChanged || key != m.progressKey {
+		m.progressKey = key
 		m.progress.Notify()
 	}
 }

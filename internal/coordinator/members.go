@@ -127,3 +127,12 @@ func (c *coordinator) handleStateLoss(exchange *exchange) (_ any, err error) {
 	}
 	return c.executeRequest(exchange, &round.Command{LogStateLoss: report})
 }
+
+func (c *coordinator) handleWithdraw(exchange *exchange) (any, error) {
+	var withdrawal protocol.Withdrawal
+	run, err := exchange.readRunRequest(&withdrawal)
+	if err != nil {
+		return nil, err
+	}
+	return c.executeRequest(exchange, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: exchange.member, Reason: withdrawal.Reason}})
+}

@@ -24,6 +24,17 @@ func (c *coordinator) handleControlRun(exchange *exchange) (any, error) {
 	return c.executeOperatorCommand(exchange, &round.Command{ControlRun: &round.ControlRun{Run: run, Action: control.Action}})
 }
 
+func (c *coordinator) handleUpdateRun(exchange *exchange) (_ any, err error) {
+	var command round.UpdateRun
+	if command.Run, err = exchange.readRunRequest(&command.Update); err != nil {
+		return nil, err
+	}
+	if err := command.Update.Settings.Validate(); err != nil {
+		return nil, err
+	}
+	return c.executeOperatorCommand(exchange, &round.Command{UpdateRun: &command})
+}
+
 func (c *coordinator) handleInvite(exchange *exchange) (any, error) {
 	var invite round.Invite
 	if err := exchange.readJSON(&invite.Invitations); err != nil {

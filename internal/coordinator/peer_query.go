@@ -23,6 +23,9 @@ var errEarlierRelease = errors.New("it runs an earlier release")
 // peerState is the unreplicated state of one replica on which the leader's proposals depend.
 type peerState struct {
 	FormatVersion int `json:"format_version"`
+	// Ready and Preparing list the members that are in contact with the replica.
+	Ready     []uint32 `json:"ready"`
+	Preparing []uint32 `json:"preparing"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -33,7 +36,14 @@ type peerResponse struct {
 }
 
 func (c *coordinator) getPeerState() peerState {
-	return peerState{FormatVersion: round.FormatVersion}
+	var cycle time.Duration
+	c.machine.read(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && run.Round != nil {
+			cycle = run.Round.Hold.Until
+		}
+	})
+	ready, preparing := c.contacts.listMembers(cycle)
+	return peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing}
 }
 
 // queryPeers returns one response for each replica, including this one and a learner.

@@ -43,14 +43,14 @@ func (g *quorumGate) leave() {
 	g.released.Notify()
 }
 
-// enterGate returns once the update may be replicated or its round has closed.
+// enterGate returns once the update may be replicated or its round has no slot for it.
 func (c *coordinator) enterGate(ctx context.Context, save *round.Save) (leave func()) {
 	replicaCount := max(1, len(c.node.GetStatus().Voters))
 	timeout := time.After(gateTimeout)
 	for {
 		progress := c.machine.watchProgress()
 		var neededCount int
-		c.machine.read(func(state *round.State) { neededCount = state.CountNeededUpdates(save.Run, save.Round) })
+		c.machine.read(func(state *round.State) { neededCount = state.CountAvailableSlots(save.Run, save.Round, save.Member) })
 		if neededCount == 0 {
 			return func() {}
 		}

@@ -37,8 +37,7 @@ func newResponse(writer http.ResponseWriter, request *http.Request) *response {
 		transferSeconds := min(max(request.ContentLength, 0), maximumBlobSize) / minimumBytesPerSecond
 		r.setReadDeadline(time.Now().Add(bodyBaseTimeout + time.Duration(transferSeconds)*time.Second))
 	}
-	// net/http writes "100 Continue" from the goroutine that reads the body, which would race with a heartbeat.
-	if request.Header.Get(protocol.HeaderHeartbeat) != "" && request.Header.Get("Expect") == "" {
+	if requestsHeartbeat(request) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if request.Method == http.MethodGet {
@@ -47,6 +46,11 @@ func newResponse(writer http.ResponseWriter, request *http.Request) *response {
 		r.heartbeat = time.AfterFunc(protocol.HeartbeatInterval, r.sendHeartbeat)
 	}
 	return r
+}
+
+func requestsHeartbeat(request *http.Request) bool {
+	// net/http writes "100 Continue" from the goroutine that reads the body, which would race with a heartbeat.
+	return request.Header.Get(protocol.HeaderHeartbeat) != "" && request.Header.Get("Expect") == ""
 }
 
 func (r *response) sendHeartbeat() {

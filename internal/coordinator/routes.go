@@ -17,6 +17,8 @@ type handler func(exchange *exchange) (any, error)
 // acknowledged is the response of a request that returns no data.
 var acknowledged = struct{}{}
 
+var errInvalidCertificate = protocol.Refuse(protocol.CodeUnauthenticated, "the client certificate is expired, revoked or not from this cluster's authority")
+
 // access states who may call a route, and how current the replica's state must be.
 type access struct {
 	roles []identity.Role
@@ -45,6 +47,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteRotateKey, member, c.handleRotateKey)
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
+	handle(protocol.RouteWithdraw, member, c.handleWithdraw)
 
 	handle(protocol.RouteView, reader, c.handleView)
 	handle(protocol.RouteSpecification, reader, c.handleSpecification)
@@ -61,10 +64,13 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RoutePutBlob, operator, c.handlePutBlob)
 	handle(protocol.RouteCreateRun, operator, c.handleCreateRun)
 	handle(protocol.RouteControlRun, operator, c.handleControlRun)
+	handle(protocol.RouteUpdateRun, operator, c.handleUpdateRun)
 	handle(protocol.RouteInvite, operator, c.handleInvite)
 	handle(protocol.RouteChangeMember, operator, c.handleChangeMember)
 	handle(protocol.RouteBackup, operator, c.handleBackup)
 	handle(protocol.RouteRestore, operator, c.handleRestore)
+	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)
+	handle(protocol.RouteAddRevocations, operator, c.handleAddRevocations)
 	handle(protocol.RouteReplaceReplica, access{roles: operator.roles, skipsBarrier: true}, c.handleReplaceReplica)
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 
@@ -112,7 +118,7 @@ func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
 func (c *coordinator) authorizeAndServe(exchange *exchange, rule access, serve handler) (any, error) {
 	ctx := exchange.request.Context()
 	if exchange.peer.Role == identity.RoleNone {
-		return nil, protocol.Refuse(protocol.CodeUnauthenticated, "the client certificate is expired or not from this cluster's authority")
+		return nil, errInvalidCertificate
 	}
 	if !slices.Contains(rule.roles, exchange.peer.Role) {
 		return nil, protocol.Refuse(protocol.CodeForbidden, "role %s may not call %s", exchange.peer.Role, exchange.request.Pattern)
@@ -122,6 +128,9 @@ func (c *coordinator) authorizeAndServe(exchange *exchange, rule access, serve h
 	if !rule.skipsBarrier || (needsRoster && (!c.isConnected.Load() || c.authenticateMember(exchange) != nil)) {
 		if err := c.waitForBarrier(ctx); err != nil {
 			return nil, err
+		}
+		if c.Credentials.IdentifyPeer(exchange.request.TLS).Role == identity.RoleNone { // The barrier has applied a revocation.
+			return nil, errInvalidCertificate
 		}
 	}
 	if needsRoster {

@@ -16,7 +16,8 @@ import (
 
 func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	ctx := exchange.request.Context()
-	var request protocol.RunRequest
+	// A client that does not know minimum_updates omits it.
+	request := protocol.RunRequest{Settings: protocol.RunSettings{MinimumUpdates: 1}}
 	if err := exchange.readJSON(&request); err != nil {
 		return nil, err
 	}
@@ -29,6 +30,10 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	}
 	defer release()
 	specification, err := c.readSpecification(ctx, request.Specification)
+	if err != nil {
+		return nil, err
+	}
+	levelFeatures, err := protocol.ListLevelFeatures(request.Settings, specification)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +66,8 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	}
 	create := &round.CreateRun{
 		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
-		Manifest: signed.Digest, CoordinateMap: specification.CoordinateMap.Digest, Recipe: recipe.NewState(values, tensorNames),
+		Manifest: signed.Digest, Recipe: recipe.NewState(values, tensorNames), LevelFeatures: levelFeatures,
+		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)

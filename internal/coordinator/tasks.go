@@ -33,14 +33,18 @@ type task struct {
 
 func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 	publisher := &publisher{coordinator: c}
+	opener, contacts := &roundOpener{coordinator: c}, &contactRecorder{coordinator: c}
 	for _, work := range []task{
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts},
 		{name: "follow versions", step: c.followVersions, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
+		{name: "open round", isLeaderOnly: true, step: opener.openRound, getInterval: opener.getInterval, followsProgress: true, events: c.machine.enrolments},
+		{name: "record contacts", isLeaderOnly: true, step: contacts.recordContacts},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
 		{name: "screen members", isLeaderOnly: true, step: c.screenMembers, followsProgress: true},
 		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeWhenPossible, followsProgress: true},
+		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
 	} {
 		group.Go(func() error {
@@ -96,7 +100,7 @@ func (c *coordinator) probeQuorum(ctx context.Context) error {
 	return err
 }
 
-// planTick returns the open round's next tick and the time until it is due: once per tickInterval, and at the deadline.
+// planTick returns the open round's next tick and the time until it is due: once per tickInterval, and at each expiry.
 // A follower's tick is due one interval later. It is needed only if the follower has counted an outage that a restarted
 // leader has not.
 func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
@@ -104,7 +108,7 @@ func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil && !run.Round.Closed {
 			tick = &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed}
-			delay = min(run.Round.Elapsed+tickInterval, run.GetDeadline()) - elapsed
+			delay = min(run.Round.Elapsed+tickInterval, run.Round.GetNextExpiry()) - elapsed
 		}
 	})
 	if !c.node.IsLeader() {

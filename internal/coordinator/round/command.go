@@ -18,13 +18,16 @@ type Command struct {
 	Time           time.Time `json:"time"`
 	IdempotencyKey string    `json:"idempotency_key,omitempty"`
 
-	Invite       *Invite       `json:"invite,omitempty"`
-	Enrol        *Enrol        `json:"enrol,omitempty"`
-	RotateKey    *RotateKey    `json:"rotate_key,omitempty"`
-	ChangeMember *ChangeMember `json:"change_member,omitempty"`
+	Invite         *Invite         `json:"invite,omitempty"`
+	Enrol          *Enrol          `json:"enrol,omitempty"`
+	RotateKey      *RotateKey      `json:"rotate_key,omitempty"`
+	ChangeMember   *ChangeMember   `json:"change_member,omitempty"`
+	RecordContacts *RecordContacts `json:"record_contacts,omitempty"`
+	Withdraw       *Withdraw       `json:"withdraw,omitempty"`
 
 	CreateRun  *CreateRun  `json:"create_run,omitempty"`
 	ControlRun *ControlRun `json:"control_run,omitempty"`
+	UpdateRun  *UpdateRun  `json:"update_run,omitempty"`
 	OpenRound  *OpenRound  `json:"open_round,omitempty"`
 	Save       *Save       `json:"save,omitempty"`
 	Tick       *Tick       `json:"tick,omitempty"`
@@ -40,11 +43,15 @@ type Command struct {
 	ArchiveAudit  *ArchiveAudit  `json:"archive_audit,omitempty"`
 	Restore       *Restore       `json:"restore,omitempty"`
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
+
+	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 }
 
 // Result is the answer to a command.
 type Result struct {
 	Refusal *protocol.Refusal `json:"refusal,omitempty"`
+	// IsDeferred marks the Refusal of a Save that later entries decide.
+	IsDeferred bool `json:"is_deferred,omitzero"`
 	// Outcome answers Save.
 	Outcome protocol.Outcome `json:"outcome,omitempty"`
 	// Enrolment answers Enrol.
@@ -93,6 +100,10 @@ func (c *Command) getOperation() operation {
 		{c.ArchiveAudit != nil, c.ArchiveAudit},
 		{c.Restore != nil, c.Restore},
 		{c.Upgrade != nil, c.Upgrade},
+		{c.UpdateRun != nil, c.UpdateRun},
+		{c.RecordContacts != nil, c.RecordContacts},
+		{c.Withdraw != nil, c.Withdraw},
+		{c.RevokeCertificates != nil, c.RevokeCertificates},
 	} {
 		if candidate.isSet {
 			return candidate.operation

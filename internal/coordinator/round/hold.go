@@ -14,6 +14,10 @@ import (
 type Hold struct {
 	Awaited map[uint32]bool `json:"awaited"`
 	Until   time.Duration   `json:"until"`
+	// IsEnforced is false in a round that opened before Upgrade, where the order is only advice.
+	IsEnforced bool `json:"is_enforced,omitzero"`
+	// UploadTime is the duration of one upload on the slowest supported link.
+	UploadTime time.Duration `json:"upload_time,omitzero"`
 }
 
 // planHold awaits the members whose count of consecutively missed rounds is a power of two, so that an offline member
@@ -37,7 +41,7 @@ func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.
 	percentile := cycles[(len(cycles)-1)*4/5]
 	typical := 3*percentile + 2*time.Second
 	// No claim extends the hold beyond what the slowest supported member needs, and the held members need time to upload.
-	limit := min(elapsed+max(percentile, r.getSlowestCycle(plan))*3/2+2*time.Second, r.GetDeadline()*4/5)
+	limit := min(elapsed+max(percentile, r.GetSlowestCycle(plan.ByteLimit))*3/2+2*time.Second, r.GetDeadline()*4/5)
 	for member := range roster {
 		participant := r.Participants[member]
 		if bits.OnesCount(uint(participant.MissedStreak)) != 1 {
@@ -54,13 +58,6 @@ func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.
 		hold.Until = max(hold.Until, min(elapsed+allowance, limit))
 	}
 	return hold
-}
-
-// getSlowestCycle returns the time to download the newest version, train and upload on the slowest supported link.
-func (r *Run) getSlowestCycle(plan recipe.Plan) time.Duration {
-	const bytesPerMegabit = 125_000
-	transferSeconds := float64(r.Retained.Deltas[r.GetVersion()].Size+int64(plan.ByteLimit)) / bytesPerMegabit / r.Settings.SlowestLinkMbit
-	return protocol.ConvertSeconds(r.Settings.TrainingSeconds) + protocol.ConvertSeconds(transferSeconds)
 }
 
 // IsHeld reports whether member should wait, until Hold.Until at the latest, before it uploads.

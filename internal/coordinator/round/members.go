@@ -23,6 +23,9 @@ type Member struct {
 	ContractCount uint32               `json:"contract_count"`
 	PublicKey     ed25519.PublicKey    `json:"public_key,omitempty"`
 
+	// ProbationEnd is the version whose publication ends an automatic suspension, or 0.
+	ProbationEnd uint32 `json:"probation_end,omitzero"`
+
 	TokenDigest      digest.Digest `json:"token_digest"`
 	InvitationExpiry time.Time     `json:"invitation_expiry"`
 
@@ -94,7 +97,8 @@ func (c *Invite) decide(s *State, _ *Command) (decision, error) {
 				s.membersByName[member.Name] = member
 			}
 			s.setKey(member, nil)
-			member.State, member.StateReason = protocol.MemberInvited, ""
+			s.excludeMember(member.ID)
+			member.State, member.StateReason, member.ProbationEnd = protocol.MemberInvited, "", 0
 			member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
 			if invitation.ContractCount > 0 {
 				member.ContractCount = invitation.ContractCount
@@ -189,7 +193,7 @@ func (c *ChangeMember) decide(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	changed := *member
-	changed.StateReason = truncateDetail(c.Reason)
+	changed.StateReason, changed.ProbationEnd = truncateDetail(c.Reason), 0
 	detail := string(c.Action)
 	switch c.Action {
 	case protocol.ActionRevoke:
@@ -206,13 +210,15 @@ func (c *ChangeMember) decide(s *State, _ *Command) (decision, error) {
 		if c.ContractCount == 0 {
 			return decision{}, protocol.Refuse(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
 		}
-		changed.ContractCount, changed.StateReason = c.ContractCount, member.StateReason
+		changed.ContractCount, changed.StateReason, changed.ProbationEnd = c.ContractCount, member.StateReason, member.ProbationEnd
 		detail = fmt.Sprintf("%s %d", c.Action, c.ContractCount)
 	default:
 		return decision{}, protocol.Refuse(protocol.CodeMalformed, "unknown member action %q", c.Action)
 	}
 	return decide(func(log auditor) {
-		*member = changed
+		if *member = changed; c.Action == protocol.ActionRevoke {
+			s.excludeMember(member.ID)
+		}
 		if run := s.GetLastRun(); run != nil && c.Action == protocol.ActionReinstate {
 			run.Screening.forgetMember(member.ID)
 		}

@@ -16,10 +16,13 @@ type Publish struct {
 	Manifest    digest.Digest          `json:"manifest"`
 	Delta       protocol.BlobReference `json:"delta,omitzero"`
 	Publication protocol.Publication   `json:"publication"`
-	Recipe      recipe.State           `json:"recipe"`
+	// Recipe repeats Run.Recipe until Upgrade, because a replica of BaseFormatVersion overwrites that with it.
+	Recipe recipe.State `json:"recipe,omitzero"`
 	// NextPlan is nil if the leader saw that no round may open.
 	NextPlan   *recipe.Plan  `json:"next_plan,omitempty"`
 	SinceClose time.Duration `json:"since_close"`
+	// SettingsRevision is the revision from which NextPlan was computed.
+	SettingsRevision uint32 `json:"settings_revision,omitzero"`
 }
 
 func (c *Publish) decide(s *State, _ *Command) (decision, error) {
@@ -29,7 +32,7 @@ func (c *Publish) decide(s *State, _ *Command) (decision, error) {
 	}
 	return decide(func(log auditor) {
 		run.Manifests = append(run.Manifests, c.Manifest)
-		run.Round, run.Recipe, run.LastPublication = nil, c.Recipe, &c.Publication
+		run.Round, run.LastPublication = nil, &c.Publication
 		if len(round.Saved) > 0 {
 			run.TrainedRoundCount++
 		}
@@ -44,9 +47,9 @@ func (c *Publish) decide(s *State, _ *Command) (decision, error) {
 		if run.Ending == protocol.RunStopping || run.TrainedRoundCount >= run.Settings.Rounds {
 			run.finish(log)
 		}
-		if roster := s.getNextRoster(run); roster != nil && c.NextPlan != nil {
+		if c.NextPlan != nil {
 			// The period runs from close to close, but an outage before publication must not use up the next round.
-			run.openRound(roster, *c.NextPlan, min(c.SinceClose, run.GetDeadline()/10))
+			s.openRound(run, *c.NextPlan, c.SettingsRevision, min(c.SinceClose, run.GetDeadline()/10))
 		}
 	}), nil
 }

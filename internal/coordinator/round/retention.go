@@ -40,6 +40,9 @@ func (r *Run) listBlobs() []digest.Digest {
 		for _, saved := range r.Round.Saved {
 			blobs = append(blobs, saved.Digest)
 		}
+		for _, pending := range r.Round.Pending {
+			blobs = append(blobs, pending.Update.Digest)
+		}
 	}
 	return blobs
 }

@@ -21,6 +21,10 @@ type Round struct {
 	// Elapsed is a lower bound of the monotonic time since the previous round closed.
 	Elapsed time.Duration `json:"elapsed"`
 	Hold    Hold          `json:"hold"`
+	// Target is the elapsed time at which the members' uploads should be complete, or 0 in a run with local_steps.
+	Target time.Duration `json:"target,omitzero"`
+	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
+	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
 }
 
 // SavedUpdate is what the merge needs to know about a saved update.
@@ -40,24 +44,6 @@ func (r *Round) ListUpdates() []protocol.SavedUpdate {
 	return updates
 }
 
-// getNextRoster returns the roster of a round that opened now, or nil if no round may open.
-func (s *State) getNextRoster(run *Run) map[uint32]uint32 {
-	if run.Paused || run.Ending != "" {
-		return nil
-	}
-	roster := map[uint32]uint32{}
-	for _, member := range s.Members {
-		if member.State == protocol.MemberActive {
-			roster[member.ID] = min(member.ContractCount, run.Settings.WeightCap)
-		}
-	}
-	// MinimumMembers delays only the start: a later revocation or suspension must not halt the run.
-	if len(roster) == 0 || (len(roster) < run.Settings.MinimumMembers && run.GetVersion() == 0 && run.Round == nil) {
-		return nil
-	}
-	return roster
-}
-
 // GetNextRoundInput returns what the recipe needs to plan the next round, counting the unpublished round as trained
 // if it has an update. It returns false if no round may open.
 func (s *State) GetNextRoundInput(run *Run) (recipe.RoundInput, bool) {
@@ -65,27 +51,49 @@ func (s *State) GetNextRoundInput(run *Run) (recipe.RoundInput, bool) {
 	if run.Round != nil && len(run.Round.Saved) > 0 {
 		input.TrainedRoundCount++
 	}
-	roster := s.getNextRoster(run)
+	roster := s.GetNextRoster(run)
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		participant := run.Participants[member]
 		input.Members = append(input.Members, recipe.Statistics{
-			Weight: roster[member], Reported: participant.SavedCount > 0,
+			Weight: roster[member], Reported: participant.SavedCount > 0 || participant.Statistics != Statistics{},
 			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),
 		})
 	}
 	return input, roster != nil && input.TrainedRoundCount < input.TotalRoundCount
 }
 
-func (r *Run) openRound(roster map[uint32]uint32, plan recipe.Plan, elapsed time.Duration) {
-	version := r.GetVersion()
-	r.Round = &Round{
-		Descriptor: protocol.Descriptor{
-			Run: r.ID, Round: version + 1, BaseVersion: version, BaseManifest: r.Manifests[version],
-			RosterCount: len(roster), QuorumCount: (len(roster)*r.Settings.QuorumPercent + 99) / 100, Plan: plan,
-			DeadlineSeconds: r.Settings.DeadlineSeconds, TrainingSeconds: r.Settings.TrainingSeconds, LocalSteps: r.Settings.LocalSteps,
-		},
-		Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed, Hold: r.planHold(roster, plan, elapsed),
+// openRound opens the next round, unless none may open or plan was computed from another revision of the settings.
+func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, elapsed time.Duration) {
+	roster := s.GetNextRoster(run)
+	if roster == nil || settingsRevision != run.SettingsRevision {
+		return
 	}
+	version, settings := run.GetVersion(), run.Settings
+	descriptor := protocol.Descriptor{
+		Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.Manifests[version],
+		RosterCount: len(roster), QuorumCount: run.ComputeQuorumCount(len(roster)), Plan: plan,
+		DeadlineSeconds: settings.DeadlineSeconds, TrainingSeconds: settings.TrainingSeconds, LocalSteps: settings.LocalSteps,
+		Overlap: settings.Overlap, Privacy: settings.Privacy.GetRequirement(),
+	}
+	if settings.MinimumUpdates > 1 {
+		descriptor.MinimumUpdates, descriptor.MinimumEntries = settings.MinimumUpdates, computeMinimumEntries(plan)
+	}
+	run.Round = &Round{Descriptor: descriptor, Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed}
+	if s.IsUpgraded() {
+		run.scheduleRound()
+	} else {
+		run.Round.Hold = run.planHold(roster, plan, elapsed)
+	}
+}
+
+// ComputeQuorumCount returns the number of saved updates that close a round with rosterCount members.
+func (r *Run) ComputeQuorumCount(rosterCount int) int {
+	return max((rosterCount*r.Settings.QuorumPercent+99)/100, min(r.Settings.MinimumUpdates, rosterCount))
+}
+
+// GetDeadline returns the longest duration of the round.
+func (r *Round) GetDeadline() time.Duration {
+	return protocol.ConvertSeconds(r.Descriptor.DeadlineSeconds)
 }
 
 // findRound returns the run and its unpublished round if that round has the given number, or nil.
@@ -102,6 +110,8 @@ type OpenRound struct {
 	Run   protocol.RunID `json:"run"`
 	Round uint32         `json:"round"`
 	Plan  recipe.Plan    `json:"plan"`
+	// SettingsRevision is the revision from which Plan was computed.
+	SettingsRevision uint32 `json:"settings_revision,omitzero"`
 }
 
 func (c *OpenRound) decide(s *State, _ *Command) (decision, error) {
@@ -109,14 +119,14 @@ func (c *OpenRound) decide(s *State, _ *Command) (decision, error) {
 	if err != nil || run.Round != nil || c.Round != run.GetVersion()+1 {
 		return decision{}, err
 	}
-	roster := s.getNextRoster(run)
-	if roster == nil {
+	if s.GetNextRoster(run) == nil {
 		return decision{}, nil
 	}
-	return decide(func(auditor) { run.openRound(roster, c.Plan, 0) }), nil
+	return decide(func(auditor) { s.openRound(run, c.Plan, c.SettingsRevision, 0) }), nil
 }
 
-// Tick commits the monotonic time that has elapsed in a round, and closes the round at its deadline.
+// Tick commits the monotonic time that has elapsed in a round. It expires the reservations, and closes the round at
+// its deadline.
 type Tick struct {
 	Run     protocol.RunID `json:"run"`
 	Round   uint32         `json:"round"`
@@ -128,14 +138,8 @@ func (c *Tick) decide(s *State, _ *Command) (decision, error) {
 	if round == nil || round.Closed || c.Elapsed <= round.Elapsed {
 		return decision{}, nil
 	}
-	return decide(func(auditor) { round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= run.GetDeadline() }), nil
-}
-
-// CountNeededUpdates returns how many more updates close the round, or 0 if it is not open.
-func (s *State) CountNeededUpdates(id protocol.RunID, number uint32) int {
-	_, round := s.findRound(id, number)
-	if round == nil || round.Closed {
-		return 0
-	}
-	return round.Descriptor.QuorumCount - len(round.Saved)
+	return decide(func(auditor) {
+		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline()
+		run.expireReservations()
+	}), nil
 }

@@ -16,7 +16,12 @@ type Run struct {
 	ParameterCount int                  `json:"parameter_count"`
 	Specification  digest.Digest        `json:"specification"`
 	// CoordinateMap is the blob that the specification names, or zero.
-	CoordinateMap digest.Digest `json:"coordinate_map,omitzero"`
+	CoordinateMap     digest.Digest `json:"coordinate_map,omitzero"`
+	CoordinateMapSize int64         `json:"coordinate_map_size,omitzero"`
+	// LevelFeatures names the features for which members need protocol.CurrentLevel.
+	LevelFeatures []string `json:"level_features,omitempty"`
+	// SettingsRevision counts the updates of Settings.
+	SettingsRevision uint32 `json:"settings_revision,omitzero"`
 
 	Paused bool `json:"paused,omitempty"`
 	// Ending is empty, RunStopping, RunFinished or RunRestored.
@@ -43,8 +48,14 @@ type Participant struct {
 	EligibleCount       int    `json:"eligible_count,omitempty"`
 	MissedStreak        int    `json:"missed_streak,omitempty"`
 	LongestMissedStreak int    `json:"longest_missed_streak,omitempty"`
+	// LastExpiredRound is the last round in which the member's reservation expired unused.
+	LastExpiredRound uint32 `json:"last_expired_round,omitzero"`
+	// IsAbsent is true while the member is out of contact or not ready to train.
+	IsAbsent         bool   `json:"is_absent,omitzero"`
+	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`
+	WithdrawalReason string `json:"withdrawal_reason,omitzero"`
 
-	// Statistics come from the header of the last saved update.
+	// Statistics come from the header of the last saved or pending update.
 	Statistics Statistics `json:"statistics,omitzero"`
 
 	StateLossCount int                `json:"state_loss_count,omitempty"`
@@ -76,9 +87,15 @@ func (r *Run) GetState() protocol.RunState {
 	return protocol.RunRunning
 }
 
-// GetDeadline returns the longest duration of a round.
+// GetDeadline returns the longest duration of a round that opens now.
 func (r *Run) GetDeadline() time.Duration {
 	return protocol.ConvertSeconds(r.Settings.DeadlineSeconds)
+}
+
+func (r *Run) changeParticipant(member uint32, change func(participant *Participant)) {
+	participant := r.Participants[member]
+	change(&participant)
+	r.Participants[member] = participant
 }
 
 func (r *Run) finish(log auditor) {
@@ -88,12 +105,14 @@ func (r *Run) finish(log auditor) {
 
 // CreateRun starts a run at version 0.
 type CreateRun struct {
-	Request        protocol.RunRequest `json:"request"`
-	ParameterCount int                 `json:"parameter_count"`
-	CheckpointSize int64               `json:"checkpoint_size"`
-	Manifest       digest.Digest       `json:"manifest"`
-	Recipe         recipe.State        `json:"recipe"`
-	CoordinateMap  digest.Digest       `json:"coordinate_map,omitzero"`
+	Request           protocol.RunRequest `json:"request"`
+	ParameterCount    int                 `json:"parameter_count"`
+	CheckpointSize    int64               `json:"checkpoint_size"`
+	Manifest          digest.Digest       `json:"manifest"`
+	Recipe            recipe.State        `json:"recipe"`
+	CoordinateMap     digest.Digest       `json:"coordinate_map,omitzero"`
+	CoordinateMapSize int64               `json:"coordinate_map_size,omitzero"`
+	LevelFeatures     []string            `json:"level_features,omitempty"`
 }
 
 func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
@@ -110,7 +129,8 @@ func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
 		}
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
-			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, CoordinateMap: c.CoordinateMap, Recipe: c.Recipe,
+			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
+			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize, LevelFeatures: c.LevelFeatures,
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
 			Participants: map[uint32]Participant{},

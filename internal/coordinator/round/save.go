@@ -15,6 +15,7 @@ type Save struct {
 	Weight        uint32         `json:"weight"`
 	Update        SavedUpdate    `json:"update"`
 	Statistics    Statistics     `json:"statistics"`
+	EntryCount    int            `json:"entry_count,omitzero"`
 }
 
 // DecideClosed decides the update against a closed round, in which the member's saved update has the digest saved,
@@ -57,14 +58,58 @@ func (c *Save) decide(s *State, _ *Command) (decision, error) {
 			"header names previous round %d, but the member was last saved in round %d; its disk was lost or rolled back",
 			c.PreviousRound, participant.LastSavedRound)
 	}
-	return decision{result: Result{Outcome: protocol.OutcomeSaved}, effect: func(auditor) {
-		participant.LastSavedRound, participant.Statistics = c.Round, c.Statistics
-		participant.SavedCount++
-		run.Participants[c.Member] = participant
-		round.Saved[c.Member] = c.Update
+	return c.decideEligible(s, run)
+}
+
+// decideEligible saves, holds or stores as pending the update of a member that may take part in the open round.
+func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
+	round := run.Round
+	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries
+	if pending, isPending := round.Pending[c.Member]; isPending {
+		_, err := c.DecideClosed(pending.Update.Digest)
+		return decision{result: round.deferAsPending(missingCount)}, err
+	}
+	if s.CountAvailableSlots(c.Run, c.Round, c.Member) == 0 {
+		return decision{result: Result{IsDeferred: true, Refusal: protocol.Refuse(protocol.CodeUnknownRound,
+			"the remaining slots of round %d are reserved for members that missed the last round; retry after hold_seconds", c.Round)}}, nil
+	}
+	if !isNearlyEmpty {
+		missingCount--
+	}
+	result := Result{Outcome: protocol.OutcomeSaved}
+	if missingCount > 0 {
+		result = round.deferAsPending(missingCount)
+	}
+	return decision{result: result, effect: func(auditor) {
+		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
+		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
+		hasSlot := !isNearlyEmpty || round.Hold.Awaited[c.Member]
 		delete(round.Hold.Awaited, c.Member)
+		if missingCount > 0 {
+			if round.Pending == nil {
+				round.Pending = map[uint32]PendingUpdate{}
+			}
+			round.Pending[c.Member] = PendingUpdate{Update: c.Update, IsNearlyEmpty: isNearlyEmpty, HasSlot: hasSlot}
+			return
+		}
+		run.saveUpdate(c.Member, c.Update)
+		run.savePendingUpdates()
 		round.Closed = len(round.Saved) >= round.Descriptor.QuorumCount
 	}}, nil
+}
+
+func (r *Round) deferAsPending(missingCount int) Result {
+	return Result{IsDeferred: true, Refusal: protocol.Refuse(protocol.CodeUnavailable,
+		"the update is pending: round %d saves none until minimum_updates (%d) members have sent %d or more entries each, and %d are missing; retry",
+		r.Descriptor.Round, r.Descriptor.MinimumUpdates, r.Descriptor.MinimumEntries, missingCount)}
+}
+
+func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
+	r.Round.Saved[member] = update
+	r.changeParticipant(member, func(participant *Participant) {
+		participant.LastSavedRound = r.Round.Descriptor.Round
+		participant.SavedCount++
+	})
 }
 
 // RefuseUnopenedRound returns the refusal of an update for a round that has not opened.

@@ -20,7 +20,8 @@ type State struct {
 	Runs          []*Run    `json:"runs"`
 	Audit         AuditLog  `json:"audit"`
 	// RecentKeys are the idempotency keys of the latest commands that had one.
-	RecentKeys []string `json:"recent_keys"`
+	RecentKeys  []string             `json:"recent_keys"`
+	Revocations protocol.Revocations `json:"revocations,omitempty"`
 
 	membersByKey  map[string]*Member
 	membersByName map[string]*Member
@@ -112,6 +113,7 @@ func (c *Restore) decide(s *State, _ *Command) (decision, error) {
 		if s.IsUpgraded() {
 			restored.upgradeFormat()
 		}
+		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
 		*s = *restored
 		for _, run := range s.Runs {
 			run.Ending, run.Round = protocol.RunRestored, nil

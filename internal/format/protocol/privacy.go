@@ -17,6 +17,14 @@ type Privacy struct {
 // IsRequired reports whether members must train with differential privacy.
 func (p Privacy) IsRequired() bool { return p.Epsilon > 0 }
 
+// GetRequirement returns p if it is required, and otherwise the zero value.
+func (p Privacy) GetRequirement() Privacy {
+	if !p.IsRequired() {
+		return Privacy{}
+	}
+	return p
+}
+
 // Validate names the first setting that is out of range.
 func (p Privacy) Validate() error {
 	if !isFiniteAndNonNegative(p.Epsilon) || p.Epsilon > maximumPrivacyEpsilon {

@@ -32,6 +32,15 @@ const (
 	CodeUnavailable     Code = "unavailable"
 )
 
+// ListCodes returns every refusal code.
+func ListCodes() []Code {
+	return []Code{
+		CodeMalformed, CodeTooLarge, CodeBadSignature, CodeReplay, CodeNormBound, CodeEntryBound, CodeWeightMismatch,
+		CodePreviousRound, CodeNotInRoster, CodeUnknownRound, CodeIncomplete, CodeUnauthenticated, CodeRevoked, CodeForbidden,
+		CodeBadInvitation, CodeNotFound, CodeGone, CodeConflict, CodeUnavailable,
+	}
+}
+
 // Refusal is the body of every error response. A refusal never resolves an agent's outbox.
 type Refusal struct { //nolint:errname // It is a wire message first, and an error second.
 	Code    Code   `json:"code"`

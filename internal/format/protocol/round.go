@@ -108,6 +108,17 @@ const (
 	ReadinessReady      Readiness = "ready"     // a round reserves a slot for the member if it missed the last one
 )
 
+// IsReady reports whether rounds await the member.
+func (r Readiness) IsReady() bool { return r == ReadinessReady || r == ReadinessUnreported }
+
+// Validate refuses an unknown value.
+func (r Readiness) Validate() error {
+	if !r.IsReady() && r != ReadinessIdle && r != ReadinessPreparing {
+		return Refuse(CodeMalformed, "readiness is %.40q, expected %s, %s or %s", r, ReadinessIdle, ReadinessPreparing, ReadinessReady)
+	}
+	return nil
+}
+
 // Withdrawal removes the requesting member from the roster of every later round of a run.
 type Withdrawal struct {
 	Reason string `json:"reason"`

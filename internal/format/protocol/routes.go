@@ -59,6 +59,9 @@ const (
 	HeaderProtocol = "Sparsemerge-Protocol"
 )
 
+// HeaderHeldSeconds accompanies a receipt. It is the time from the upload's last byte to the decision.
+const HeaderHeldSeconds = "Sparsemerge-Held-Seconds"
+
 // HeartbeatInterval is the period of the responses that HeaderHeartbeat requests.
 const HeartbeatInterval = 600 * time.Millisecond
 

@@ -1,0 +1,155 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// viewGapTimeout is how long a reported readiness stays valid after the end of its view request.
+	viewGapTimeout = 2 * time.Second
+	// absenceDelay is how long no replica must list a member as ready before it is absent. It outlasts the member's
+	// failover from a replica that has died with its contacts.
+	absenceDelay = 3 * time.Second
+	// presenceTimeout bounds the delay of a returning member's view.
+	presenceTimeout = time.Second
+)
+
+// contactTracker knows, for this replica only, the readiness in each member's recent view requests.
+type contactTracker struct {
+	mutex    sync.Mutex
+	contacts map[contactKey]*contact
+}
+
+// contactKey includes the readiness, so that a member's other commands do not replace what its agent reports.
+type contactKey struct {
+	member    uint32
+	readiness protocol.Readiness
+}
+
+type contact struct {
+	requestCount int
+	lastEnd      time.Time
+}
+
+func (t *contactTracker) beginView(key contactKey) (endView func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.contacts == nil {
+		t.contacts = map[contactKey]*contact{}
+	}
+	if t.contacts[key] == nil {
+		t.contacts[key] = new(contact)
+	}
+	entry := t.contacts[key]
+	entry.requestCount++
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		entry.requestCount--
+		entry.lastEnd = time.Now()
+	}
+}
+
+// listMembers returns the members in contact. A client that reports no readiness may be silent for a whole cycle.
+func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, entry := range t.contacts {
+		timeout := viewGapTimeout
+		if key.readiness == protocol.ReadinessUnreported {
+			timeout += cycle
+		}
+		switch {
+		case entry.requestCount == 0 && time.Since(entry.lastEnd) > timeout:
+			delete(t.contacts, key)
+		case key.readiness.IsReady():
+			ready = append(ready, key.member)
+		case key.readiness == protocol.ReadinessPreparing:
+			preparing = append(preparing, key.member)
+		}
+	}
+	return ready, preparing
+}
+
+// collectReadiness returns the readiness of each member that is ready or preparing on any replica that answers.
+func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.Readiness {
+	readiness := map[uint32]protocol.Readiness{}
+	peers := c.queryPeers(ctx)
+	for _, peer := range peers {
+		for _, member := range peer.Preparing {
+			readiness[member] = protocol.ReadinessPreparing
+		}
+	}
+	for _, peer := range peers {
+		for _, member := range peer.Ready {
+			readiness[member] = protocol.ReadinessReady
+		}
+	}
+	return readiness
+}
+
+// recordPresence commits the return of an absent member at once, because many short rounds can pass before the
+// leader's next query. That query repairs a failure.
+func (c *coordinator) recordPresence(ctx context.Context, member uint32) {
+	var command *round.RecordContacts
+	c.machine.read(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && run.Participants[member].IsAbsent {
+			command = &round.RecordContacts{Run: run.ID, Present: []uint32{member}}
+		}
+	})
+	if command != nil {
+		ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
+		defer cancel()
+		_, _ = c.execute(ctx, &round.Command{RecordContacts: command})
+	}
+}
+
+// contactRecorder is the leader's task that replicates which members are in contact.
+type contactRecorder struct {
+	*coordinator
+	// missingSince has the time of the first of the consecutive queries in which a present member was not ready.
+	missingSince map[uint32]time.Time
+	lastQuery    time.Time
+}
+
+func (r *contactRecorder) recordContacts(ctx context.Context) error {
+	var command round.RecordContacts
+	r.machine.read(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && run.Ending == "" && state.IsUpgraded() {
+			command.Run = run.ID
+		}
+	})
+	if command.Run.IsZero() {
+		return nil
+	}
+	readiness, now, previous := r.collectReadiness(ctx), time.Now(), r.missingSince
+	if now.Sub(r.lastQuery) > absenceDelay { // This replica was not the leader, or no run was active.
+		previous = nil
+	}
+	r.missingSince, r.lastQuery = map[uint32]time.Time{}, now
+	r.machine.read(func(state *round.State) {
+		participants := state.GetLastRun().Participants
+		for _, member := range state.Members {
+			isReady, isAbsent := readiness[member.ID] == protocol.ReadinessReady, participants[member.ID].IsAbsent
+			since, wasMissing := previous[member.ID]
+			switch {
+			case isReady && isAbsent:
+				command.Present = append(command.Present, member.ID)
+			case isReady || isAbsent:
+			case !wasMissing:
+				r.missingSince[member.ID] = now
+			case now.Sub(since) < absenceDelay:
+				r.missingSince[member.ID] = since
+			default:
+				command.Absent = append(command.Absent, member.ID)
+			}
+		}
+	})
+	_, err := r.execute(ctx, &round.Command{RecordContacts: &command})
+	return err
+}

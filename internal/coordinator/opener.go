@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+const preparationPollInterval = 100 * time.Millisecond
+
+// roundOpener is the leader's task that opens a round when no publication has: round 1, and the next after a pause.
+type roundOpener struct {
+	*coordinator
+	// preparingRun could have opened round 1 since preparationStart, and waits for its members; otherwise it is zero.
+	preparingRun     protocol.RunID
+	preparationStart time.Time
+}
+
+// computeNextPlan returns nil if no round may open.
+func computeNextPlan(state *round.State, run *round.Run) *recipe.Plan {
+	input, mayOpen := state.GetNextRoundInput(run)
+	if !mayOpen {
+		return nil
+	}
+	return new(recipe.PlanRound(run.Settings.Learning, run.Recipe, input))
+}
+
+// addNextRound makes command open the round that follows its version.
+func (c *coordinator) addNextRound(command *round.Publish) {
+	c.machine.readWithClock(func(state *round.State, sinceClose time.Duration) {
+		run := state.GetLastRun()
+		command.NextPlan, command.SettingsRevision, command.SinceClose = computeNextPlan(state, run), run.SettingsRevision, sinceClose
+		if !state.IsUpgraded() {
+			command.Recipe = run.Recipe
+		}
+	})
+}
+
+func (o *roundOpener) getInterval() time.Duration {
+	if o.preparingRun.IsZero() {
+		return time.Second
+	}
+	return preparationPollInterval
+}
+
+func (o *roundOpener) openRound(ctx context.Context) error {
+	var opening *round.OpenRound
+	o.machine.read(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && run.Round == nil {
+			if plan := computeNextPlan(state, run); plan != nil {
+				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Plan: *plan, SettingsRevision: run.SettingsRevision}
+			}
+		}
+	})
+	if opening != nil && opening.Round == 1 {
+		if o.preparingRun != opening.Run {
+			o.preparingRun, o.preparationStart = opening.Run, time.Now()
+		}
+		if timeout := o.getPreparationTimeout(ctx); time.Since(o.preparationStart) < timeout {
+			return nil
+		}
+	}
+	if o.preparingRun = (protocol.RunID{}); opening == nil {
+		return nil
+	}
+	_, err := o.execute(ctx, &round.Command{OpenRound: opening})
+	return err
+}
+
+// getPreparationTimeout returns how long round 1 waits for the members that are preparing now.
+func (o *roundOpener) getPreparationTimeout(ctx context.Context) (timeout time.Duration) {
+	readiness := o.collectReadiness(ctx)
+	o.machine.read(func(state *round.State) {
+		run := state.GetLastRun()
+		roster, preparingCount := state.GetNextRoster(run), 0
+		for member := range roster {
+			if readiness[member] == protocol.ReadinessPreparing {
+				preparingCount++
+			}
+		}
+		switch {
+		case preparingCount == 0:
+		case len(roster)-preparingCount >= run.ComputeQuorumCount(len(roster)):
+			timeout = run.GetPreparationTimeout()
+		default: // An open round could not reach its quorum either.
+			timeout = max(run.GetPreparationTimeout(), run.GetDeadline())
+		}
+	})
+	return timeout
+}

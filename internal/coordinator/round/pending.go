@@ -1,0 +1,62 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/learning/recipe"
+)
+
+// nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
+const nearlyEmptyDivisor = 20
+
+// PendingUpdate is a replicated update that is not saved, because too few others would conceal it in the version.
+type PendingUpdate struct {
+	Update        SavedUpdate `json:"update"`
+	IsNearlyEmpty bool        `json:"is_nearly_empty,omitempty"`
+	// HasSlot is false for a nearly empty update without a reservation, which is saved only if a slot remains free.
+	HasSlot bool `json:"has_slot,omitempty"`
+}
+
+// computeMinimumEntries also considers ByteLimit, which admits about one entry per byte.
+func computeMinimumEntries(plan recipe.Plan) int {
+	return max(1, min(plan.EntryLimit, plan.ByteLimit)/nearlyEmptyDivisor)
+}
+
+// countMissingUpdates returns how many more updates that are not nearly empty the round needs before it saves any.
+func (r *Round) countMissingUpdates() int {
+	if len(r.Saved) > 0 {
+		return 0
+	}
+	count := r.Descriptor.MinimumUpdates
+	for _, pending := range r.Pending {
+		if !pending.IsNearlyEmpty {
+			count--
+		}
+	}
+	return count
+}
+
+// savePendingUpdates saves every pending update that has or finds a slot, and drops the others.
+func (r *Run) savePendingUpdates() {
+	for _, member := range slices.Sorted(maps.Keys(r.Round.Pending)) {
+		if pending := r.Round.Pending[member]; pending.HasSlot || r.Round.countFreeSlots() > 0 {
+			r.saveUpdate(member, pending.Update)
+		}
+		delete(r.Round.Pending, member)
+	}
+}
+
+// excludeMember drops the reservation and the pending update of a member whose key is no longer valid.
+func (s *State) excludeMember(member uint32) {
+	if run := s.GetLastRun(); run != nil && run.Round != nil {
+		run.releaseReservation(member)
+		delete(run.Round.Pending, member)
+	}
+}
+
+// IsPending reports whether the unpublished round has stored the update as pending.
+func (s *State) IsPending(save *Save) bool {
+	_, round := s.findRound(save.Run, save.Round)
+	return round != nil && round.Pending[save.Member].Update.Digest == save.Update.Digest
+}

@@ -1,0 +1,142 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// reservationPercent is the length of a reservation, in percent of the slowest supported member's cycle.
+	reservationPercent = 110
+	// reservationDeadlinePercent leaves held members the rest of the deadline for their uploads.
+	reservationDeadlinePercent = 90
+	bytesPerMegabit            = 125_000
+)
+
+// getTransferTime returns the time that size bytes take on the slowest supported link.
+func (r *Run) getTransferTime(size int64) time.Duration {
+	return protocol.ConvertSeconds(float64(size) / bytesPerMegabit / r.Settings.SlowestLinkMbit)
+}
+
+// GetSlowestCycle returns the time to download the newest delta, train and upload uploadSize bytes on the slowest
+// supported link. It depends on nothing that a member reports.
+func (r *Run) GetSlowestCycle(uploadSize int) time.Duration {
+	return protocol.ConvertSeconds(r.Settings.TrainingSeconds) + r.getTransferTime(r.Retained.Deltas[r.GetVersion()].Size+int64(uploadSize))
+}
+
+// GetPreparationTimeout returns how long a minority of preparing members can delay round 1.
+func (r *Run) GetPreparationTimeout() time.Duration {
+	duration := protocol.ConvertSeconds(r.Settings.TrainingSeconds) + r.getTransferTime(r.Retained.Checkpoints[0].Size+r.CoordinateMapSize)
+	return duration / 100 * reservationPercent
+}
+
+// scheduleRound sets the target time of the round that has just opened, and reserves one slot of its quorum for each
+// member in contact that missed the previous round. If there are more such members than slots, they take turns.
+func (r *Run) scheduleRound() {
+	round := r.Round
+	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)/100*reservationPercent, round.GetDeadline()/100*reservationDeadlinePercent-round.Elapsed)
+	round.Hold = Hold{
+		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true,
+		UploadTime: r.getTransferTime(int64(round.Descriptor.Plan.ByteLimit)),
+	}
+	if r.Settings.LocalSteps == 0 {
+		round.Target = round.Elapsed + duration/reservationPercent*100
+	}
+	var candidates []uint32
+	for member := range round.Roster {
+		if participant := r.Participants[member]; participant.LastSavedRound < r.GetVersion() && !participant.IsAbsent {
+			candidates = append(candidates, member)
+		}
+	}
+	// An expired reservation counts like a save. Otherwise members that never upload would keep the first positions.
+	getLastTurn := func(member uint32) uint32 {
+		return max(r.Participants[member].LastSavedRound, r.Participants[member].LastExpiredRound)
+	}
+	slices.SortFunc(candidates, func(a, b uint32) int { return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(a, b)) })
+	for _, member := range candidates[:min(len(candidates), round.Descriptor.QuorumCount)] {
+		round.Hold.Awaited[member] = true
+	}
+}
+
+// expireReservations frees the reserved slots once their time has passed.
+func (r *Run) expireReservations() {
+	if !r.Round.Hold.IsEnforced || r.Round.Elapsed < r.Round.Hold.Until {
+		return
+	}
+	for member := range r.Round.Hold.Awaited {
+		r.changeParticipant(member, func(participant *Participant) { participant.LastExpiredRound = r.Round.Descriptor.Round })
+	}
+	clear(r.Round.Hold.Awaited)
+}
+
+// releaseReservation frees the slot of a member that will not use it.
+func (r *Run) releaseReservation(member uint32) {
+	if r.Round != nil && r.Round.Hold.IsEnforced {
+		delete(r.Round.Hold.Awaited, member)
+	}
+}
+
+// GetNextExpiry returns the elapsed time at which the reservations expire or, if there are none, the round closes.
+func (r *Round) GetNextExpiry() time.Duration {
+	if r.countReservedSlots() > 0 {
+		return r.Hold.Until
+	}
+	return r.GetDeadline()
+}
+
+func (r *Round) countReservedSlots() int {
+	if !r.Hold.IsEnforced {
+		return 0
+	}
+	return len(r.Hold.Awaited)
+}
+
+// countFreeSlots returns the slots of the quorum that are neither taken nor reserved.
+func (r *Round) countFreeSlots() int {
+	count := r.Descriptor.QuorumCount - len(r.Saved) - r.countReservedSlots()
+	for _, pending := range r.Pending {
+		if pending.HasSlot {
+			count--
+		}
+	}
+	return count
+}
+
+// CountAvailableSlots returns how many slots of an open round the member competes for. With 0 its update must wait.
+func (s *State) CountAvailableSlots(id protocol.RunID, number, member uint32) int {
+	_, round := s.findRound(id, number)
+	switch {
+	case round == nil || round.Closed:
+		return 0
+	case round.countReservedSlots() == 0 || round.Hold.Awaited[member]:
+		// Pending updates do not count here, so nearly empty ones cannot keep out those that minimum_updates needs.
+		return round.Descriptor.QuorumCount - len(round.Saved)
+	}
+	return max(0, round.countFreeSlots())
+}
+
+// RecordContacts commits which members have lost or regained contact. An absent member gets no reservation.
+type RecordContacts struct {
+	Run     protocol.RunID `json:"run"`
+	Present []uint32       `json:"present,omitempty"`
+	Absent  []uint32       `json:"absent,omitempty"`
+}
+
+func (c *RecordContacts) decide(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || run.Ending != "" || len(c.Present)+len(c.Absent) == 0 {
+		return decision{}, err
+	}
+	return decide(func(auditor) {
+		for _, member := range c.Present {
+			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
+		}
+		for _, member := range c.Absent {
+			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = true })
+			run.releaseReservation(member)
+		}
+	}), nil
+}

@@ -1,0 +1,74 @@
+package round
+
+import (
+	"fmt"
+	"reflect"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// UpdateRun replaces the settings of a run from the next round on. It reopens a run that has finished all its rounds.
+type UpdateRun struct {
+	Run    protocol.RunID     `json:"run"`
+	Update protocol.RunUpdate `json:"update"`
+}
+
+func (c *UpdateRun) decide(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || run.Settings == c.Update.Settings {
+		return decision{}, err
+	}
+	if run != s.GetLastRun() {
+		return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot update run %q, because a later run exists", run.Name)
+	}
+	if err := run.checkUpdate(c.Update); err != nil {
+		return decision{}, err
+	}
+	return decide(func(log auditor) {
+		firstRound := run.GetVersion() + 1
+		if run.Round != nil {
+			firstRound++
+		}
+		for _, change := range listChanges("", reflect.ValueOf(run.Settings), reflect.ValueOf(c.Update.Settings)) {
+			log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
+		}
+		run.Settings, run.Ending = c.Update.Settings, ""
+		run.SettingsRevision++
+	}), nil
+}
+
+func (r *Run) checkUpdate(update protocol.RunUpdate) error {
+	const alternative = "export the adapter and create a new run from it"
+	settings := update.Settings
+	isComplete := r.Ending == protocol.RunFinished && r.TrainedRoundCount >= r.Settings.Rounds
+	hasSavedUpdates := r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
+	switch {
+	case r.Ending != "" && !isComplete:
+		return protocol.Refuse(protocol.CodeConflict, "cannot update run %q, which was stopped or restored from a backup; %s", r.Name, alternative)
+	case update.Previous != r.Settings:
+		return protocol.Refuse(protocol.CodeConflict, "the settings of run %q have changed since they were read; repeat the command", r.Name)
+	case settings.Privacy != r.Settings.Privacy:
+		// A stricter value would claim a guarantee that the earlier rounds did not give.
+		return protocol.Refuse(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
+	case settings.MinimumUpdates < r.Settings.MinimumUpdates && hasSavedUpdates:
+		return protocol.Refuse(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
+			r.Settings.MinimumUpdates, settings.MinimumUpdates, alternative)
+	case settings.Rounds <= r.TrainedRoundCount:
+		return protocol.Refuse(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
+	}
+	return nil
+}
+
+// listChanges describes each setting that differs between two structs of one type, by its TOML key.
+func listChanges(prefix string, previous, next reflect.Value) (changes []string) {
+	for field := range previous.Type().Fields() {
+		key := prefix + field.Tag.Get("toml")
+		previousValue, nextValue := previous.FieldByIndex(field.Index), next.FieldByIndex(field.Index)
+		if field.Type.Kind() == reflect.Struct {
+			changes = append(changes, listChanges(key+".", previousValue, nextValue)...)
+		} else if !previousValue.Equal(nextValue) {
+			changes = append(changes, fmt.Sprintf("%s from %v to %v", key, previousValue, nextValue))
+		}
+	}
+	return changes
+}

@@ -1,0 +1,75 @@
+package round
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// ComputeViewTag returns a text that changes whenever the view of any member changes for a reason other than that
+// member's own state.
+func (s *State) ComputeViewTag() string {
+	run := s.GetLastRun()
+	if run == nil || run.Ending == protocol.RunRestored {
+		return string(protocol.RunNone)
+	}
+	tag := fmt.Sprintf("%s.%s.%d", run.ID, run.GetState(), run.GetVersion())
+	if run.Round != nil {
+		tag += fmt.Sprintf(".%t.%t", run.Round.Closed, len(run.Round.Hold.Awaited) > 0)
+	}
+	return tag
+}
+
+// BuildView returns the view of member, or of the operator if member is nil, and the descriptor that the caller signs
+// into it. elapsed is the time that has passed in the open round.
+func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View, *protocol.Descriptor) {
+	view := protocol.View{Tag: s.ComputeViewTag(), RunState: protocol.RunNone}
+	if member != nil {
+		view.Tag += "." + string(member.State)
+		view.Member = protocol.MemberView{ID: member.ID, Name: member.Name, State: member.State, ContractCount: member.ContractCount}
+	}
+	run := s.GetLastRun()
+	if run == nil || run.Ending == protocol.RunRestored {
+		return view, nil
+	}
+	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.Manifests[run.GetVersion()]
+	view.ProtocolLevel, view.Rounds, view.Privacy = run.getProtocolLevel(), run.Settings.Rounds, run.Settings.Privacy.GetRequirement()
+	participant := run.Participants[view.Member.ID]
+	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
+	if participant.IsWithdrawn {
+		view.Tag += ".withdrawn"
+	}
+	round := run.Round
+	if round == nil {
+		return view, nil
+	}
+	view.Member.Weight = round.Roster[view.Member.ID]
+	if view.RoundOpen = !round.Closed; view.RoundOpen {
+		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
+		view.TargetSeconds = max(0, round.Target-elapsed).Seconds()
+		if len(round.Hold.Awaited) > 0 && !round.Hold.Awaited[view.Member.ID] && participant.LastSavedRound != round.Descriptor.Round {
+			// An upload that starts then is complete when the reservations expire.
+			view.Member.HoldSeconds = max(0, round.Hold.Until-round.Hold.UploadTime-elapsed).Seconds()
+		}
+	}
+	descriptor := round.Descriptor
+	return view, &descriptor
+}
+
+func (r *Run) getProtocolLevel() int {
+	if len(r.LevelFeatures) == 0 {
+		return protocol.BaseLevel
+	}
+	return protocol.CurrentLevel
+}
+
+// CheckProtocolLevel refuses a client that would ignore a feature of the run.
+func (r *Run) CheckProtocolLevel(level int) error {
+	if level >= r.getProtocolLevel() || r.Ending == protocol.RunRestored {
+		return nil
+	}
+	return protocol.Refuse(protocol.CodeForbidden, "upgrade sparsemerge on this machine (`pip install --upgrade sparsemerge`) and restart it: "+
+		"run %q uses %s, which needs protocol level %d, but this client has level %d", r.Name, strings.Join(r.LevelFeatures, " and "), r.getProtocolLevel(), level)
+}
