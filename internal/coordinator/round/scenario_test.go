@@ -232,7 +232,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		}
 	case "show-views":
 		for _, member := range s.state.Members {
-			view, _ := s.state.GetView(member, s.getSeconds("seconds"))
+			view, _ := s.state.BuildView(member, s.getSeconds("seconds"))
 			fmt.Fprintf(&text, "%d: %s, run %s, hold %gs\n", member.ID, view.Member.State, view.RunState, view.Member.HoldSeconds)
 		}
 	case "show-retained":
