@@ -30,7 +30,7 @@ func newBenchCommand() *cobra.Command {
 guarantees. The command starts its own local cluster unless --cluster names one. It exits with code 5 after a violation.
 
 By default rounds run in lockstep: all members upload at once, and updates are generated and versions checked outside the
-timed phase. With --training-seconds each member runs on its own and follows the coordinator's advisory hold.
+timed phase. With --training-seconds each member runs on its own and trains until its upload must start.
 
 --faults needs the binary of "make build-faults". Its power loss and full disks need root on Linux; without it the report
 names them as unavailable.`,
@@ -45,9 +45,13 @@ names them as unavailable.`,
 	flags.Var(&options.Links, "links", "range of the members' link speeds in Mbit/s, such as 5-50 (default unshaped)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and of the fault schedule")
 	flags.Float64Var(&options.Compression, "compression", 300, "how many times smaller than float32 an update is")
-	flags.Float64Var(&options.TrainingSeconds, "training-seconds", 0, "training time of the slowest member; the fastest takes a quarter (default lockstep)")
+	flags.Float64Var(&options.TrainingSeconds, "training-seconds", 0, "training_seconds of the run, with each member running on its own (default lockstep)")
 	flags.Float64Var(&options.DeadlineSeconds, "deadline-seconds", protocol.GetDefaultRunSettings().DeadlineSeconds, "deadline of a round")
 	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
+	flags.IntVar(&options.ScheduledPercent, "scheduled-percent", 100,
+		"percent of the members that train until the round's target time; the others upload after a quarter to all of --training-seconds (0 with --faults)")
+	flags.IntVar(&options.DelayingCount, "delaying", 0, "members that claim to need the whole deadline, and leave their reservations unused")
+	flags.IntVar(&options.CohortCount, "cohort", 0, "members that are offline in 6 of every 20 rounds, and return together")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
 	flags.BoolVar(&condition.HasFaults, "faults", false, "inject faults into the local cluster and the agents, one at a time")
 	flags.BoolVar(&options.ProbeReplicas, "probe", false, "also read from every replica 20 times a second, to find stale answers; --faults implies it")
@@ -69,6 +73,9 @@ names them as unavailable.`,
 				return withExitCode(exitUsage, err)
 			}
 			options.ProbeReplicas = true
+			if !flags.Changed("scheduled-percent") {
+				options.ScheduledPercent = 0
+			}
 		}
 		if condition.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
 			options.AgentCount = faultAgentCount
@@ -121,6 +128,9 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	fmt.Fprintf(output, "Server CPU per update\t%.4f s\nLargest server\t%d MiB\n", report.CPUSecondsPerUpdate, report.PeakResidentBytes>>20)
 	fmt.Fprintf(output, "Shard imbalance\t%.3f\nLongest pause\t%.2f s\n", report.ShardImbalance, report.PauseMaxSeconds)
 	fmt.Fprintf(output, "Lowest inclusion\t%.0f%%\nLongest missed streak\t%d rounds\n", 100*report.InclusionRateMin, report.LongestMissedStreak)
+	if report.TrainingFractionMedian > 0 {
+		fmt.Fprintf(output, "Median training time\t%.0f%% of the run\n", 100*report.TrainingFractionMedian)
+	}
 	if report.FailoverMaxSeconds != nil {
 		fmt.Fprintf(output, "Faults\t%d\nLongest failover\t%.2f s\n", report.FaultCount, *report.FailoverMaxSeconds)
 	}

@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/durable/durabletest"
 )
 
@@ -33,4 +36,19 @@ func TestStoredBlobsSurvivePowerLoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []byte{index}, content)
 	}
+}
+
+// A process that is killed between the rename and the directory fsync leaves a blob that its successor reports.
+func TestOpenSyncsTheNamesThatItReports(t *testing.T) {
+	disk, content := durabletest.NewDisk(t), []byte("content")
+	store, err := Open(disk.Directory)
+	require.NoError(t, err)
+	name := digest.Compute(content)
+	require.NoError(t, errors.Join(os.WriteFile(store.getPath(name), content, 0o600), durable.SyncFile(store.getPath(name))))
+	_, err = Open(disk.Directory)
+	require.NoError(t, err)
+
+	store, err = Open(disk.CopySyncedState())
+	require.NoError(t, err)
+	require.True(t, store.Has(name))
 }
