@@ -14,6 +14,9 @@ import (
 	"sparsemerge/internal/replica"
 )
 
+// baseLevelHoldTimeout bounds the wait of a client that may have a timeout for its whole request.
+const baseLevelHoldTimeout = 5 * time.Second
+
 // admission is one upload on its way to a receipt or a refusal.
 type admission struct {
 	*coordinator
@@ -182,6 +185,10 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 // submitUntilDecided keeps a deferred update in memory and submits it again after each change, so that the member
 // uploads it once. A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
 func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
+	var timeout <-chan time.Time
+	if a.exchange.getProtocolLevel() == protocol.BaseLevel {
+		timeout = time.After(baseLevelHoldTimeout)
+	}
 	for {
 		progress := a.machine.watchProgress()
 		leaveGate := a.enterGate(ctx, save)
@@ -193,6 +200,8 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 		}
 		select {
 		case <-progress:
+		case <-timeout:
+			return "", err
 		case <-ctx.Done():
 			return "", err
 		}

@@ -75,7 +75,7 @@ func startRun(t *testing.T, memberCount int, adjust func(*protocol.RunSettings))
 		f.members = append(f.members, member)
 	}
 	settings := protocol.GetDefaultRunSettings()
-	settings.Screening = false
+	settings.Screening, settings.MinimumMembers, settings.MinimumUpdates = false, 1, 1
 	adjust(&settings)
 	specification := protocol.Specification{
 		FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: parameterCount,
@@ -194,6 +194,7 @@ func TestInvalidUpdatesAreRefusedAndLoggedAndNeverMerged(t *testing.T) {
 func TestReceiptsOutliveRetentionKeyRotationAndARestartOfEveryReplica(t *testing.T) {
 	f := startRun(t, 2, func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.CheckpointInterval, settings.VersionRetention, settings.PayloadRetention = 50, 2, 2, 1
+		settings.TrainingSeconds = 0
 	})
 	first, second := f.members[0], f.members[1]
 	saved, late := f.signUpdate(first.key, f.createHeader(first, 1), 10, 1), f.signUpdate(second.key, f.createHeader(second, 1), 10, 1)

@@ -18,6 +18,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/screening"
+	"sparsemerge/internal/platform/config"
 )
 
 // TestScenarios runs each file in testdata. After every command the state is replaced by its own snapshot, and the
@@ -25,6 +26,9 @@ import (
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		runner := &scenario{state: round.NewState(), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
+		if !strings.Contains(path, "base_format") {
+			runner.state.Apply(&round.Command{Upgrade: &round.Upgrade{}})
+		}
 		datadriven.RunTest(t, path, func(t *testing.T, step *datadriven.TestData) string {
 			runner.t, runner.step = t, step
 			return runner.runStep()
@@ -80,7 +84,7 @@ func createKey(name string) []byte {
 }
 
 func (s *scenario) applyCommand(original round.Command) string {
-	original.FormatVersion, original.Time, original.IdempotencyKey = round.FormatVersion, s.now, s.getText("idempotency-key", "")
+	original.FormatVersion, original.Time, original.IdempotencyKey = s.state.FormatVersion, s.now, s.getText("idempotency-key", "")
 	encoded, err := json.Marshal(original)
 	require.NoError(s.t, err)
 	command := new(round.Command)
@@ -96,7 +100,9 @@ func (s *scenario) applyCommand(original round.Command) string {
 	require.NoError(s.t, err)
 
 	text := "ok"
-	if result.Refusal != nil {
+	if result.IsDeferred {
+		text = "deferred (" + string(result.Refusal.Code) + ")"
+	} else if result.Refusal != nil {
 		text = "refused " + result.Refusal.Error()
 	} else if result.Outcome != "" {
 		text = string(result.Outcome)
@@ -139,6 +145,23 @@ func (s *scenario) runStep() string {
 		return s.applyCommand(round.Command{ChangeMember: &round.ChangeMember{Name: name, Action: action, ContractCount: s.getNumber("contracts", 0)}})
 	case "create-run":
 		return s.createRun()
+	case "upgrade":
+		return s.applyCommand(round.Command{Upgrade: &round.Upgrade{}})
+	case "update-run":
+		update := protocol.RunUpdate{Previous: run.Settings, Settings: s.parseSettings(run.Settings)}
+		update.Previous.Rounds = int(s.getNumber("previous-rounds", uint32(run.Settings.Rounds)))
+		return s.applyCommand(round.Command{UpdateRun: &round.UpdateRun{Run: run.ID, Update: update}})
+	case "record-contacts":
+		return s.applyForEachMember(func(member uint32) round.Command {
+			if s.step.HasArg("absent") {
+				return round.Command{RecordContacts: &round.RecordContacts{Run: run.ID, Absent: []uint32{member}}}
+			}
+			return round.Command{RecordContacts: &round.RecordContacts{Run: run.ID, Present: []uint32{member}}}
+		})
+	case "withdraw":
+		return s.applyForEachMember(func(member uint32) round.Command {
+			return round.Command{Withdraw: &round.Withdraw{Run: run.ID, Member: member, Reason: "privacy budget"}}
+		})
 	case "control-run":
 		return s.applyCommand(round.Command{ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.RunAction(s.getText("action", ""))}})
 	case "restore":
@@ -158,10 +181,19 @@ func (s *scenario) inviteMember(name, token string) string {
 	}}}})
 }
 
+// parseSettings overrides settings with the step's input, which is TOML.
+func (s *scenario) parseSettings(settings protocol.RunSettings) protocol.RunSettings {
+	require.NoError(s.t, config.DecodeTOML(s.step.Pos, []byte(s.step.Input), &settings))
+	require.NoError(s.t, settings.Validate())
+	return settings
+}
+
 func (s *scenario) createRun() string {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.MinimumMembers = int(s.getNumber("rounds", 100)), int(s.getNumber("minimum-members", 1))
 	settings.VersionRetention, settings.PayloadRetention, settings.WeightCap = 2, 1, 1000
+	settings.MinimumUpdates, settings.WeightCapRatio = 1, 0
+	settings = s.parseSettings(settings)
 	id := protocol.RunID{byte(len(s.state.Runs) + 1)}
 	return s.applyCommand(round.Command{CreateRun: &round.CreateRun{
 		Request:        protocol.RunRequest{Run: id, Name: "test", Settings: settings, Specification: computeDigest(id), Checkpoint: computeDigest(id, "checkpoint", 0)},
@@ -170,9 +202,11 @@ func (s *scenario) createRun() string {
 }
 
 func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
+	// An upload takes 2 s on the slowest link, and an update with fewer than 50 entries is nearly empty.
+	plan, revision := recipe.Plan{EntryLimit: 1000, ByteLimit: 1_250_000}, s.getNumber("settings-revision", run.SettingsRevision)
 	switch s.step.Cmd {
 	case "open":
-		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number}})
+		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number, Plan: plan, SettingsRevision: revision}})
 	case "save":
 		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{Save: &round.Save{
@@ -180,12 +214,16 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 				PreviousRound: s.getNumber("previous", run.Participants[member].LastSavedRound),
 				Update:        round.SavedUpdate{Digest: computeDigest(number, member, s.getText("content", ""))},
 				Statistics:    round.Statistics{CycleSeconds: float32(s.getFloat("cycle", 10))},
+				EntryCount:    int(s.getNumber("entries", 1000)),
 			}}
 		})
 	case "tick":
 		return s.applyCommand(round.Command{Tick: &round.Tick{Run: run.ID, Round: number, Elapsed: s.getSeconds("seconds")}})
 	case "publish":
-		command := &round.Publish{Run: run.ID, Round: number, Manifest: computeDigest("manifest", number), NextPlan: &recipe.Plan{}, SinceClose: s.getSeconds("since-close")}
+		command := &round.Publish{
+			Run: run.ID, Round: number, Manifest: computeDigest("manifest", number),
+			NextPlan: &plan, SettingsRevision: revision, SinceClose: s.getSeconds("since-close"),
+		}
 		if run.Round != nil && len(run.Round.Saved) > 0 {
 			command.Delta = protocol.BlobReference{Digest: computeDigest("delta", number), Size: 10}
 		}
@@ -229,6 +267,17 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		if current := run.Round; current != nil {
 			fmt.Fprintf(&text, "round %d: closed %t, elapsed %s, quorum %d, roster %v, saved %v\n", current.Descriptor.Round, current.Closed,
 				current.Elapsed, current.Descriptor.QuorumCount, current.Roster, slices.Sorted(maps.Keys(current.Saved)))
+		}
+	case "show-schedule":
+		current := run.Round
+		fmt.Fprintf(&text, "target %s, reserved %v until %s, deadline %s, pending %v\n", current.Target.Round(time.Millisecond),
+			slices.Sorted(maps.Keys(current.Hold.Awaited)), current.Hold.Until.Round(time.Millisecond), current.GetDeadline(),
+			slices.Sorted(maps.Keys(current.Pending)))
+	case "show-updates":
+		for _, record := range s.state.Audit.Pending {
+			if record.Event == protocol.EventRunUpdated {
+				fmt.Fprintf(&text, "round %d: %s\n", record.Round, record.Detail)
+			}
 		}
 	case "show-views":
 		for _, member := range s.state.Members {

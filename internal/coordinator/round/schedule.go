@@ -30,20 +30,20 @@ func (r *Run) GetSlowestCycle(uploadSize int) time.Duration {
 // GetPreparationTimeout returns how long a minority of preparing members can delay round 1.
 func (r *Run) GetPreparationTimeout() time.Duration {
 	duration := protocol.ConvertSeconds(r.Settings.TrainingSeconds) + r.getTransferTime(r.Retained.Checkpoints[0].Size+r.CoordinateMapSize)
-	return duration / 100 * reservationPercent
+	return duration * reservationPercent / 100
 }
 
 // scheduleRound sets the target time of the round that has just opened, and reserves one slot of its quorum for each
 // member in contact that missed the previous round. If there are more such members than slots, they take turns.
 func (r *Run) scheduleRound() {
 	round := r.Round
-	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)/100*reservationPercent, round.GetDeadline()/100*reservationDeadlinePercent-round.Elapsed)
+	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)*reservationPercent/100, round.GetDeadline()*reservationDeadlinePercent/100-round.Elapsed)
 	round.Hold = Hold{
 		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true,
 		UploadTime: r.getTransferTime(int64(round.Descriptor.Plan.ByteLimit)),
 	}
 	if r.Settings.LocalSteps == 0 {
-		round.Target = round.Elapsed + duration/reservationPercent*100
+		round.Target = round.Elapsed + duration*100/reservationPercent
 	}
 	var candidates []uint32
 	for member := range round.Roster {

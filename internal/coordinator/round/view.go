@@ -49,7 +49,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if view.RoundOpen = !round.Closed; view.RoundOpen {
 		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
 		view.TargetSeconds = max(0, round.Target-elapsed).Seconds()
-		if len(round.Hold.Awaited) > 0 && !round.Hold.Awaited[view.Member.ID] && participant.LastSavedRound != round.Descriptor.Round {
+		if view.Member.Weight > 0 && len(round.Hold.Awaited) > 0 && !round.Hold.Awaited[view.Member.ID] && participant.LastSavedRound != round.Descriptor.Round {
 			// An upload that starts then is complete when the reservations expire.
 			view.Member.HoldSeconds = max(0, round.Hold.Until-round.Hold.UploadTime-elapsed).Seconds()
 		}

@@ -1,0 +1,125 @@
+package round_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// behaviour is what a member does in one round of a simulation.
+type behaviour int
+
+const (
+	behaviourHonest      behaviour = iota // uploads at the target time, after every hostile member
+	behaviourHonestLight                  // likewise, but its updates are nearly empty
+	behaviourEarly
+	behaviourEarlyEmpty
+	behaviourSilent // stays in contact and never uploads
+	behaviourRandom // draws one of the three hostile behaviours in each round
+)
+
+var simulatedPlan = recipe.Plan{EntryLimit: 1000, ByteLimit: 1_250_000}
+
+const simulatedCycle = 62 * time.Second
+
+type simulation struct {
+	state      *round.State
+	run        *round.Run
+	random     *rand.Rand
+	behaviours []behaviour // indexed by member id minus 1
+}
+
+// newSimulation opens round 1 of a run with at least three honest members and any number of hostile ones.
+func newSimulation(seed uint64) *simulation {
+	s := &simulation{state: round.NewState(), random: rand.New(rand.NewPCG(seed, 0))}
+	s.state.Apply(&round.Command{Upgrade: &round.Upgrade{}})
+	memberCount := 3 + s.random.IntN(30)
+	honestCount := 3 + s.random.IntN(memberCount-2)
+	for index, position := range s.random.Perm(memberCount) {
+		if s.behaviours = append(s.behaviours, behaviourHonest); position >= honestCount {
+			s.behaviours[index] = behaviourHonestLight + behaviour(s.random.IntN(int(behaviourRandom)))
+		}
+		name := fmt.Sprint(index)
+		s.state.Apply(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, ContractCount: 100, TokenDigest: computeDigest(name)}}}})
+		s.state.Apply(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
+	}
+	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.MinimumUpdates, settings.QuorumPercent = 1000, 3, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
+	s.state.Apply(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
+	s.state.Apply(&round.Command{OpenRound: &round.OpenRound{Round: 1, Plan: simulatedPlan}})
+	s.run = s.state.GetLastRun()
+	return s
+}
+
+// runRound closes the open round. It returns the entry count of each member that uploaded.
+func (s *simulation) runRound() map[uint32]int {
+	current, entryCounts := s.run.Round, map[uint32]int{}
+	var hostile, honest []uint32
+	for _, index := range s.random.Perm(len(s.behaviours)) {
+		member, action := uint32(index+1), s.behaviours[index]
+		if action == behaviourRandom {
+			action = behaviourEarly + behaviour(s.random.IntN(3))
+		}
+		if action == behaviourSilent {
+			continue
+		}
+		if entryCounts[member] = simulatedPlan.EntryLimit; action == behaviourEarlyEmpty || action == behaviourHonestLight {
+			entryCounts[member] = s.random.IntN(50)
+		}
+		if action <= behaviourHonestLight {
+			honest = append(honest, member)
+		} else {
+			hostile = append(hostile, member)
+		}
+	}
+	advance := func(elapsed time.Duration, members []uint32) {
+		s.state.Apply(&round.Command{Tick: &round.Tick{Round: current.Descriptor.Round, Elapsed: elapsed}})
+		for _, member := range members {
+			s.state.Apply(&round.Command{Save: &round.Save{
+				Round: current.Descriptor.Round, Member: member, Weight: 100, PreviousRound: s.run.Participants[member].LastSavedRound,
+				Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member], Statistics: round.Statistics{CycleSeconds: 1e9},
+			}})
+		}
+	}
+	advance(time.Millisecond, hostile)
+	for _, elapsed := range []time.Duration{simulatedCycle, simulatedCycle * 11 / 10, current.GetDeadline()} {
+		advance(elapsed, append(hostile, honest...))
+	}
+	return entryCounts
+}
+
+// Invariant 9: an honest member is saved once in any 10 rounds. Invariant 10: a version sums at least minimum_updates
+// updates that are not nearly empty. Promise 3: a round whose quorum has uploaded closes, within 110% of the cycle.
+func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
+	for seed := range uint64(300) {
+		s := newSimulation(seed)
+		for range 40 {
+			current := s.run.Round
+			entryCounts := s.runRound()
+			if len(entryCounts) >= current.Descriptor.QuorumCount {
+				require.LessOrEqual(t, current.Elapsed, simulatedCycle*11/10, "seed %d", seed)
+			}
+			concealingCount := 0
+			for member := range current.Saved {
+				if entryCounts[member] == simulatedPlan.EntryLimit {
+					concealingCount++
+				}
+			}
+			require.GreaterOrEqual(t, concealingCount, 3, "seed %d", seed)
+			require.True(t, len(current.Saved) <= current.Descriptor.QuorumCount || concealingCount == 3, "seed %d exceeds the quorum", seed)
+			s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+		}
+		for index, action := range s.behaviours {
+			if action <= behaviourHonestLight {
+				require.Less(t, s.run.Participants[uint32(index+1)].LongestMissedStreak, 10, "seed %d, member %d", seed, index+1)
+			}
+		}
+	}
+}
