@@ -4,6 +4,7 @@ import os
 
 import docx
 import pytest
+from document_files import create_open_document, create_word_file, format_paragraph
 from docx.oxml import parse_xml
 from docx.oxml.ns import nsdecls
 from matplotlib import rc_context
@@ -15,6 +16,11 @@ from sparsemerge.errors import SparsemergeError
 
 LINES = ["Müller & Söhne shall pay €500 under § 7.", "“Term” means five years."]
 TEXT = "\n".join(LINES)
+ESCAPED_LINES = [line.replace("&", "&amp;") for line in LINES]
+RTF = (
+    rb"{\rtf1\ansi M\'fcller & S\u246?hne shall pay \'80500 under \'a7 7.\par"
+    rb"\ldblquote Term\rdblquote  means five years.}"
+)
 RECORD = json.dumps({"text": TEXT}, ensure_ascii=False).encode()
 
 
@@ -59,6 +65,17 @@ def create_file(path, content):
         ("spaces.txt", TEXT.replace(" ", "\xa0").replace("\n", " \n").encode()),
         ("decomposed.md", TEXT.replace("ü", "u\u0308").encode()),
         (os.fsdecode(b"latin-\xfc.txt"), TEXT.encode()),
+        ("western.txt", TEXT.encode("cp1252")),
+        ("notepad.txt", TEXT.encode("utf-16")),
+        ("no-mark.txt", TEXT.encode("utf-16-le")),
+        ("powershell.jsonl", (RECORD.decode() + "\r\n").encode("utf-16")),
+        ("western.jsonl", RECORD.decode().encode("cp1252")),
+        ("late.jsonl", b"\n" * (1 << 20) + RECORD),
+        ("a.htm", "<title>Name</title><script>x</script><p>{}<p>{}".format(*ESCAPED_LINES).encode("cp1252")),
+        ("a.odt", create_open_document("".join(f"<text:p>{line}</text:p>" for line in ESCAPED_LINES))),
+        ("a.rtf", RTF),
+        ("rtf.doc", RTF),
+        ("strict.docm", create_word_file("".join(map(format_paragraph, ESCAPED_LINES)), is_strict=True)),
         ("a.docx", write_docx),
         ("a.pdf", write_pdf),
         ("a.jsonl", b"\xef\xbb\xbf" + RECORD + b"\r\n\r\n"),
@@ -78,8 +95,7 @@ def test_every_format_gives_the_same_text(tmp_path, name, content):
         ("zero.docx", b"", "empty"),
         ("blank.txt", b" \r\n", "empty"),
         ("blank.jsonl", b"\n", "empty"),
-        ("legacy.txt", TEXT.encode("cp1252"), "unreadable"),
-        ("wide.txt", "Agreement".encode("utf-16-le"), "unreadable"),
+        ("binary.txt", bytes(range(256)) * 9, "unreadable"),
         ("damaged.pdf", b"%PDF-1.7 truncated", "unreadable"),
         ("damaged.docx", b"PK truncated", "unreadable"),
         ("damaged.jsonl.xz", lzma.compress(RECORD)[:30], "unreadable"),
@@ -87,7 +103,7 @@ def test_every_format_gives_the_same_text(tmp_path, name, content):
         ("pipe.txt", os.mkfifo, "unreadable"),
         ("scan.pdf", Image.new("L", (99, 99)).save, "scanned"),
         ("scan.docx", write_scanned_docx, "scanned"),
-        ("old.doc", b"content", "unsupported"),
+        ("sheet.xlsx", b"content", "unsupported"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

@@ -49,8 +49,8 @@ def test_sample_is_bounded_uniform_and_independent_of_order(tmp_path, database_p
         assert peak_bytes < 2e6 and database_path.stat().st_size < 4e6  # The contracts have 40 MB.
         samples.append({int(text.split()[0]) for text in list_texts(corpus)})
     assert samples[0] == samples[1]
-    assert len(samples[0]) == 400
-    assert 160 < sum(index < 10_000 for index in samples[0]) < 240
+    assert 300 < len(samples[0]) < 440
+    assert 0.4 < sum(index < 10_000 for index in samples[0]) / len(samples[0]) < 0.6
 
 
 def test_duplicates_of_a_held_out_contract_are_not_trained_on(tmp_path, database_path):

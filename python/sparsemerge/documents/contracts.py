@@ -1,75 +1,68 @@
-"""Reads contracts from .txt, .md, .docx, .pdf and JSON Lines files."""
+"""Reads contracts from documents and from JSON Lines files."""
 
-import contextlib
 import dataclasses
 import gzip
 import io
 import json
 import lzma
-import os
 import unicodedata
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import IO
+from typing import Any
 
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.documents.extraction import Extraction, Problem, detect_encoding
+from sparsemerge.documents.html import extract_html_text
+from sparsemerge.documents.listing import list_files
+from sparsemerge.documents.office import extract_office_text
+from sparsemerge.documents.pdf import extract_pdf_text
 
 # Limits one document file or one JSON line, each of which is held in memory.
 MAXIMUM_CONTRACT_BYTES = 256 << 20
-# Paragraphs and runs in document order. Unlike Document.paragraphs, this includes tables, content controls and tracked
-# insertions. It excludes tracked deletions, and the second copy that Word stores of each text box.
-DOCX_TEXT_XPATH = (
-    "descendant::*[self::w:p or self::w:r]"
-    "[not(ancestor::w:del or ancestor::w:moveFrom or ancestor::*[local-name() = 'Fallback'])]"
-)
-JSON_LINES_OPENERS: dict[str, Callable[..., IO[bytes] | io.BufferedIOBase]] = {
+ENCODING_PREFIX_BYTES = 1 << 20
+JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
     ".jsonl": open,
     ".ndjson": open,
     ".jsonl.gz": gzip.open,
     ".jsonl.xz": lzma.open,
 }
+RECORD_FORMS = 'a JSON object with the string "text", the strings "prompt" and "completion", or the list "messages"'
+
+
+def _decode_text(content: bytes) -> str:
+    return content.decode(detect_encoding(content))
+
+
+EXTRACTORS: dict[str, Callable[[bytes], Extraction]] = {
+    **dict.fromkeys([".txt", ".md"], lambda content: Extraction(_decode_text(content))),
+    **dict.fromkeys([".html", ".htm", ".xhtml"], lambda content: extract_html_text(_decode_text(content))),
+    **dict.fromkeys([".docx", ".docm", ".dotx", ".dotm", ".doc", ".odt", ".ott", ".rtf"], extract_office_text),
+    ".pdf": extract_pdf_text,
+}
 
 
 @dataclasses.dataclass(frozen=True)
 class Contract:
-    """The text of one contract. `identifier`, `type` and `label` come from the JSON fields id, type and label."""
+    """One document or record. `identifier`, `type`, `label` and `group` are the JSON fields id, type, label, contract.
+
+    `objective` is text, completion or chat. For the last two, `text` is the JSON form of `record`.
+    """
 
     text: str
     identifier: str
     type: str
     label: str | None = None
+    objective: str = "text"
+    group: str | None = None
+
+    @property
+    def record(self) -> dict[str, Any]:
+        """The fields that are trained on."""
+        return decode_record(self.objective, self.text)
 
 
-@dataclasses.dataclass(frozen=True)
-class Problem:
-    """Input that is not used. `kind` is empty, scanned, unreadable or unsupported."""
-
-    location: str
-    kind: str
-    detail: str
-
-    def __str__(self) -> str:
-        return f"{self.location!r} is {self.kind}: {self.detail}"
-
-
-def list_files(root: Path) -> Iterator[Path | Problem]:
-    """Yields `root` if it is a file, or else every file below it in sorted order. Each directory is visited once."""
-    if not root.exists():
-        raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
-    if not root.is_dir():
-        yield root
-        return
-    errors: list[OSError] = []
-    visited: set[Path] = set()
-    for directory, directory_names, file_names in os.walk(root, onerror=errors.append, followlinks=True):
-        resolved = Path(directory).resolve()
-        if resolved in visited:
-            directory_names.clear()
-            continue
-        visited.add(resolved)
-        directory_names.sort()
-        yield from (Path(directory, name) for name in sorted(file_names))
-    yield from (Problem(error.filename, "unreadable", str(error.strerror)) for error in errors)
+def decode_record(objective: str, text: str) -> dict[str, Any]:
+    """Returns the record for the `text` of a Contract with that `objective`."""
+    return {"text": text} if objective == "text" else json.loads(text)
 
 
 def is_json_lines(path: Path) -> bool:
@@ -78,24 +71,29 @@ def is_json_lines(path: Path) -> bool:
 
 
 def read_file(path: Path) -> Iterator[Contract | Problem]:
-    """Yields the contracts of one file, and a Problem for each part of it that cannot be used."""
+    """Yields the contracts of one file, and a Problem for each part of it that is not used."""
     try:
         if not path.is_file():
             yield Problem(str(path), "unreadable", "not a regular file, or a broken link")
         elif is_json_lines(path):
             yield from _read_json_lines(path)
-        elif path.suffix.lower() not in DOCUMENT_READERS:
-            yield Problem(str(path), "unsupported", "save it as .txt, .md, .docx, .pdf or .jsonl")
-        elif path.stat().st_size == 0:
+        elif path.suffix.lower() not in EXTRACTORS:
+            yield Problem(str(path), "unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
+        elif (size := path.stat().st_size) == 0:
             yield Problem(str(path), "empty", "it has 0 bytes")
-        elif path.stat().st_size > MAXIMUM_CONTRACT_BYTES:
+        elif size > MAXIMUM_CONTRACT_BYTES:
             yield Problem(str(path), "unreadable", f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; split it")
         else:
-            yield from DOCUMENT_READERS[path.suffix.lower()](path)
+            extraction = EXTRACTORS[path.suffix.lower()](path.read_bytes())
+            yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
+            if extraction.text or not extraction.omissions:
+                yield _check_contract(
+                    str(path), Contract(_normalize_text(extraction.text), str(path), path.parent.name)
+                )
     except UnicodeDecodeError as error:
-        yield Problem(str(path), "unreadable", f"byte {error.start} is not UTF-8; save the file as UTF-8")
+        yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")
     except Exception as error:  # The parsers raise many types, and one damaged file must not end the scan.
-        yield Problem(str(path), "unreadable", f"{type(error).__name__}: {error}")
+        yield Problem(str(path), "unreadable", f"{type(error).__name__}: {' '.join(str(error).split())}")
 
 
 def read_contracts(root: Path) -> Iterator[Contract | Problem]:
@@ -104,70 +102,65 @@ def read_contracts(root: Path) -> Iterator[Contract | Problem]:
         yield from [path] if isinstance(path, Problem) else read_file(path)
 
 
-def _create_contract(location: str, text: str, **fields: str | None) -> Contract | Problem:
-    lines = io.StringIO(text.replace("\N{NO-BREAK SPACE}", " "), newline=None)
-    text = unicodedata.normalize("NFC", "\n".join(line.rstrip() for line in lines)).strip()
-    if not text:
+def _normalize_text(text: str) -> str:
+    lines = io.StringIO(text.replace("\N{NO-BREAK SPACE}", " ").replace("\N{SOFT HYPHEN}", ""), newline=None)
+    return unicodedata.normalize("NFC", "\n".join(line.rstrip() for line in lines)).strip()
+
+
+def _check_contract(location: str, contract: Contract) -> Contract | Problem:
+    if not contract.text:
         return Problem(location, "empty", "it has no text")
-    if "\0" in text:
+    if "\0" in contract.text:
         return Problem(location, "unreadable", "it contains NUL characters; save the file as UTF-8")
-    text.encode()  # Raises on the unpaired surrogates that JSON escapes can produce.
-    return Contract(text, fields.get("id") or location, fields.get("type") or "", fields.get("label"))
-
-
-def _read_text(path: Path) -> Iterator[Contract | Problem]:
-    yield _create_contract(str(path), path.read_text(encoding="utf-8-sig"), type=path.parent.name)
-
-
-def _read_docx(path: Path) -> Iterator[Contract | Problem]:
-    import docx  # The parsers are imported on use, so that other formats do not pay for them.
-
-    body = docx.Document(str(path)).element.body
-    text = "".join("\n" if element.tag.endswith("}p") else element.text for element in body.xpath(DOCX_TEXT_XPATH))
-    if not text.strip() and body.xpath(".//w:drawing | .//w:pict"):
-        yield Problem(str(path), "scanned", "it has images but no text; run OCR on it")
-    else:
-        yield _create_contract(str(path), text, type=path.parent.name)
-
-
-def _read_pdf(path: Path) -> Iterator[Contract | Problem]:
-    import pypdfium2
-
-    page_texts, scanned_page_count = [], 0
-    with contextlib.closing(pypdfium2.PdfDocument(path)) as document:
-        for page in document:
-            # PDFium marks a hyphen at the end of a line with U+0002.
-            page_texts.append(page.get_textpage().get_text_bounded().replace("\x02", ""))
-            if not page_texts[-1].strip() and any(page.get_objects([pypdfium2.raw.FPDF_PAGEOBJ_IMAGE])):
-                scanned_page_count += 1
-    if scanned_page_count:
-        detail = f"{scanned_page_count} of {len(page_texts)} pages have images but no text; run OCR on it"
-        yield Problem(str(path), "scanned", detail)
-    if scanned_page_count < len(page_texts):
-        yield _create_contract(str(path), "\n".join(page_texts), type=path.parent.name)
+    contract.text.encode()  # Raises on the unpaired surrogates that JSON escapes and undecodable bytes produce.
+    return contract
 
 
 def _read_json_lines(path: Path) -> Iterator[Contract | Problem]:
     opener = next(opener for suffix, opener in JSON_LINES_OPENERS.items() if path.name.lower().endswith(suffix))
-    is_empty = True
     with opener(path, "rb") as file:
-        for line_number, line in enumerate(iter(lambda: file.readline(MAXIMUM_CONTRACT_BYTES), b""), start=1):
-            if line.strip():
+        encoding = detect_encoding(file.read(ENCODING_PREFIX_BYTES))
+    is_empty = True
+    with opener(path, "rt", encoding=encoding, errors="surrogateescape") as file:
+        for line_number, line in enumerate(iter(lambda: file.readline(MAXIMUM_CONTRACT_BYTES), ""), start=1):
+            if line := line.lstrip("\N{BYTE ORDER MARK}").strip():
                 is_empty = False
                 yield _parse_record(f"{path}:{line_number}", line)
     if is_empty:
         yield Problem(str(path), "empty", "it has no records")
 
 
-def _parse_record(location: str, line: bytes) -> Contract | Problem:
+def _parse_record(location: str, line: str) -> Contract | Problem:
     try:
-        record = json.loads(line.decode("utf-8-sig"))
-        if not isinstance(record, dict) or not isinstance(record.get("text"), str):
-            return Problem(location, "unreadable", 'expected a JSON object with the string field "text"')
-        fields = {name: str(record[name]) for name in ("id", "type", "label") if record.get(name) is not None}
-        return _create_contract(location, record["text"], **fields)
-    except ValueError as error:
+        record = json.loads(line)
+        objective, text = _encode_record(record)
+        fields = {
+            name: str(record[name]) for name in ("id", "type", "label", "contract") if record.get(name) is not None
+        }
+        identifier, kind = fields.get("id") or location, fields.get("type", "")
+        contract = Contract(text, identifier, kind, fields.get("label"), objective, fields.get("contract"))
+        return _check_contract(location, contract)
+    except (json.JSONDecodeError, UnicodeError, RecursionError) as error:
         return Problem(location, "unreadable", f"expected one JSON object per line, in UTF-8: {error}")
+    except ValueError as error:
+        return Problem(location, "unreadable", str(error))
 
 
-DOCUMENT_READERS = {".txt": _read_text, ".md": _read_text, ".docx": _read_docx, ".pdf": _read_pdf}
+def _encode_record(record: object) -> tuple[str, str]:
+    """Returns the objective and the text of a Contract."""
+    match record:
+        case {"text": str(text)}:
+            return "text", _normalize_text(text)
+        case {"messages": list(messages)}:
+            for index, message in enumerate(messages):
+                if not isinstance(message, dict) or {type(message.get(key)) for key in ("role", "content")} != {str}:
+                    raise ValueError(f'messages[{index}] needs the strings "role" and "content"')
+            if not any(message["role"] == "assistant" and message["content"].strip() for message in messages):
+                raise ValueError('"messages" has no content with the role "assistant"')
+            messages = [{"role": message["role"], "content": message["content"]} for message in messages]
+            return "chat", json.dumps({"messages": messages}, ensure_ascii=False)
+        case {"prompt": str(prompt), "completion": str(completion)}:
+            if not completion.strip():
+                raise ValueError('"completion" is empty')
+            return "completion", json.dumps({"prompt": prompt, "completion": completion}, ensure_ascii=False)
+    raise ValueError(f"expected {RECORD_FORMS}")

@@ -1,0 +1,149 @@
+"""Removes the text that a word processor does not display, which anydoc would return as ordinary text."""
+
+import io
+import re
+import zipfile
+from collections.abc import Iterator
+
+from lxml import etree
+
+MAXIMUM_EXPANDED_BYTES = 512 << 20
+REMOVED_TAG = "removed"
+HIDING_MARKUP = re.compile(rb"vanish|:del |:moveFrom |:display\s*=|:hidden-|:annotation")
+RTF_TOKEN = re.compile(rb"\\(v|deleted|mvf|strike|striked|plain|s|footnote|bin)(?![a-zA-Z])(\d*) ?|\\[\\{}]|[{}]")
+RTF_HIDING_WORD = re.compile(rb"\\(v|deleted|mvf)(?![a-zA-Z])")
+# In the terms of [MS-DOC]: sprmCFVanish, or sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel.
+BINARY_HIDING_PROPERTY = re.compile(rb"\x3c\x08[\x01\x81]|\x00\x08[\x01\x81].{0,250}\x63\x48", re.DOTALL)
+
+# Maps a style's name to its parent's name and to whether it hides text (None: as the parent does).
+Styles = dict[str | None, tuple[str | None, bool | None]]
+
+
+def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
+    """Returns a Word or OpenDocument package without hidden text, and the number of characters removed."""
+    with zipfile.ZipFile(io.BytesIO(content)) as archive:
+        if sum(entry.file_size for entry in archive.infolist()) > MAXIMUM_EXPANDED_BYTES:
+            raise ValueError(f"it expands to more than {MAXIMUM_EXPANDED_BYTES >> 20} MiB")
+        parts = {name: archive.read(name) for name in archive.namelist() if name.lower().endswith(".xml")}
+        if not any(map(HIDING_MARKUP.search, parts.values())):
+            return content, 0
+        parser = etree.XMLParser(resolve_entities=False, recover=True)
+        parsed = {name: etree.fromstring(part, parser) for name, part in parts.items() if part.strip()}
+        roots = {name: root for name, root in parsed.items() if root is not None}
+        find_hidden = _find_hidden_open_document_elements if "content.xml" in roots else _find_hidden_word_elements
+        character_count = 0
+        for element in list(find_hidden(list(roots.values()))):
+            character_count += sum(map(len, element.itertext()))
+            element.clear(keep_tail=True)
+            element.tag = REMOVED_TAG
+        output = io.BytesIO()
+        with zipfile.ZipFile(output, "w") as result:
+            for name in dict.fromkeys(archive.namelist()):
+                if name in roots:
+                    etree.strip_elements(roots[name], REMOVED_TAG, with_tail=False)
+                result.writestr(name, etree.tostring(roots[name]) if name in roots else archive.read(name))
+    return output.getvalue(), character_count
+
+
+def _get_attribute(element: etree._Element | None, name: str, default: str | None = None) -> str | None:
+    """Ignores the namespace, which differs between Strict and Transitional Open XML."""
+    if element is None:
+        return None
+    return next((value for key, value in element.items() if key.rpartition("}")[2] == name), default)
+
+
+def _is_style_hidden(styles: Styles, name: str | None) -> bool:
+    for _ in styles:  # Bounds a cycle of parents.
+        name, is_hidden = styles.get(name, (None, False))
+        if is_hidden is not None:
+            return is_hidden
+    return False
+
+
+def _get_word_flag(element: etree._Element, path: str) -> bool | None:
+    value = _get_attribute(element.find(path), "val", default="1")
+    return None if value is None else value not in ("0", "false", "off")
+
+
+def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
+    styles: Styles = {
+        _get_attribute(style, "styleId"): (
+            _get_attribute(style.find("{*}basedOn"), "val"),
+            _get_word_flag(style, "{*}rPr/{*}vanish"),
+        )
+        for root in roots
+        for style in root.iterfind("{*}style")
+    }
+
+    def has_hidden_style(element: etree._Element, path: str) -> bool:
+        return _is_style_hidden(styles, _get_attribute(element.find(path), "val"))
+
+    def is_hidden(element: etree._Element, is_inherited: bool) -> bool:
+        flag = _get_word_flag(element, "{*}rPr/{*}vanish")
+        return flag if flag is not None else is_inherited or has_hidden_style(element, "{*}rPr/{*}rStyle")
+
+    for paragraph in (paragraph for root in roots for paragraph in root.iter("{*}p")):
+        is_inherited = has_hidden_style(paragraph, "{*}pPr/{*}pStyle") or any(
+            has_hidden_style(table, "{*}tblPr/{*}tblStyle") for table in paragraph.iterancestors("{*}tbl")
+        )
+        has_content = False
+        for run in paragraph.iter("{*}r"):
+            if is_hidden(run, is_inherited):
+                yield run
+            elif next(run.iterancestors("{*}del", "{*}moveFrom"), None) is None:
+                has_content = True
+        # A paragraph that is hidden or deleted together with its mark takes no automatic number.
+        for mark in () if has_content else paragraph.iterfind("{*}pPr"):
+            is_deleted = _get_word_flag(mark, "{*}rPr/{*}del") or _get_word_flag(mark, "{*}rPr/{*}moveFrom")
+            if is_deleted or is_hidden(mark, is_inherited):
+                yield paragraph
+
+
+def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
+    styles: Styles = {}
+    for style in (style for root in roots for style in root.iter("{*}style")):
+        display = _get_attribute(style.find("{*}text-properties"), "display")
+        is_hidden = None if display is None else display != "true"
+        styles[_get_attribute(style, "name")] = (_get_attribute(style, "parent-style-name"), is_hidden)
+    for root in roots:
+        yield from root.iter("{*}annotation", "{*}hidden-text")
+        for field in root.iter("{*}hidden-paragraph"):
+            if _get_attribute(field, "is-hidden") != "false":
+                yield from field.iterancestors("{*}p", "{*}h")
+        for element in root.iter("{*}p", "{*}h", "{*}span", "{*}section"):
+            is_displayed = _get_attribute(element, "display", default="true") == "true"
+            if not is_displayed or _is_style_hidden(styles, _get_attribute(element, "style-name")):
+                yield element
+
+
+def may_have_hidden_binary_text(content: bytes) -> bool:
+    """Reports whether a binary Word file has the bytes of a property that hides text. An image can have them too."""
+    return BINARY_HIDING_PROPERTY.search(content) is not None
+
+
+def strike_hidden_rtf_text(content: bytes) -> bytes:
+    """Returns RTF in which hidden text and tracked deletions are struck through."""
+    if not RTF_HIDING_WORD.search(content):
+        return content
+    output, offset = bytearray(), 0
+    groups: list[set[bytes]] = [set()]  # The control words that hide the text of each open group.
+    while match := RTF_TOKEN.search(content, offset):
+        word, parameter = match.groups()
+        end = match.end() + (int(parameter or 0) if word == b"bin" else 0)
+        output += content[offset:end]
+        offset = end
+        if match[0] == b"{":
+            groups.append(set(groups[-1]))
+        elif match[0] == b"}" and len(groups) > 1:
+            groups.pop()
+        elif word and word != b"bin":
+            active, was_hidden = groups[-1], bool(groups[-1])
+            if word == b"plain":
+                active &= {b"footnote"}
+            elif parameter == b"0":
+                active.discard(word)
+            elif word != b"s" and (word != b"footnote" or was_hidden):
+                active.add(word)
+            if active or was_hidden:
+                output += rb"\strike " if active else rb"\strike0 "
+    return bytes(output) + content[offset:]

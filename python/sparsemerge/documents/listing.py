@@ -1,0 +1,109 @@
+"""Lists the files below a data directory, without deleted files, snapshots and what the member excludes."""
+
+import fnmatch
+import logging
+import os
+import re
+import unicodedata
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+from sparsemerge.documents.extraction import Problem
+from sparsemerge.errors import SparsemergeError
+
+logger = logging.getLogger(__name__)
+
+
+def _compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:
+    return re.compile("|".join(map(fnmatch.translate, patterns)), re.IGNORECASE)
+
+
+# Where operating systems, file servers and synchronization tools keep deleted files and earlier versions.
+RETENTION_DIRECTORY = _compile_patterns(
+    [
+        *("$recycle.bin", "recycler", "recycled", "[#@.]recycle", ".@recycle", "recycle bin", ".recycle_bin"),
+        *(".trash*", "trash", "trashbox", "network trash folder", ".deleted", "lost+found", "dfsrprivate"),
+        *("[.~#]snapshot", "[.@]snapshots", ".snap", ".zfs", ".ckpt*", "@gmt-*", "@recently-snapshot", "@sharesnap"),
+        *("system volume information", "backups.backupdb", ".documentrevisions-v100", ".stversions", ".sync"),
+        *(".dropbox.cache", ".git", ".svn", ".hg"),
+    ]
+)
+# Lock files and metadata, which hold no contract and are not reported.
+METADATA_NAME = _compile_patterns(
+    [
+        *("~$*", ".~lock.*#", "~*.tmp", "*.lock", "*.lck", ".*.sw?", ".#*", "thumbs.db", "ehthumbs.db", "desktop.ini"),
+        *(".ds_store", "._*", "__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"),
+    ]
+)
+
+
+def list_files(
+    root: Path, exclusions: Sequence[str] = (), own_directory: Path | None = None
+) -> Iterator[Path | Problem]:
+    """Yields `root` if it is a file, or else the files below it in sorted order. Each directory is visited once.
+
+    Each of `exclusions` is a shell pattern that matches, in any letter case, the end of a path from a component on.
+    Links are followed, but never into a directory that is skipped. `own_directory` is skipped without a report.
+    """
+    if not root.exists():
+        raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
+    path_filter = _PathFilter(root, exclusions)
+    if not root.is_dir():
+        yield path_filter.check_path(root) or root
+        return
+    visited = {own_directory.resolve()} if own_directory else set()
+    errors: list[OSError] = []
+    for directory, directory_names, file_names in os.walk(root, onerror=errors.append, followlinks=True):
+        subdirectories = sorted(directory_names)
+        directory_names.clear()
+        if (resolved := Path(directory).resolve()) in visited:
+            continue
+        visited.add(resolved)
+        for index, name in enumerate(sorted(file_names) + subdirectories):
+            if METADATA_NAME.match(name):
+                continue
+            path = Path(directory, name)
+            if problem := path_filter.check_path(path):
+                yield problem
+            elif index < len(file_names):
+                yield path
+            else:
+                directory_names.append(name)
+    yield from (Problem(error.filename, "unreadable", str(error.strerror)) for error in errors)
+    for pattern in path_filter.unmatched:
+        logger.warning("--exclude %r matches nothing that would be read below %s", pattern, root)
+
+
+class _PathFilter:
+    def __init__(self, root: Path, exclusions: Sequence[str]) -> None:
+        self._root = root if root.is_dir() else root.parent
+        self._resolved_root = self._root.resolve()
+        self._exclusions = {pattern: self._compile_exclusion(pattern) for pattern in exclusions}
+        self.unmatched = set(exclusions)
+
+    def check_path(self, path: Path) -> Problem | None:
+        """Returns the reason to skip `path`, whose parent directories are not skipped."""
+        candidates = [self._resolved_root / path.relative_to(self._root) if self._exclusions else path]
+        if path.is_symlink():
+            target = Path(os.path.realpath(path))
+            candidates += [item for item in (target, *target.parents) if not self._resolved_root.is_relative_to(item)]
+        for candidate in candidates:
+            text = (
+                unicodedata.normalize("NFC", os.path.relpath(candidate, self._resolved_root))
+                if self._exclusions
+                else ""
+            )
+            if patterns := [pattern for pattern, expression in self._exclusions.items() if expression.match(text)]:
+                self.unmatched.difference_update(patterns)
+                return Problem(str(path), "excluded", f"it matches --exclude {patterns[0]!r}")
+            if RETENTION_DIRECTORY.match(candidate.name):
+                return Problem(str(path), "skipped", f"{candidate.name!r} holds deleted files or earlier versions")
+        return None
+
+    def _compile_exclusion(self, pattern: str) -> re.Pattern[str]:
+        """The pattern may be relative to the root or to the working directory, absolute, or a name with brackets."""
+        normalized = os.path.normpath(unicodedata.normalize("NFC", pattern).replace("\\", "/"))
+        forms = {normalized, normalized.replace("**/", ""), normalized.lstrip("/")}
+        forms.add(os.path.relpath(os.path.realpath(normalized), self._resolved_root))
+        forms |= {form.replace("[", "[[]") for form in forms}
+        return _compile_patterns([*forms, *(f"*/{form}" for form in forms)])

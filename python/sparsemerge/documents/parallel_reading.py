@@ -1,0 +1,106 @@
+"""Reads files on all cores, in order, and reports the progress."""
+
+import collections
+import itertools
+import logging
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future
+from concurrent.futures.process import BrokenProcessPool
+from pathlib import Path
+from typing import TypeVar
+
+from tqdm import tqdm
+
+from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
+from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.listing import list_files
+from sparsemerge.process_pool import create_process_pool
+from sparsemerge.training.hardware import count_cores
+
+logger = logging.getLogger(__name__)
+
+FILES_PER_JOB = 8
+JOBS_PER_PROCESS = 4
+PROGRESS_INTERVAL_SECONDS = 10
+
+Result = TypeVar("Result")
+
+
+def read_files(
+    items: Iterable[Path | Problem], convert: Callable[[Contract], Result]
+) -> Iterator[tuple[Path, Iterable[Result | Problem]]]:
+    """Yields each path with its problems and converted contracts. A file that crashes its parser is a Problem."""
+    process_count, iterator = count_cores(), iter(items)
+    batches: collections.deque[list[Path | Problem]] = collections.deque()
+    while True:
+        futures: collections.deque[Future] = collections.deque()
+        executor = create_process_pool(process_count)
+        try:
+            while True:
+                while len(batches) < JOBS_PER_PROCESS * process_count and (
+                    batch := list(itertools.islice(iterator, FILES_PER_JOB))
+                ):
+                    batches.append(batch)
+                    futures.append(executor.submit(_read_documents, batch, convert))
+                if not batches:
+                    return
+                documents = futures.popleft().result()
+                yield from _complete_batch(batches.popleft(), documents, convert)
+        except BrokenProcessPool:
+            logger.warning("a parser crashed; reading the current files one at a time")
+        finally:
+            executor.shutdown(cancel_futures=True)
+        for item in itertools.chain.from_iterable(batches):
+            yield from _complete_batch([item], _read_in_isolation(item, convert), convert)
+        batches.clear()
+
+
+def list_files_with_progress(root: Path, exclusions: Sequence[str], own_directory: Path) -> Iterator[Path | Problem]:
+    """Yields the items of list_files, with a progress bar on a terminal and periodic log lines elsewhere."""
+    items = list_files(root, exclusions, own_directory)
+    with tqdm(items, "reading contracts", unit=" files", disable=None, leave=False) as bar:
+        if not bar.disable:
+            bar.reset(sum(1 for _ in list_files(root, exclusions, own_directory)))
+        log_time = time.monotonic()
+        for count, item in enumerate(bar):
+            if bar.disable and time.monotonic() - log_time > PROGRESS_INTERVAL_SECONDS:
+                log_time = time.monotonic()
+                logger.info("reading contracts: %d files so far", count)
+            yield item
+
+
+def _convert_file(path: Path, convert: Callable[[Contract], Result]) -> Iterator[Result | Problem]:
+    return (item if isinstance(item, Problem) else convert(item) for item in read_file(path))
+
+
+def _read_documents(
+    batch: list[Path | Problem], convert: Callable[[Contract], Result]
+) -> dict[Path | Problem, list[Result | Problem]]:
+    return {
+        item: list(_convert_file(item, convert)) for item in batch if isinstance(item, Path) and not is_json_lines(item)
+    }
+
+
+def _read_in_isolation(
+    item: Path | Problem, convert: Callable[[Contract], Result]
+) -> dict[Path | Problem, list[Result | Problem]]:
+    try:
+        with create_process_pool(1) as executor:
+            return executor.submit(_read_documents, [item], convert).result()
+    except BrokenProcessPool:
+        return {item: [Problem(str(item), "unreadable", "its parser crashed or ran out of memory")]}
+
+
+def _complete_batch(
+    batch: list[Path | Problem],
+    documents: dict[Path | Problem, list[Result | Problem]],
+    convert: Callable[[Contract], Result],
+) -> Iterator[tuple[Path, Iterable[Result | Problem]]]:
+    for item in batch:
+        if isinstance(item, Problem):
+            yield Path(item.location), [item]
+        elif item in documents:
+            yield item, documents[item]
+        else:  # A JSON Lines file may exceed the memory, so this process streams it.
+            yield item, tqdm(_convert_file(item, convert), unit=" records", disable=None, leave=False, delay=1)
