@@ -51,9 +51,12 @@ type RoundInput struct {
 type Plan struct {
 	// Step is the grid step: a member of weight w sends level = round(w * entry / Step).
 	Step float64 `json:"step"`
-	// NormBound and EntryBound limit the unweighted entries before rounding.
+	// NormBound limits the L2 norm of a saved update; see GetNormBound. EntryBound, rounded up to a whole level,
+	// limits each entry.
 	NormBound  float64 `json:"norm_bound"`
 	EntryBound float64 `json:"entry_bound"`
+	// ReferenceWeight is the weight at which the median entry is half a step. It is 0 in a run created by 0.1.0.
+	ReferenceWeight float64 `json:"reference_weight,omitzero"`
 	// DeltaBound limits the L2 norm of the published delta through the round's scale. 0 means no limit.
 	DeltaBound float64 `json:"delta_bound"`
 
@@ -106,6 +109,9 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	magnitude = clamp(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
 	norm = clamp(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
 	plan.Step = settings.StepRatio * magnitude * max(1, computeMedian(weights))
+	if state.Revision >= revisionExactBounds {
+		plan.ReferenceWeight = plan.Step / (2 * magnitude)
+	}
 	plan.NormBound = settings.NormBoundRatio * norm
 	plan.EntryBound = settings.EntryBoundRatio * magnitude
 	return plan
@@ -129,19 +135,6 @@ func computeLearningRate(state State) float64 {
 		learningRate *= fullModuleRateFactor
 	}
 	return learningRate
-}
-
-// GetLevelLimits returns the bounds of the plan in level space for a member of the given weight.
-//
-// Stochastic rounding turns an entry x below half a step into a level whose expected square is |x| and not x*x, so the
-// squared norm has an allowance of the largest possible sum of |x|, up to one half per entry.
-func (p Plan) GetLevelLimits(weight uint32) (maximumLevel int32, maximumSquaredNorm uint64) {
-	levelsPerUnit := float64(weight) / p.Step
-	level := clamp(math.Ceil(p.EntryBound*levelsPerUnit), 1, levelLimit)
-	norm, entryCount := p.NormBound*levelsPerUnit, float64(p.EntryLimit)
-	// The conversion prevents a fused multiply-add: agents and coordinators must compute the same limit.
-	squaredNorm := float64(norm*norm) + min(norm*math.Sqrt(entryCount), entryCount/2)
-	return int32(level), uint64(math.Ceil(clamp(squaredNorm, 1, level*level*entryCount)))
 }
 
 // computeMedian sorts values and returns the lower median, or 0 if there are none.

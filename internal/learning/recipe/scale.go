@@ -6,8 +6,13 @@ import (
 	"strings"
 )
 
+// revisionExactBounds is the first State.Revision whose plans have a ReferenceWeight.
+const revisionExactBounds = 1
+
 // State is what the recipe knows about a run besides its settings.
 type State struct {
+	// Revision is 0 in a run created by 0.1.0, which keeps the rules that its members know.
+	Revision int `json:"revision,omitzero"`
 	// InitialRMS is the root mean square of version 0. It is the unit of the learning rate and of the delta limit,
 	// which makes both independent of the base model's width. 0 disables the delta limit.
 	InitialRMS float64 `json:"initial_rms"`
@@ -22,6 +27,7 @@ func NewState(initialValues []float32, tensorNames []string) State {
 		squaredNorm += float64(value) * float64(value)
 	}
 	return State{
+		Revision:       revisionExactBounds,
 		InitialRMS:     math.Sqrt(squaredNorm / float64(max(1, len(initialValues)))),
 		HasFullModules: slices.ContainsFunc(tensorNames, func(name string) bool { return !strings.Contains(name, "lora_") }),
 	}

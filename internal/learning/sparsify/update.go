@@ -26,6 +26,14 @@ type Update struct {
 // It does not modify residual, whose values must be finite.
 func BuildUpdate(partitioning *codec.Partitioning, residual []float32, plan recipe.Plan, weight uint32, random *rand.Rand) (Update, error) {
 	selected := selectLargest(residual, plan.EntryLimit)
+	return BuildUpdateFromSelection(partitioning, selected.indices, selected.values, plan, weight, random)
+}
+
+// BuildUpdateFromSelection is BuildUpdate for at most EntryLimit entries that are already selected, by ascending index.
+func BuildUpdateFromSelection(
+	partitioning *codec.Partitioning, indices []uint32, values []float32, plan recipe.Plan, weight uint32, random *rand.Rand,
+) (Update, error) {
+	selected := selection{indices: indices, values: values}
 	medianKey, _ := findThreshold(selected.values, (len(selected.values)+1)/2)
 	update := Update{Norm: float32(min(computeNorm(selected.values, math.Inf(1)), math.MaxFloat32))}
 	if len(selected.values) > 0 {

@@ -1,0 +1,64 @@
+package sparsify
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+const medianWeight = 100_000
+
+// planGaussianRound returns a standard normal residual, and the default plan of a roster whose members all have it.
+func planGaussianRound(t *testing.T) ([]float32, recipe.Plan) {
+	random := rand.New(rand.NewPCG(4, 4))
+	residual := generateValues(1_000_000, func(int) float64 { return random.NormFloat64() })
+	input := recipe.RoundInput{ParameterCount: len(residual), Members: slices.Repeat([]recipe.Statistics{{Weight: medianWeight}}, 20)}
+	state := recipe.NewState(residual, nil)
+	update, err := BuildUpdate(newPartitioning(t, len(residual)), residual, recipe.PlanRound(recipe.GetDefaultSettings(), state, input), medianWeight, random)
+	require.NoError(t, err)
+	input.Members = slices.Repeat([]recipe.Statistics{
+		{Weight: medianWeight, Reported: true, Magnitude: float64(update.Magnitude), Norm: float64(update.Norm)},
+	}, 20)
+	return residual, recipe.PlanRound(recipe.GetDefaultSettings(), state, input)
+}
+
+// Promise 4: the published bound is the enforced one.
+func TestAdmissionEnforcesThePublishedNormBound(t *testing.T) {
+	residual, plan := planGaussianRound(t)
+	partitioning := newPartitioning(t, len(residual))
+	require.InEpsilon(t, plan.NormBound, plan.GetNormBound(medianWeight), 1e-12)
+	plan.EntryLimit, plan.ByteLimit = len(residual), math.MaxInt32
+	for _, weight := range []uint32{1, medianWeight / 100, medianWeight, 2 * medianWeight} {
+		largestCount := int(math.Pow(plan.GetNormBound(weight)/GetLevelValue(plan, weight), 2))
+		for count, isAdmitted := range map[int]bool{largestCount: true, largestCount + 1: false} {
+			entries := codec.Entries{Indices: findLargest(residual, count), Levels: slices.Repeat([]int32{1}, count)}
+			payload, err := codec.EncodeUpdate(partitioning, entries)
+			require.NoError(t, err)
+			_, err = protocol.CheckBounds(partitioning, plan, weight, payload)
+			require.Equal(t, isAdmitted, err == nil, "weight %d, %d entries: %v", weight, count, err)
+		}
+	}
+}
+
+func TestLightMembersCountInProportionToTheirWeight(t *testing.T) {
+	residual, plan := planGaussianRound(t)
+	computeProjection := func(weight uint32) (projection float64) {
+		update, err := BuildUpdate(newPartitioning(t, len(residual)), residual, plan, weight, rand.New(rand.NewPCG(5, 5)))
+		require.NoError(t, err)
+		for position, index := range update.Entries.Indices {
+			projection += float64(update.Entries.Levels[position]) * GetLevelValue(plan, weight) * float64(residual[index])
+		}
+		return projection
+	}
+	expected := math.Pow(computeNorm(selectLargest(residual, plan.EntryLimit).values, math.Inf(1)), 2)
+	for _, weight := range []uint32{medianWeight / 100, medianWeight / 6} {
+		require.InEpsilon(t, expected, computeProjection(weight), 0.2, "weight %d", weight)
+	}
+}
