@@ -14,7 +14,7 @@ import (
 	"sparsemerge/internal/replica"
 )
 
-// publisher is the leader's task that opens rounds, and merges and publishes closed ones. The result depends only on
+// publisher is the leader's task that merges and publishes closed rounds. The result depends only on
 // the committed round, so a new leader that repeats the work produces the same manifest.
 type publisher struct {
 	*coordinator
@@ -70,35 +70,15 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	return current
 }
 
-// planNextRound returns nil if no round may open.
-func planNextRound(state *round.State, run *round.Run, recipeState recipe.State) *recipe.Plan {
-	input, mayOpen := state.GetNextRoundInput(run)
-	if !mayOpen {
-		return nil
-	}
-	plan := recipe.PlanRound(run.Settings.Learning, recipeState, input)
-	return &plan
-}
-
 func (p *publisher) advanceRound(ctx context.Context) (err error) {
-	var opening *round.OpenRound
 	var current *unpublishedRound
 	p.machine.read(func(state *round.State) {
-		switch run := state.GetLastRun(); {
-		case run == nil:
-		case run.Round == nil:
-			if plan := planNextRound(state, run, run.Recipe); plan != nil {
-				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Plan: *plan}
-			}
-		default:
+		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
 		}
 	})
-	if opening != nil {
-		_, err = p.execute(ctx, &round.Command{OpenRound: opening})
-	}
 	if current == nil {
-		return err
+		return nil
 	}
 	if current.job.TensorShapes, err = p.getShapes(ctx, current.manifest.Specification); err != nil {
 		return err
@@ -134,9 +114,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 		}
 	}
 	command := p.prepared.command
-	p.machine.readWithClock(func(state *round.State, sinceClose time.Duration) {
-		command.NextPlan, command.SinceClose = planNextRound(state, state.GetLastRun(), command.Recipe), sinceClose
-	})
+	p.addNextRound(&command)
 	start := time.Now()
 	if _, err := p.execute(ctx, &round.Command{Publish: &command}, p.prepared.blobs...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
@@ -151,14 +129,14 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 // prepareVersion merges the round and signs its manifest.
 func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRound) (_ *publication, err error) {
 	manifest, start := current.manifest, time.Now()
-	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version, Recipe: current.recipe}}
+	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version}}
 	var merged aggregator.Result
 	if len(manifest.Updates) > 0 {
 		if merged, err = p.pool.Merge(ctx, current.job); err != nil {
 			return nil, err
 		}
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
-		manifest.Scale, prepared.command.Recipe = recipe.ComputeScale(current.settings, current.recipe, current.outcome)
+		manifest.Scale, _ = recipe.ComputeScale(current.settings, current.recipe, current.outcome)
 		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
 		// The delta travels to the other replicas' disks while this one applies it.
 		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
