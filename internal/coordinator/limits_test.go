@@ -75,3 +75,23 @@ func TestAMemberHasAtMost32RequestsAndARevocationEndsThem(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, <-statuses)
 	}
 }
+
+func TestStalledUploadsDelayNoOtherUpload(t *testing.T) {
+	const stalledCount, honestCount = 520, 10
+	f := startRun(t, stalledCount+honestCount, func(*protocol.RunSettings) {})
+	requestLine := "POST " + protocol.RouteSubmitUpdate.FormatPath(f.run)
+	var updates [][]byte
+	for _, member := range f.members {
+		updates = append(updates, f.signUpdate(member.key, f.createHeader(member, 1), 10, 1))
+	}
+	stalledStatuses, honestStatuses := make(chan int, stalledCount), make(chan int, honestCount)
+	for index, update := range updates {
+		if index < stalledCount {
+			f.startRequest(f.members[index], requestLine, len(update), update[:len(update)-1], stalledStatuses)
+		} else {
+			f.startRequest(f.members[index], requestLine, len(update), update, honestStatuses)
+			require.Equal(t, http.StatusOK, <-honestStatuses)
+		}
+	}
+	require.Empty(t, stalledStatuses, "the honest uploads waited for the timeout of stalled ones")
+}

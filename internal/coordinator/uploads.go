@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -147,11 +146,3 @@ func (s *uploadSlot) releaseSlot() {
 	delete(s.slots.byMember, s.member)
 	close(s.released)
 }
-
-func (u *uploadSlots) acquire(ctx context.Context, member uint32, reading *response) (*uploadSlot, error) {
-	return u.acquireSlot(ctx, member, func() { reading.setReadDeadline(time.Now()) })
-}
-
-func (s *uploadSlot) finishReading() { _ = s.markComplete(context.Background()) }
-
-func (s *uploadSlot) release() { s.releaseSlot() }

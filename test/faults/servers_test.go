@@ -205,3 +205,55 @@ func TestUploadsLeaveCutOffReplica(t *testing.T) {
 	}
 	f.requireNoViolation()
 }
+
+func TestFiveReplicasWithOneDownSurviveRebootsAndPowerLoss(t *testing.T) {
+	options := getOptions(100)
+	options.CoordinatorCount = 5
+	f := startFixture(t, options)
+	down := f.findLeader()
+	survivors := slices.DeleteFunc(slices.Clone(f.Testbed.Coordinators), func(target *faults.Target) bool { return target == down })
+	runRoundWithFault := func(injectFault func(...*faults.Target) (func() error, error), targets ...*faults.Target) {
+		round := f.startGatedRound()
+		round.saveUpdates(40)
+		faults.Kill(down)
+		round.releaseAll()
+		restart, err := injectFault(targets...)
+		require.NoError(t, errors.Join(err, restart()))
+		require.Len(t, round.finish().Updates, 60)
+		t.Logf("%d replicas restarted: pause of %s", len(targets), f.Workload.TakeLongestPause())
+	}
+	runRoundWithFault(faults.Reboot, survivors[0])
+	runRoundWithFault(faults.Reboot, survivors[1])
+	runRoundWithFault(faults.Reboot, survivors[2:]...)
+	if f.Testbed.DiskError == nil {
+		runRoundWithFault(f.Testbed.CutPower, survivors...)
+	} else {
+		runRoundWithFault(faults.Reboot, survivors...)
+	}
+	require.NoError(t, down.Start())
+	f.requireNoViolation()
+}
+
+// Updates are acknowledged by three of five replicas. One of them is then down, and two have empty disks.
+func TestEmptyDisksDoNotCountTowardsRecovery(t *testing.T) {
+	const observationTime = 10 * time.Second // twice the time after which a recovery treats a replica as down
+	options := getOptions(20)
+	options.CoordinatorCount = 5
+	f := startFixture(t, options)
+	restartLagging := faults.Kill(f.Testbed.Coordinators[3:]...)
+	round := f.startGatedRound()
+	round.saveUpdates(8)
+	restartIntact := faults.Kill(f.Testbed.Coordinators[0])
+	for _, target := range f.Testbed.Coordinators[1:3] {
+		restart, err := faults.EraseDisk(target)
+		require.NoError(t, errors.Join(err, restart()))
+	}
+	require.NoError(t, restartLagging())
+	round.releaseAll()
+	time.Sleep(observationTime)
+	require.Equal(t, 8, round.countReplies(), "replicas without the acknowledged updates answered")
+
+	require.NoError(t, restartIntact())
+	require.Len(t, round.finish().Updates, 12)
+	f.requireNoViolation()
+}

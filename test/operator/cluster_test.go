@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -59,6 +60,35 @@ func TestClusterUpLeavesNoProcessBehind(t *testing.T) {
 		}
 	}
 	s.expectError(3, "sparsemerge status", "member", "list", "--timeout", "200ms")
+}
+
+// With a second coordinator down, a restart that lost the runtime marker would wait for it.
+func TestRestartCommandOfClusterUpNeedsNoRecovery(t *testing.T) {
+	t.Parallel()
+	const directory = "the firm's cluster"
+	s := shell{t: t, directory: t.TempDir()}
+	supervisor := s.startProcess("up", "cluster", "up", "--cluster", s.getPath(directory), "--aggregators=0", "--json", "--log-format=json")
+	type logRecord struct {
+		Nodes          []struct{ PID int }
+		RestartCommand string `json:"restart_command"`
+	}
+	waitForRecord := func(isMatch func(logRecord) bool) (record logRecord) {
+		s.waitUntil(func(t *assert.CollectT) {
+			require.True(t, slices.ContainsFunc(strings.Split(supervisor.ReadLogTail(), "\n"), func(line string) bool {
+				return json.Unmarshal([]byte(line), &record) == nil && isMatch(record)
+			}))
+		})
+		return record
+	}
+	for _, node := range waitForRecord(func(record logRecord) bool { return record.Nodes != nil }).Nodes[:2] {
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	}
+	command := waitForRecord(func(record logRecord) bool { return record.RestartCommand != "" }).RestartCommand
+	restarted := exec.CommandContext(t.Context(), "sh", "-c", "exec "+command)
+	restarted.Stderr = t.Output()
+	require.NoError(t, restarted.Start())
+	t.Cleanup(func() { _ = restarted.Wait() }) // The end of the test's context has killed it.
+	s.runCommand("member", "list", "--cluster", directory)
 }
 
 // Each node runs from its own copy of its directory, as on a separate machine, and the clocks differ by hours.

@@ -34,15 +34,6 @@ func ServeNode(ctx context.Context, address string, credentials *identity.Creden
 			credentials.TrackConnection(connection.(*tls.Conn)) // The handler refuses a client that is revoked already.
 		}
 	}
-	return runServer(ctx, address, server)
-}
-
-// Serve is ServeNode without revocation.
-func Serve(ctx context.Context, address string, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
-	return runServer(ctx, address, newServer(ctx, tlsConfig, handler, logger))
-}
-
-func runServer(ctx context.Context, address string, server *http.Server) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)

@@ -38,6 +38,15 @@ func Kill(targets ...*Target) (restart func() error) {
 	}
 }
 
+// Reboot is Kill that also deletes the runtime directories. Unlike CutPower, it keeps unsynced writes.
+func Reboot(targets ...*Target) (restart func() error, err error) {
+	restart = killWithTrainers(targets...)
+	for _, target := range targets {
+		err = errors.Join(err, os.RemoveAll(target.RuntimeDirectory))
+	}
+	return restart, err
+}
+
 // killWithTrainers is Kill for a fault of the whole machine, on which an agent's trainer runs too.
 func killWithTrainers(targets ...*Target) (restart func() error) {
 	restartProcesses := Kill(targets...)
