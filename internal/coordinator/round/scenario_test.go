@@ -24,7 +24,7 @@ import (
 // TestScenarios runs each file in testdata. After every command the state is replaced by its own snapshot, and the
 // command's preview must equal its result. Regenerate the expected output with -rewrite, and review it.
 func TestScenarios(t *testing.T) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		runner := &scenario{state: round.NewState(), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 		if !strings.Contains(path, "base_format") {
 			runner.state.Apply(&round.Command{Upgrade: &round.Upgrade{}})

@@ -1,0 +1,38 @@
+package round_test
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+)
+
+// The file holds random commands, each with the result and the snapshot digest that release 0.1.0 produced for it.
+// A failure means that replicas would diverge during a rolling upgrade: guard the change with State.IsUpgraded, and
+// tag new fields omitzero.
+func TestALogOfTheBaseFormatReplaysToIdenticalSnapshots(t *testing.T) {
+	file, err := os.Open("testdata/logs/0.1.0.jsonl.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	state := round.NewState()
+	for decoder, index := json.NewDecoder(content), 0; decoder.More(); index++ {
+		var entry struct {
+			Command  round.Command `json:"command"`
+			Result   round.Result  `json:"result"`
+			Snapshot digest.Digest `json:"snapshot"`
+		}
+		require.NoError(t, decoder.Decode(&entry))
+		require.Equal(t, entry.Result, state.Apply(&entry.Command), "entry %d", index)
+		snapshot, err := state.Encode()
+		require.NoError(t, err)
+		require.Equal(t, entry.Snapshot.String(), digest.Compute(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
+	}
+	require.Greater(t, len(state.Runs), 1)
+}
