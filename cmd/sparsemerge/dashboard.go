@@ -11,8 +11,8 @@ func newDashboardCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Print a private URL of the status page, and serve it until Ctrl-C",
-		Long: "The coordinators serve the status page only to the operator's certificate. This command holds that certificate\n" +
-			"for a browser: it listens on 127.0.0.1 and prints a URL with a random token. The URL gives read-only access.",
+		Long: "Serve the status page on 127.0.0.1, with the status that the operator's certificate reads from the coordinators.\n" +
+			"The URL has a random token and gives read-only access.",
 		Args: cobra.NoArgs,
 	}
 	directory := addClusterFlag(command)
@@ -22,14 +22,14 @@ func newDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		proxy, err := dashboard.ListenProxy(*port, cluster.CoordinatorHTTP, cluster.Cluster.ListCoordinators())
+		server, err := dashboard.NewServer(*port, cluster.NewReporter().GetReport)
 		if err != nil {
 			return err
 		}
-		if err := printMessage(command, map[string]string{"url": proxy.URL}, "%s", proxy.URL); err != nil {
+		if err := printMessage(command, map[string]string{"url": server.URL}, "%s", server.URL); err != nil {
 			return err
 		}
-		return proxy.Serve(command.Context())
+		return server.ServeRequests(command.Context())
 	}
 	return command
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -49,7 +50,31 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(command, export, "Exported version %d of run %q to %s.", export.Version, run.Name, export.Directory)
+		result := exportResult{Export: export, BestVersion: run.BestVersion}
+		return printMessage(command, result, "Exported version %d of run %q to %s.%s", export.Version, run.Name, export.Directory, describeBestVersion(run, export.Version))
 	})
 	return command
+}
+
+type exportResult struct {
+	operator.Export
+	BestVersion *uint32 `json:"best_version,omitempty"`
+}
+
+// describeBestVersion returns a further line of output if the best version of run is not the exported one.
+func describeBestVersion(run protocol.RunStatus, exported uint32) string {
+	if run.BestVersion == nil || *run.BestVersion == exported {
+		return ""
+	}
+	changes := map[uint32]float64{}
+	for _, point := range run.Losses {
+		if point.Representative {
+			changes[point.Version] = point.Change
+		}
+	}
+	comparison := fmt.Sprintf("fewer than half of the members have evaluated version %d", exported)
+	if change, isEvaluated := changes[exported]; isEvaluated {
+		comparison = fmt.Sprintf("its held-out loss is lower by %.3g", change-changes[*run.BestVersion])
+	}
+	return fmt.Sprintf("\nThe best is version %d (%s); --best exports it.", *run.BestVersion, comparison)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/spreadsheet"
@@ -79,18 +80,16 @@ func newMemberListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, append([]protocol.MemberStatus{}, status.Members...), func(output io.Writer) {
-			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tROUNDS SAVED\tLAST CONTACT\tNOTE")
-			for _, member := range status.Members {
-				lastContact, note := "-", member.StateReason
+		members := health.AnnotateMembers(status.Members, time.Now())
+		return printResult(command, members, func(output io.Writer) {
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tROUNDS SAVED\tREFUSED\tLAST CONTACT\tNOTE")
+			for _, member := range members {
+				lastContact := "-"
 				if member.LastContactSeconds != nil {
 					lastContact = formatSeconds(*member.LastContactSeconds) + " ago"
 				}
-				if member.State == protocol.MemberInvited {
-					note = "invitation valid until " + member.InvitationExpiry.Format(time.RFC3339)
-				}
-				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%s\t%s\n", member.ID, member.Name, member.State,
-					formatCount(member.ContractCount), member.SavedCount, member.EligibleCount, lastContact, escapeText(note))
+				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, member.State,
+					formatCount(member.ContractCount), member.SavedCount, member.EligibleCount, member.CountRefusals(), lastContact, escapeText(member.Note))
 			}
 		})
 	})
@@ -100,7 +99,7 @@ func newMemberListCommand() *cobra.Command {
 func newMemberChangeCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newMemberChangeCommand("revoke NAME", "End a member's access at once (operator)", protocol.ActionRevoke),
-		newMemberChangeCommand("suspend NAME", "Leave a member out from the next round; it can still download (operator)", protocol.ActionSuspend),
+		newMemberChangeCommand("suspend NAME", "Leave a member out from the next round until it is reinstated; it can still download (operator)", protocol.ActionSuspend),
 		newMemberChangeCommand("reinstate NAME", "Include a suspended member again from the next round (operator)", protocol.ActionReinstate),
 		newMemberChangeCommand("set-weight NAME CONTRACTS", "Set a member's contract count from the next round (operator)", protocol.ActionSetWeight),
 	}

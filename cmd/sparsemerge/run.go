@@ -9,6 +9,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
+	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
@@ -17,7 +18,7 @@ import (
 func newRunCommand() *cobra.Command {
 	command := newGroupCommand("run", "Create and control training runs")
 	command.AddCommand(
-		newRunCreateCommand(), newRunListCommand(), newRunDefaultsCommand(),
+		newRunCreateCommand(), newRunUpdateCommand(), newRunListCommand(), newRunDefaultsCommand(),
 		newRunControlCommand(protocol.ActionPause, "Let the open round finish, and open no further round"),
 		newRunControlCommand(protocol.ActionResume, "Continue a paused run"),
 		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run for good"),
@@ -25,26 +26,34 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
+// addSettingsFlags adds --rounds, --settings and --set, and returns the function that applies them.
+func addSettingsFlags(command *cobra.Command, defaultRounds int) func(protocol.RunSettings) (protocol.RunSettings, error) {
+	rounds := command.Flags().Int("rounds", defaultRounds, "total number of rounds after which the run finishes")
+	path := command.Flags().String("settings", "", "TOML `file` with run settings; see \"sparsemerge run defaults\"")
+	assignments := command.Flags().StringArray("set", nil, "one setting as `KEY=VALUE`; may be repeated")
+	return func(settings protocol.RunSettings) (protocol.RunSettings, error) {
+		if command.Flags().Changed("rounds") {
+			*assignments = append(*assignments, fmt.Sprintf("rounds=%d", *rounds))
+		}
+		return operator.OverrideRunSettings(settings, *path, *assignments)
+	}
+}
+
 func newRunCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create --adapter DIRECTORY",
 		Short: "Start a run from a PEFT adapter directory",
-		Long: "Start a run with every active member. Only one run is active at a time, and its settings are fixed.\n" +
+		Long: "Start a run with every active member. Only one run is active at a time.\n" +
 			"Settings come from the defaults, then --settings, then --set and --rounds.",
 		Example: "  sparsemerge run create --adapter initial-adapter --rounds 100 --set minimum_members=20",
 		Args:    cobra.NoArgs,
 	}
 	directory := command.Flags().String("adapter", "", "`directory` with adapter_config.json and adapter_model.safetensors")
 	name := command.Flags().String("name", "", "name of the run (default: the adapter directory's name)")
-	rounds := command.Flags().Int("rounds", protocol.GetDefaultRunSettings().Rounds, "rounds after which the run finishes")
-	settingsPath := command.Flags().String("settings", "", "TOML `file` with run settings; see \"sparsemerge run defaults\"")
-	assignments := command.Flags().StringArray("set", nil, "one setting as `KEY=VALUE`; may be repeated")
+	overrideSettings := addSettingsFlags(command, protocol.GetDefaultRunSettings().Rounds)
 	requireFlag(command, "adapter")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		if command.Flags().Changed("rounds") {
-			*assignments = append(*assignments, fmt.Sprintf("rounds=%d", *rounds))
-		}
-		settings, err := operator.LoadRunSettings(*settingsPath, *assignments)
+		settings, err := overrideSettings(protocol.GetDefaultRunSettings())
 		if err != nil {
 			return err
 		}
@@ -69,7 +78,48 @@ func newRunCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(command, run, "Created run %q (%s) with %s parameters; it is %s.", run.Name, run.ID, formatCount(run.ParameterCount), run.State)
+		status, err := cluster.Client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return printResult(command, run, func(output io.Writer) {
+			fmt.Fprintf(output, "Created run %q (%s) with %s parameters; it is %s.\n", run.Name, run.ID, formatCount(run.ParameterCount), run.State)
+			fmt.Fprintf(output, "The run is %s.\n", describePrivacy(run.Settings))
+			if message := health.DescribeMissingMembers(status); message != "" {
+				fmt.Fprintf(output, "Note: %s.\n", message)
+			}
+		})
+	})
+	return command
+}
+
+func newRunUpdateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "update",
+		Short: "Change the settings of the newest run, or extend it",
+		Long: "Change settings from the next round on; the audit log records the change, and members need no restart.\n" +
+			"A higher --rounds also continues a run that has reached its round count. Privacy cannot be changed.",
+		Example: "  sparsemerge run update --rounds 120 --set training_seconds=90",
+		Args:    cobra.NoArgs,
+	}
+	overrideSettings := addSettingsFlags(command, 0)
+	command.MarkFlagsOneRequired("rounds", "settings", "set")
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		run, err := cluster.FindRun(ctx, "")
+		if err != nil {
+			return err
+		}
+		current := run.Settings
+		current.MinimumUpdates = max(1, current.MinimumUpdates) // It is 0 during a rolling upgrade, which the cluster's refusal explains.
+		settings, err := overrideSettings(current)
+		if err != nil {
+			return err
+		}
+		if run, err = cluster.UpdateRun(ctx, run, settings); err != nil {
+			return err
+		}
+		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %d of %d rounds trained.\nThe run is %s.",
+			run.Name, run.State, run.TrainedRoundCount, run.Settings.Rounds, describePrivacy(run.Settings))
 	})
 	return command
 }

@@ -27,7 +27,10 @@ func newStatusCommand() *cobra.Command {
 	}
 	strict := command.Flags().Bool("strict", false, "exit with code 5 if there is a warning")
 	setOperatorAction(command, 10*time.Second, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		report, err := cluster.GetReport(ctx)
+		report, err := cluster.NewReporter().GetReport(ctx)
+		if report == nil {
+			return err
+		}
 		if err == nil && *strict && len(report.Warnings) > 0 {
 			err = withExitCode(exitCheckFailed, fmt.Errorf("the cluster has warnings (%d)", len(report.Warnings)))
 		}
@@ -36,7 +39,7 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printReport(output io.Writer, report health.Report) {
+func printReport(output io.Writer, report *health.Report) {
 	if report.HasQuorum {
 		if len(report.Runs) == 0 {
 			fmt.Fprintln(output, "Run\tnone; start one with `sparsemerge run create`")
@@ -48,7 +51,7 @@ func printReport(output io.Writer, report health.Report) {
 			stateCounts[member.State]++
 		}
 		fmt.Fprintf(output, "Members\t%s\n", formatCounts(stateCounts))
-		fmt.Fprintf(output, "Refusals\t%s\nStale updates\t%d\n\n", formatCounts(report.Refusals), report.StaleCount)
+		fmt.Fprintf(output, "Refusals\t%s\nStale updates\t%d\n\n", formatCounts(report.RunRefusals.Refusals), report.RunRefusals.StaleCount)
 	}
 	fmt.Fprintln(output, "NODE\tADDRESS\tSTATE")
 	for _, replica := range report.Replicas {
@@ -74,27 +77,43 @@ func printReport(output io.Writer, report health.Report) {
 
 func printRun(output io.Writer, run protocol.RunStatus) {
 	fmt.Fprintf(output, "Run\t%s (%s), %s\n", run.Name, run.ID, run.State)
+	fmt.Fprintf(output, "Privacy\t%s\n", describePrivacy(run.Settings))
 	fmt.Fprintf(output, "Version\t%d; %d of %d rounds trained\n", run.Version, run.TrainedRoundCount, run.Settings.Rounds)
 	if round := run.Round; round != nil {
 		progress := "closed, merging"
 		if round.Open {
 			progress = formatSeconds(max(0, round.Descriptor.DeadlineSeconds-round.ElapsedSeconds)) + " to the deadline"
 		}
+		if round.Open && round.PendingCount > 0 {
+			progress += fmt.Sprintf("; %d pending until minimum_updates (%d) are in", round.PendingCount, run.Settings.MinimumUpdates)
+		}
 		fmt.Fprintf(output, "Round\t%d: %d saved, quorum %d of %d, %s\n",
 			round.Descriptor.Round, round.SavedCount, round.Descriptor.QuorumCount, round.Descriptor.RosterCount, progress)
 	}
-	if len(run.Losses) > 0 {
-		first, last := run.Losses[0], run.Losses[len(run.Losses)-1]
+	if last := run.CurrentLoss; last != nil {
+		first := run.Losses[0]
 		fmt.Fprintf(output, "Held-out loss\t%.4f at version %d, from %.4f at version %d", last.Loss, last.Version, first.Loss, first.Version)
 		if run.BestVersion != nil {
 			fmt.Fprintf(output, "; best version %d", *run.BestVersion)
 		}
 		fmt.Fprintln(output)
 	}
-	if merge := run.LastPublication; merge != nil && merge.SavedCount > 0 {
+	if merge := run.LastMerge; merge != nil {
 		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",
 			merge.SavedCount, formatBytes(int64(merge.UploadBytes)), formatBytes(merge.DeltaBytes), merge.Scale, merge.MergeSeconds)
 	}
+}
+
+// describePrivacy completes the sentence "the run is".
+func describePrivacy(settings protocol.RunSettings) string {
+	description := "not private: it does not require differential privacy (privacy.epsilon)"
+	if privacy := settings.Privacy; privacy.IsRequired() {
+		description = fmt.Sprintf("private: differential privacy per contract, with epsilon %g and delta %g", privacy.Epsilon, privacy.Delta)
+	}
+	if settings.MinimumUpdates < protocol.GetDefaultRunSettings().MinimumUpdates {
+		description += fmt.Sprintf("; minimum_updates is %d, and %s", max(1, settings.MinimumUpdates), health.DescribeDisclosure(settings.MinimumUpdates))
+	}
+	return description
 }
 
 func formatCounts[Key ~string](counts map[Key]uint64) string {

@@ -1,14 +1,12 @@
 package coordinator
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"sparsemerge/internal/coordinator/dashboard"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/monitoring"
@@ -30,18 +28,6 @@ func (c *coordinator) newMetricsHandler() handler {
 		_, snapshot.BlobBytes = c.node.GetStore().GetUsage()
 		return snapshot
 	})))
-}
-
-// newDashboardHandler serves the status page. Without a quorum it shows only the replicas, because the state may be old.
-func (c *coordinator) newDashboardHandler() handler {
-	return serveHandler(dashboard.NewHandler(func(ctx context.Context) (protocol.Status, error) {
-		err := c.waitForBarrier(ctx)
-		status := c.getStatus(ctx)
-		if err != nil {
-			status = protocol.Status{Replicas: status.Replicas}
-		}
-		return status, err
-	}))
 }
 
 func newRequestDurations() *prometheus.HistogramVec {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 
 	"sparsemerge/internal/coordinator/round"
@@ -11,34 +12,44 @@ import (
 
 // refusalCounts collects, between two flushes, the refusals that get no record of their own.
 type refusalCounts struct {
-	mutex   sync.Mutex
-	pending round.CountRefusals
+	mutex sync.Mutex
+	// pending is keyed by the member whose update was refused, or by noMember.
+	pending map[uint32]protocol.RefusalCounts
 }
 
-func (r *refusalCounts) add(counts round.CountRefusals) {
+const noMember = 0
+
+func (r *refusalCounts) addCounts(member uint32, counts protocol.RefusalCounts) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.pending.StaleCount += counts.StaleCount
-	for code, count := range counts.Counts {
-		if r.pending.Counts == nil {
-			r.pending.Counts = map[protocol.Code]uint64{}
-		}
-		r.pending.Counts[code] += count
+	if r.pending == nil {
+		r.pending = map[uint32]protocol.RefusalCounts{}
 	}
+	sum := r.pending[member]
+	sum.AddCounts(counts)
+	r.pending[member] = sum
 }
 
 func (r *refusalCounts) addRefusal(code protocol.Code) {
-	r.add(round.CountRefusals{Counts: map[protocol.Code]uint64{code: 1}})
+	r.addRefusedUpdate(noMember, code)
+}
+
+func (r *refusalCounts) addRefusedUpdate(member uint32, code protocol.Code) {
+	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}})
 }
 
 func (r *refusalCounts) addStale() {
-	r.add(round.CountRefusals{StaleCount: 1})
+	r.addStaleUpdate(noMember)
 }
 
-func (r *refusalCounts) take() (counts round.CountRefusals) {
+func (r *refusalCounts) addStaleUpdate(member uint32) {
+	r.addCounts(member, protocol.RefusalCounts{StaleCount: 1})
+}
+
+func (r *refusalCounts) takeCounts() (counts map[uint32]protocol.RefusalCounts) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	counts, r.pending = r.pending, round.CountRefusals{}
+	counts, r.pending = r.pending, nil
 	return counts
 }
 
@@ -47,13 +58,21 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 	if !c.isConnected.Load() {
 		return nil
 	}
-	counts := c.counts.take()
-	if counts.StaleCount == 0 && len(counts.Counts) == 0 {
+	pending := c.counts.takeCounts()
+	if len(pending) == 0 {
 		return nil
 	}
-	_, err := c.execute(ctx, &round.Command{CountRefusals: &counts})
+	var total protocol.RefusalCounts
+	for _, counts := range pending {
+		total.AddCounts(counts)
+	}
+	command := &round.CountRefusals{Counts: total.Refusals, StaleCount: total.StaleCount, Members: maps.Clone(pending)}
+	delete(command.Members, noMember)
+	_, err := c.execute(ctx, &round.Command{CountRefusals: command})
 	if err != nil {
-		c.counts.add(counts)
+		for member, counts := range pending {
+			c.counts.addCounts(member, counts)
+		}
 	}
 	return err
 }
@@ -65,14 +84,14 @@ func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, c
 		return cause
 	}
 	if refusal.Code.IsRetryable() {
-		c.counts.addRefusal(refusal.Code)
+		c.counts.addRefusedUpdate(record.Member, refusal.Code)
 		return cause
 	}
 	record.Refusal = *refusal
 	// A sender that disconnects must not escape the log.
 	result, err := c.execute(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {
-		c.counts.addRefusal(refusal.Code)
+		c.counts.addRefusedUpdate(record.Member, refusal.Code)
 	} else if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/health"
@@ -17,10 +18,13 @@ import (
 	"sparsemerge/internal/platform/config"
 )
 
-// LoadRunSettings returns the default settings, overridden by the TOML file at path (if any) and then by each
-// KEY=VALUE assignment.
+// LoadRunSettings returns the default settings with the overrides of OverrideRunSettings.
 func LoadRunSettings(path string, assignments []string) (protocol.RunSettings, error) {
-	settings := protocol.GetDefaultRunSettings()
+	return OverrideRunSettings(protocol.GetDefaultRunSettings(), path, assignments)
+}
+
+// OverrideRunSettings returns settings, overridden by the TOML file at path (if any) and then by each KEY=VALUE assignment.
+func OverrideRunSettings(settings protocol.RunSettings, path string, assignments []string) (protocol.RunSettings, error) {
 	if path != "" {
 		if err := config.ReadTOML(path, &settings); err != nil {
 			return settings, fmt.Errorf("%w; `sparsemerge run defaults` lists every setting", err)
@@ -28,7 +32,7 @@ func LoadRunSettings(path string, assignments []string) (protocol.RunSettings, e
 	}
 	for _, assignment := range assignments {
 		if err := config.DecodeTOML(fmt.Sprintf("--set %q", assignment), []byte(assignment), &settings); err != nil {
-			return settings, fmt.Errorf("%w; expected KEY=VALUE with a key that `sparsemerge run defaults` lists, such as learning.gain=8", err)
+			return settings, fmt.Errorf("%w; expected KEY=VALUE with a key that `sparsemerge run defaults` lists, such as training_seconds=120", err)
 		}
 	}
 	if err := settings.Validate(); err != nil {
@@ -103,8 +107,19 @@ func (o *Operator) ControlRun(ctx context.Context, action protocol.RunAction) (p
 	return o.WaitForRun(ctx, run.ID)
 }
 
-// WaitForRun returns the status of a run once the leader has opened its pending round, or published its last one.
+// UpdateRun replaces the settings of run, from its next round on, and returns the run's status afterwards.
+func (o *Operator) UpdateRun(ctx context.Context, run protocol.RunStatus, settings protocol.RunSettings) (protocol.RunStatus, error) {
+	if err := o.Client.UpdateRun(ctx, run.ID, protocol.RunUpdate{Previous: run.Settings, Settings: settings}); err != nil {
+		return run, err
+	}
+	return o.WaitForRun(ctx, run.ID)
+}
+
+// WaitForRun returns the status of a run once the leader has published its last round, or opened its pending one.
+// A run that waits for its members to join or to prepare is returned as waiting.
 func (o *Operator) WaitForRun(ctx context.Context, id protocol.RunID) (run protocol.RunStatus, err error) {
+	const openingTimeout = 3 * time.Second
+	start := time.Now()
 	err = waitUntilSuccess(ctx, func() error {
 		status, err := o.Client.GetStatus(ctx)
 		if err != nil {
@@ -115,7 +130,8 @@ func (o *Operator) WaitForRun(ctx context.Context, id protocol.RunID) (run proto
 			return fmt.Errorf("run %s does not exist", id)
 		}
 		run = status.Runs[index]
-		if run.State == protocol.RunStopping || (run.State == protocol.RunWaiting && health.CountMissingMembers(status) == 0) {
+		isOpening := run.State == protocol.RunWaiting && health.DescribeMissingMembers(status) == "" && time.Since(start) < openingTimeout
+		if run.State == protocol.RunStopping || isOpening {
 			return fmt.Errorf("run %q is still %s", run.Name, run.State)
 		}
 		return nil

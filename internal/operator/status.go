@@ -8,11 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/wait"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 const (
@@ -20,35 +18,17 @@ const (
 	probeTimeout = 3 * time.Second
 )
 
-// GetReport returns the status with its warnings. If no quorum answers before ctx ends, it returns that error together
-// with a report of what each replica knows by itself.
-func (o *Operator) GetReport(ctx context.Context) (health.Report, error) {
-	status, err := o.Client.GetStatus(ctx)
-	if err != nil {
-		status = protocol.Status{}
-		for _, report := range o.probeReplicas(context.WithoutCancel(ctx)) {
-			status.Replicas = append(status.Replicas, report.Replica)
-		}
-	}
-	// Coordinators remember a removed aggregator for some minutes.
-	status.Aggregators = slices.DeleteFunc(status.Aggregators, func(aggregator protocol.AggregatorStatus) bool {
-		return !aggregator.Healthy && !slices.ContainsFunc(o.Cluster.Aggregators, func(server config.Server) bool { return server.Address == aggregator.Address })
-	})
-	report := health.NewReport(status, err == nil, wallclock.Now())
-	report.CheckCertificate("the operator", o.Credentials.GetExpiry())
-	for _, aggregator := range o.Cluster.Aggregators {
-		report.CheckAggregatorPresence(aggregator.Address)
-	}
-	return report, err
-}
-
 // probeReplicas asks each coordinator of the cluster file about itself.
 func (o *Operator) probeReplicas(ctx context.Context) []protocol.ReplicaReport {
+	return o.probeServers(ctx, o.Cluster.Coordinators)
+}
+
+func (o *Operator) probeServers(ctx context.Context, coordinators []config.Server) []protocol.ReplicaReport {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	reports := make([]protocol.ReplicaReport, len(o.Cluster.Coordinators))
+	reports := make([]protocol.ReplicaReport, len(coordinators))
 	var group sync.WaitGroup
-	for index, server := range o.Cluster.Coordinators {
+	for index, server := range coordinators {
 		group.Go(func() {
 			report, err := o.Client.GetReplicaReport(ctx, server.Address)
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -138,6 +139,13 @@ func (s shell) inviteFirm(name string) *firm {
 	return s.joinFirm(name, strings.TrimSpace(s.runCommand("member", "invite", name, "--contracts", "100000")))
 }
 
+func (s shell) inviteFirms(count int) (firms []*firm) {
+	for index := range count {
+		firms = append(firms, s.inviteFirm(fmt.Sprintf("firm-%d", index)))
+	}
+	return firms
+}
+
 func (s shell) joinFirm(directory, invitation string) *firm {
 	s.runCommand("member", "join", invitation, "--directory", directory)
 	return s.startAgent(directory)
@@ -166,8 +174,13 @@ func (s shell) readAdapter(name string) []float32 {
 	return values
 }
 
-func (s shell) createRun(adapterName string) protocol.RunStatus {
-	return runJSON[protocol.RunStatus](s, "run", "create", "--adapter", adapterName, "--set", "quorum_percent=100", "--set", "screening=false")
+// createRun starts a run in which every member, of any number, is saved in every round.
+func (s shell) createRun(adapterName string, assignments ...string) protocol.RunStatus {
+	arguments := []string{"run", "create", "--adapter", adapterName}
+	for _, assignment := range append([]string{"quorum_percent=100", "screening=false", "minimum_members=1", "minimum_updates=1"}, assignments...) {
+		arguments = append(arguments, "--set", assignment)
+	}
+	return runJSON[protocol.RunStatus](s, arguments...)
 }
 
 func generateValues(seed uint64, valueCount int) []float32 {
@@ -201,30 +214,45 @@ func (s shell) waitForTask(trained *firm, run protocol.RunStatus) (task *member.
 	return task
 }
 
-// getLoss is the loss that every firm reports. It is lowest at version 2.
+// getLoss is the loss that every firm reports. It is lowest at version 2, and rises too little for a regression.
 func getLoss(version uint32) float64 {
-	return 3 + (float64(version)-2)*(float64(version)-2)/10
+	return 3 + math.Abs(float64(version)-2)/1000
 }
 
 // submitDelta completes task with random values that depend on the round and firmIndex.
 func (s shell) submitDelta(trained *firm, task *member.Task, firmIndex int) {
 	version, err := os.Stat(task.VersionPath)
 	require.NoError(s.t, err)
-	delta, err := binary.Append(nil, binary.LittleEndian, generateValues(uint64(task.Round)<<8+uint64(firmIndex), int(version.Size()/4)))
+	s.submitValues(trained, task, generateValues(uint64(task.Round)<<8+uint64(firmIndex), int(version.Size()/4)))
+}
+
+func (s shell) submitValues(trained *firm, task *member.Task, values []float32) {
+	delta, err := binary.Append(nil, binary.LittleEndian, values)
 	require.NoError(s.t, err)
 	require.NoError(s.t, os.WriteFile(task.ResultPath, delta, 0o600))
 	require.NoError(s.t, trained.trainer.SubmitDelta(s.t.Context(), task, 1))
 }
 
+func (s shell) submitLoss(trained *firm, task *member.Task, loss float64) {
+	evaluation := protocol.Evaluation{Version: task.Version, Loss: loss, BaseLoss: 4}
+	require.NoError(s.t, trained.trainer.SubmitEvaluation(s.t.Context(), member.EvaluationRequest{Run: task.Run, Evaluation: evaluation}))
+}
+
 // trainRound lets the firms complete the open round, and returns the run once that version is published.
 func (s shell) trainRound(firms ...*firm) protocol.RunStatus {
 	s.t.Helper()
+	return s.completeRound(firms, func(index int, task *member.Task) {
+		s.submitLoss(firms[index], task, getLoss(task.Version))
+		s.submitDelta(firms[index], task, index)
+	})
+}
+
+// completeRound passes each firm's task for the open round to submit, and waits for that round's version.
+func (s shell) completeRound(firms []*firm, submit func(index int, task *member.Task)) protocol.RunStatus {
+	s.t.Helper()
 	run := s.getRun()
 	for index, trained := range firms {
-		task := s.waitForTask(trained, run)
-		evaluation := protocol.Evaluation{Version: task.Version, Loss: getLoss(task.Version), BaseLoss: 4}
-		require.NoError(s.t, trained.trainer.SubmitEvaluation(s.t.Context(), member.EvaluationRequest{Run: run.ID, Evaluation: evaluation}))
-		s.submitDelta(trained, task, index)
+		submit(index, s.waitForTask(trained, run))
 	}
 	expected := run.Version + 1
 	s.waitUntil(func(t *assert.CollectT) {

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"encoding/pem"
 	"io"
 	"net/http"
@@ -18,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/platform/identity"
 )
@@ -63,16 +61,14 @@ func TestEndpointsAdmitOnlyTheirRoles(t *testing.T) {
 	require.NoError(t, err)
 	coordinator, aggregator := "https://"+c.cluster.Coordinators[0].Address, "https://"+c.cluster.Aggregators[0].Address
 	for url, admittedRoles := range map[string]string{
-		coordinator + "/metrics":               "operator monitor",
-		coordinator + "/healthz":               "operator monitor",
-		coordinator + "/readyz":                "operator monitor",
-		aggregator + "/metrics":                "operator monitor",
-		aggregator + "/healthz":                "operator monitor",
-		aggregator + "/readyz":                 "operator monitor",
-		aggregator + "/v1/anything":            "",
-		coordinator + "/dashboard/":            "operator",
-		coordinator + "/dashboard/report.json": "operator",
-		coordinator + "/v1/operator/backup":    "operator",
+		coordinator + "/metrics":            "operator monitor",
+		coordinator + "/healthz":            "operator monitor",
+		coordinator + "/readyz":             "operator monitor",
+		aggregator + "/metrics":             "operator monitor",
+		aggregator + "/healthz":             "operator monitor",
+		aggregator + "/readyz":              "operator monitor",
+		aggregator + "/v1/anything":         "",
+		coordinator + "/v1/operator/backup": "operator",
 
 		coordinator + "/v1/operator/blobs/" + manifest.Updates[1].Update.String(): "operator",
 	} {
@@ -95,6 +91,7 @@ func TestMetricsAndReadinessFollowTheCluster(t *testing.T) {
 	for address, expectedSamples := range map[string][]string{
 		leader.Address: {
 			"sparsemerge_version 1\n", "sparsemerge_replica_is_leader 1\n", `sparsemerge_members{state="active"} 2`,
+			`sparsemerge_refusals_total{code="bad_signature"} 0`, "sparsemerge_loss_has_regressed 0\n",
 			"sparsemerge_last_merge_updates 2\n", `sparsemerge_request_duration_seconds_count{result="ok",route="GET /v1/view"}`,
 		},
 		c.cluster.Aggregators[0].Address: {`sparsemerge_merge_request_duration_seconds_count{code="200"}`, "sparsemerge_certificate_expiry_timestamp_seconds"},
@@ -122,25 +119,4 @@ func TestMetricsAndReadinessFollowTheCluster(t *testing.T) {
 		require.Contains(t, metrics, "sparsemerge_replica_has_quorum 0\n")
 		require.NotContains(t, metrics, "sparsemerge_version")
 	})
-}
-
-func TestDashboardSurvivesTheLossOfCoordinators(t *testing.T) {
-	t.Parallel()
-	c, _ := startTraining(t, 0)
-	_, dashboard := startCommand[struct{ URL string }](c.shell, "dashboard")
-	status, page := fetchURL(t, http.DefaultClient, dashboard.URL)
-	require.Equal(t, http.StatusOK, status)
-	require.Contains(t, page, "<title>sparsemerge</title>")
-
-	for index, expectedWarning := range []string{"replica_unreachable", "no_quorum"} {
-		c.cluster.Coordinators[index].Kill()
-		c.waitUntil(func(t *assert.CollectT) {
-			_, content := fetchURL(t, http.DefaultClient, dashboard.URL+"report.json")
-			var report health.Report
-			require.NoError(t, json.Unmarshal([]byte(content), &report))
-			require.Equal(t, index == 0, report.HasQuorum)
-			require.Len(t, report.Members, 2*(1-index))
-			require.Contains(t, listWarnings(report), expectedWarning)
-		})
-	}
 }

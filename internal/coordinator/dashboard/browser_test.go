@@ -1,151 +1,159 @@
 package dashboard
 
 import (
-	"context"
-	"flag"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"sync"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
-	"github.com/stretchr/testify/assert"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/browsertest"
 )
 
-const browserTimeout = time.Minute
+const nameCells = "#members td:first-child"
 
-var screenshotDirectory = flag.String("screenshots", "", "write screenshots of the page to this directory")
-
-// page is a Chromium tab. An exception or a violation of the content security policy fails the test.
-type page struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func openPage(t *testing.T, url string) page {
+func filterMembers(t *testing.T, p browsertest.Page, query string) []string {
 	t.Helper()
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("chromium is not installed")
-	}
-	require.NoError(t, err)
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WSURLReadTimeout(browserTimeout),
-		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox) // Chromium refuses to start as root with its sandbox.
-	}
-	ctx, closeBrowser := chromedp.NewExecAllocator(t.Context(), options...)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	messages := chromedp.Console(ctx)
-	var group sync.WaitGroup
-	group.Go(func() {
-		for message, err := range messages {
-			if err == nil && message.Source != "network" {
-				t.Errorf("browser console: %s", message)
-			}
-		}
-	})
-	t.Cleanup(func() { closeTab(); closeBrowser(); group.Wait() })
-	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1440, 1000), chromedp.Navigate(url)))
-	return page{t: t, ctx: ctx}
+	browsertest.EvaluateScript[string](p, `document.getElementById("member-filter").value = ""`)
+	require.NoError(t, chromedp.Do(p.Context, chromedp.SendKeys(chromedp.CSS("#member-filter"), query)))
+	return p.ListTexts(nameCells)
 }
 
-// listTexts returns the text of each element that matches selector.
-func (p page) listTexts(selector string) []string {
-	texts, err := chromedp.Run(p.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("[...document.querySelectorAll(%q)].map(e => e.textContent)", selector)))
-	assert.NoError(p.t, err)
-	return texts
-}
-
-func (p page) waitForText(selector, expected string) {
-	p.t.Helper()
-	require.EventuallyWithT(p.t, func(t *assert.CollectT) {
-		require.Contains(t, fmt.Sprint(p.listTexts(selector)), expected)
-	}, browserTimeout, 50*time.Millisecond)
-}
-
-func (p page) saveScreenshot(name string) {
-	if *screenshotDirectory == "" {
-		return
-	}
-	content, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
-	require.NoError(p.t, err)
-	require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), content, 0o600))
+// measureOverflow returns the most pixels by which the content of an element that matches selector exceeds its width.
+func measureOverflow(p browsertest.Page, selector string) int {
+	return browsertest.EvaluateScript[int](p, fmt.Sprintf("Math.max(...[...document.querySelectorAll(%q)].map(e => e.scrollWidth - e.clientWidth))", selector))
 }
 
 func TestPageShowsARunOf400Members(t *testing.T) {
+	t.Parallel()
 	status := generateStatus()
-	p := openPage(t, startProxy(t, startCoordinator(t, status)))
-	p.waitForText("h1", "contracts-2027")
-	p.saveScreenshot("status-page")
+	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
+	p.WaitForText("h1", "contracts-2027")
+	p.SaveScreenshot("status-page")
 
-	require.Len(t, p.listTexts("#loss circle"), 38)
-	p.waitForText("#loss text.best", "best: version 36")
-	p.waitForText("#summary", "303× smaller than float32")
-	p.waitForText("#round", fmt.Sprintf("%d of 239 saved", status.Runs[0].Round.SavedCount))
-	p.waitForText("#round", "8 min 32 s left")
-	require.Len(t, p.listTexts(".cells .accent"), status.Runs[0].Round.SavedCount)
-	require.Equal(t, []string{"follower", "leader", "follower"}, p.listTexts("#replicas .badge"))
-	require.Len(t, p.listTexts("#shards .meter"), 4)
-	require.Equal(t, "norm bound14", p.listTexts("#refusals .meter")[0])
-	require.Empty(t, p.listTexts(".alert"))
+	require.Equal(t, []string{"running", "not private"}, p.ListTexts("#run-state .badge"))
+	require.Len(t, p.ListTexts("#loss circle"), 38)
+	p.WaitForText("#loss text.best", "best: version 36")
+	p.WaitForText("#summary", fmt.Sprintf("Held-out loss at version 36%.4f", status.Runs[0].Losses[36].Loss))
+	p.WaitForText("#summary", "303× smaller than float32")
+	p.WaitForText("#round", fmt.Sprintf("%d of 239 saved", status.Runs[0].Round.SavedCount))
+	p.WaitForText("#round", "8 min 32 s left")
+	require.Len(t, p.ListTexts(".cells .accent"), status.Runs[0].Round.SavedCount)
+	require.Equal(t, []string{"follower", "leader", "follower"}, p.ListTexts("#replicas .badge"))
+	require.Len(t, p.ListTexts("#shards .meter"), 4)
+	require.Equal(t, "norm bound59", p.ListTexts("#refusals .meter")[0])
+	p.WaitForText("#refusals", "Firm 121 (62)")
+	require.Len(t, p.ListTexts(".alert"), 1)
+	p.WaitForText(".alert", `screening has suspended "Firm 078"`)
 
-	const names = "#members td:first-child"
-	require.Len(t, p.listTexts(names), 400)
-	require.Equal(t, []string{"Firm 041", "Firm 214"}, p.listTexts(names)[:2], "the least included members come first")
-	require.Equal(t, []string{"40 min ago", "40 min ago"}, p.listTexts("#members .highlight"))
+	require.Len(t, p.ListTexts(nameCells), 400)
+	require.Equal(t, []string{"Firm 121", "Firm 041", "Firm 214"}, p.ListTexts(nameCells)[:3], "the least included members come first")
 	nameHeader := chromedp.CSS("#members th:first-child button")
-	require.NoError(t, chromedp.Do(p.ctx, chromedp.Click(nameHeader), chromedp.Click(nameHeader)))
-	require.Equal(t, "Firm 400", p.listTexts(names)[0])
-	require.NoError(t, chromedp.Do(p.ctx, chromedp.SendKeys(chromedp.CSS("#member-filter"), "suspended")))
-	require.Equal(t, []string{"Firm 078"}, p.listTexts(names))
+	require.NoError(t, chromedp.Do(p.Context, chromedp.Click(nameHeader), chromedp.Click(nameHeader)))
+	require.Equal(t, "Firm 400", p.ListTexts(nameCells)[0])
+	require.Equal(t, []string{"Firm 078"}, filterMembers(t, p, "suspended"))
+	require.Equal(t, []string{"Firm 214", "Firm 041"}, filterMembers(t, p, "Out of contact"))
+	require.Equal(t, []string{"Firm 121"}, filterMembers(t, p, "replay"))
+}
 
-	require.NoError(t, chromedp.Do(p.ctx, chromedp.EmulateViewport(400, 800)))
-	overflow, err := chromedp.Run(p.ctx, chromedp.Evaluate[int]("document.documentElement.scrollWidth - innerWidth"))
-	require.NoError(t, err)
-	require.LessOrEqual(t, overflow, 0, "the page fits a phone")
-	p.saveScreenshot("narrow")
+func TestMemberDetailWorksByKeyboardOnAPhone(t *testing.T) {
+	t.Parallel()
+	status := generateStatus()
+	longName := strings.Repeat("Partnerschaftsgesellschaft", 4)
+	status.Members[40].Name, status.Members[213].Name = longName+" Berlin", longName+" Hamburg"
+	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
+	p.WaitForText(nameCells, "Hamburg")
+	require.Zero(t, measureOverflow(p, nameCells), "no name is cut")
+	require.NoError(t, chromedp.Do(p.Context, chromedp.EmulateViewport(360, 740)))
+	p.SaveScreenshot("phone")
+	require.Zero(t, measureOverflow(p, "html, .scroll, "+nameCells))
+
+	// From the filter, the focus passes the table's region and four column headers.
+	filterMembers(t, p, "refused")
+	require.NoError(t, chromedp.Do(p.Context, chromedp.KeyEvent(strings.Repeat(kb.Tab, 6)+kb.Enter)))
+	for _, expected := range []string{"Firm 121", "59 × norm_bound", refusalMessage, "3 × replay", "11 saved12 missed", "37 missed"} {
+		p.WaitForText("dialog[open]", expected)
+	}
+	require.Zero(t, measureOverflow(p, "dialog"))
+	p.SaveScreenshot("phone-detail")
+	require.NoError(t, chromedp.Do(p.Context, chromedp.KeyEvent(kb.Escape)))
+	require.Empty(t, p.ListTexts("dialog[open]"))
+	require.Equal(t, "Firm 121", browsertest.EvaluateScript[string](p, "document.activeElement.textContent"))
+
+	filterMembers(t, p, "suspended")
+	require.NoError(t, chromedp.Do(p.Context, chromedp.Click(chromedp.CSS(nameCells+" button"))))
+	p.WaitForText("dialog[open]", suspensionReason)
+}
+
+func TestRefreshKeepsOrderSelectionAndFocus(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, generateStatus())
+	p := browsertest.OpenPage(t, cluster.pageURL)
+	p.WaitForText(nameCells, "Firm 121")
+	names := p.ListTexts(nameCells)
+	browsertest.EvaluateScript[bool](p, `const button = document.querySelector("#members td button"); button.focus(); getSelection().selectAllChildren(button); true`)
+
+	changed := generateStatus()
+	changed.Members[120].SavedCount = 36
+	cluster.setStatus(changed, true)
+	p.WaitForText("#members tbody tr:first-child", "36 of 37 rounds")
+	require.Equal(t, names, p.ListTexts(nameCells))
+	require.Equal(t, "Firm 121", browsertest.EvaluateScript[string](p, "getSelection().toString()"))
+	require.Equal(t, "Firm 121", browsertest.EvaluateScript[string](p, "document.activeElement.textContent"))
+}
+
+func TestScrollingReachesEveryMember(t *testing.T) {
+	t.Parallel()
+	const memberCount = 2500
+	status := generateStatus()
+	for id := uint32(len(status.Members) + 1); id <= memberCount; id++ {
+		status.Members = append(status.Members, protocol.MemberStatus{ID: id, Name: fmt.Sprintf("Firm %d", id), State: protocol.MemberActive})
+	}
+	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
+	p.WaitForText("#member-count", "2,500")
+	require.NoError(t, chromedp.Do(p.Context, chromedp.SendKeys(chromedp.CSS(".scroll"), kb.End)))
+	p.WaitForText("#members tbody tr:last-child", "Firm 2500")
+	require.Len(t, p.ListTexts(nameCells), memberCount)
 }
 
 func TestNamesStayText(t *testing.T) {
+	t.Parallel()
 	const markup = `"><img class="injected" src=x onerror="console.error('injected')"><b class="injected">&amp;`
 	status := generateStatus()
-	status.Members[0].Name, status.Members[0].StateReason, status.Runs[0].Name = markup, markup, markup
-	status.Aggregators[0] = protocol.AggregatorStatus{Address: markup, Problem: markup}
-	status.Replicas[0].Address, status.Replicas[0].Error = markup, markup
-	p := openPage(t, startProxy(t, startCoordinator(t, status)))
-	for _, selector := range []string{"h1", "#members td:first-child", "#members td:last-child", "#shards", "#replicas", "#warnings"} {
-		p.waitForText(selector, markup)
+	status.Members[120].Name, status.Members[120].StateReason, status.Runs[0].Name = markup, markup, markup
+	status.Aggregators[0].Address, status.Replicas[0].Address, status.Replicas[0].Error = markup, markup, markup
+	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
+	require.NoError(t, chromedp.Do(p.Context, chromedp.Click(chromedp.CSS("#refusals button"))))
+	for _, selector := range []string{"h1", nameCells, "#members td:last-child", "#shards", "#replicas", "#warnings", "#refusals", "#member-name", "#member-history"} {
+		p.WaitForText(selector, markup)
 	}
-	require.Empty(t, p.listTexts(".injected"))
+	require.Empty(t, p.ListTexts(".injected"))
 }
 
 func TestPageFollowsTheClusterThroughAnOutage(t *testing.T) {
+	t.Parallel()
 	status := generateStatus()
-	coordinator := startCoordinator(t, protocol.Status{Runs: []protocol.RunStatus{}, Members: []protocol.MemberStatus{}, Replicas: status.Replicas})
-	p := openPage(t, startProxy(t, coordinator))
-	p.waitForText("#round", "sparsemerge run create")
-	p.saveScreenshot("empty")
+	cluster := startFakeCluster(t, protocol.Status{Runs: []protocol.RunStatus{}, Replicas: status.Replicas})
+	p := browsertest.OpenPage(t, cluster.pageURL)
+	p.WaitForText("#round", "sparsemerge run create")
+	p.SaveScreenshot("empty")
 
 	status.Runs[0].Losses = status.Runs[0].Losses[:1]
-	coordinator.setStatus(status, true)
-	p.waitForText("#loss circle", "Version 0")
+	cluster.setStatus(status, true)
+	p.WaitForText("#loss circle", "Version 0")
 
-	coordinator.setStatus(protocol.Status{Replicas: []protocol.ReplicaStatus{
+	cluster.setStatus(protocol.Status{Replicas: []protocol.ReplicaStatus{
 		{ID: 1, Address: "c1:7400", Error: "connection refused"}, {ID: 2, Address: "c2:7400", Recovering: true, AwaitedPeers: []uint64{1}}, status.Replicas[2],
 	}}, false)
-	p.waitForText(".alert.critical", "no majority of the 3 coordinators")
-	p.waitForText(".alert code", "sparsemerge cluster override-recovery 2")
-	p.waitForText(".outdated #summary", "37 of 60 rounds")
-	p.saveScreenshot("no-quorum")
+	p.WaitForText(".alert.critical", "no majority of the 3 coordinators")
+	p.WaitForText(".alert code", "sparsemerge cluster override-recovery 2")
+	p.WaitForText(".outdated #summary", "37 of 60 rounds")
+	require.Equal(t, []string{"state unknown"}, p.ListTexts("#run-state"))
+	p.SaveScreenshot("no-quorum")
 
-	coordinator.Close()
-	p.waitForText("#connection", "Disconnected")
+	cluster.observation.Store(nil)
+	p.WaitForText(".alert.critical", "cluster.toml is missing")
 }

@@ -1,26 +1,33 @@
-// Package dashboard is the operator's status page. Coordinators serve it behind mutual TLS, and Proxy makes it
-// available to a browser that holds no certificate. The page loads nothing from any other origin.
+// Package dashboard serves the operator's status page on loopback, to a browser that holds no certificate.
+// The page's files are embedded, so it loads without the cluster and uses no other origin.
 package dashboard
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"embed"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
 	"net/http"
 	"path"
+	"regexp"
+	"strconv"
 	"strings"
+	"time"
 
 	"sparsemerge/internal/coordinator/health"
-	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 const (
-	// Path is where coordinators serve the page. The caller admits only the operator.
-	Path = "/dashboard/"
-
 	reportFile     = "report.json"
 	assetDirectory = "assets"
+
+	// quorumTimeout outlasts one leader election.
+	quorumTimeout = 3 * time.Second
+	headerTimeout = 10 * time.Second
 
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
@@ -29,23 +36,69 @@ const (
 //go:embed assets
 var assets embed.FS
 
-// NewHandler serves the page under Path. Without a quorum, getStatus returns an error and the replicas' own status,
-// which the page receives with HTTP status 503.
-func NewHandler(getStatus func(context.Context) (protocol.Status, error)) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		setSecurityHeaders(writer.Header())
-		name := strings.TrimPrefix(request.URL.Path, Path)
-		if name != reportFile {
-			http.ServeFileFS(writer, request, assets, path.Join(assetDirectory, name))
-			return
-		}
-		status, err := getStatus(request.Context())
-		writer.Header().Set("Content-Type", "application/json")
-		if err != nil {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-		_ = json.NewEncoder(writer).Encode(health.NewReport(status, err == nil, wallclock.Now())) // The page retries after a failed write.
-	})
+var fileNamePattern = regexp.MustCompile(`^([a-z-]+\.[a-z]+)?$`)
+
+// ReportSource returns the cluster's report. It returns a report together with an error if the cluster has no quorum.
+type ReportSource func(context.Context) (*health.Report, error)
+
+// Server serves the status page to whoever knows its URL.
+type Server struct {
+	// URL contains a random token. The token is in the path because a cookie would be sent to every local port.
+	URL string
+
+	listener  net.Listener
+	token     string
+	getReport ReportSource
+}
+
+// NewServer binds a loopback port; port 0 selects a free one.
+func NewServer(port uint16, getReport ReportSource) (*Server, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
+	if err != nil {
+		return nil, err
+	}
+	token := rand.Text()
+	return &Server{URL: fmt.Sprintf("http://%s/%s/", listener.Addr(), token), listener: listener, token: token, getReport: getReport}, nil
+}
+
+// ServeRequests answers requests until ctx ends.
+func (s *Server) ServeRequests(ctx context.Context) error {
+	server := &http.Server{Handler: http.HandlerFunc(s.handleRequest), ReadHeaderTimeout: headerTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	setSecurityHeaders(writer.Header())
+	token, name, hasSeparator := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	switch {
+	case subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1 || !hasSeparator:
+		http.Error(writer, "open the complete URL that `sparsemerge dashboard` printed; it changes with each start", http.StatusForbidden)
+	case request.Method != http.MethodGet || !fileNamePattern.MatchString(name):
+		http.NotFound(writer, request)
+	case name == reportFile:
+		s.serveReport(writer, request)
+	default:
+		http.ServeFileFS(writer, request, assets, path.Join(assetDirectory, name))
+	}
+}
+
+func (s *Server) serveReport(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
+	defer cancel()
+	report, err := s.getReport(ctx)
+	if report == nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	if !report.HasQuorum {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(writer).Encode(report) // The page retries after a failed write.
 }
 
 func setSecurityHeaders(header http.Header) {

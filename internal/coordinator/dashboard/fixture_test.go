@@ -6,59 +6,50 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/http/httptest"
-	"sync"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/protocol"
 )
 
-// fakeCoordinator serves the page with a status that the test controls.
-type fakeCoordinator struct {
-	*httptest.Server
-	mutex     sync.Mutex
-	status    protocol.Status
-	hasQuorum bool
+// fakeCluster is a report source whose observation the test controls.
+type fakeCluster struct {
+	observation atomic.Pointer[health.Observation]
+	// pageURL is the URL of the status page that shows the cluster.
+	pageURL string
 }
 
-func startCoordinator(t *testing.T, status protocol.Status) *fakeCoordinator {
+func startFakeCluster(t *testing.T, status protocol.Status) *fakeCluster {
 	t.Helper()
-	coordinator := &fakeCoordinator{status: status, hasQuorum: true}
-	coordinator.Server = httptest.NewTLSServer(NewHandler(func(context.Context) (protocol.Status, error) {
-		coordinator.mutex.Lock()
-		defer coordinator.mutex.Unlock()
-		if !coordinator.hasQuorum {
-			return coordinator.status, errors.New("no quorum")
+	cluster := new(fakeCluster)
+	cluster.setStatus(status, true)
+	server, err := NewServer(0, func(context.Context) (*health.Report, error) {
+		if observation := cluster.observation.Load(); observation != nil {
+			return new(health.NewReport(*observation)), nil
 		}
-		return coordinator.status, nil
-	}))
-	t.Cleanup(coordinator.Close)
-	return coordinator
-}
-
-func (c *fakeCoordinator) setStatus(status protocol.Status, hasQuorum bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.status, c.hasQuorum = status, hasQuorum
-}
-
-// startProxy returns the URL of a proxy in front of coordinators.
-func startProxy(t *testing.T, coordinators ...*fakeCoordinator) string {
-	t.Helper()
-	var addresses []string
-	for _, coordinator := range coordinators {
-		addresses = append(addresses, coordinator.Listener.Addr().String())
-	}
-	proxy, err := ListenProxy(0, coordinators[0].Client(), addresses)
+		return nil, errors.New("cluster.toml is missing")
+	})
 	require.NoError(t, err)
 	result := make(chan error)
-	go func() { result <- proxy.Serve(t.Context()) }()
+	go func() { result <- server.ServeRequests(t.Context()) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
-	return proxy.URL
+	cluster.pageURL = server.URL
+	return cluster
 }
+
+func (c *fakeCluster) setStatus(status protocol.Status, hasQuorum bool) {
+	c.observation.Store(&health.Observation{Status: status, HasQuorum: hasQuorum, Time: time.Now()})
+}
+
+const (
+	suspensionReason = "updates opposed those of the other members in several rounds: the last has 48210 sampled entries (median 47933) and sign agreement -0.061 (median 0.054)"
+	refusalMessage   = "the update's norm is 3.1, above the bound of 0.8"
+)
 
 // generateStatus returns made-up data for 400 members in round 38.
 func generateStatus() protocol.Status {
@@ -76,9 +67,10 @@ func generateStatus() protocol.Status {
 		loss := 2.6 + 1.1*math.Exp(-float64(index)/9) + 0.003*random.NormFloat64()
 		run.Losses = append(run.Losses, protocol.LossPoint{Version: index, Loss: loss, ReportCount: 390, Representative: index < version})
 	}
-	status := protocol.Status{
-		Refusals: map[protocol.Code]uint64{protocol.CodeNormBound: 14, protocol.CodeUnauthenticated: 9, protocol.CodeReplay: 3, protocol.CodeBadSignature: 1}, StaleCount: 61,
-	}
+	run.LastMerge, run.CurrentLoss = run.LastPublication, &run.Losses[version-1]
+	status := protocol.Status{RunRefusals: protocol.RefusalCounts{
+		Refusals: map[protocol.Code]uint64{protocol.CodeNormBound: 59, protocol.CodeUnauthenticated: 9, protocol.CodeReplay: 3}, StaleCount: 61,
+	}}
 	for id := range uint32(400) {
 		member := protocol.MemberStatus{
 			ID: id + 1, Name: fmt.Sprintf("Firm %03d", id+1), State: protocol.MemberActive, ContractCount: uint32(50*math.Pow(40, random.Float64())) * 1000,
@@ -89,7 +81,15 @@ func generateStatus() protocol.Status {
 		case 40, 213:
 			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak, member.LastContactSeconds = 9, 16, 21, new(2400.0)
 		case 77:
-			member.State, member.StateReason, member.SavedCount, member.EligibleCount, member.LastSavedRound = protocol.MemberSuspended, "updates oppose the others'", 4, 9, 9
+			member.State, member.StateReason, member.ProbationEnd = protocol.MemberSuspended, suspensionReason, version+4
+			member.SavedCount, member.EligibleCount, member.LastSavedRound, member.SuspensionCount = 15, 35, version-3, 1
+		case 120:
+			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak = 6, 11, 26
+			member.RecentRounds = strings.Repeat("sm", 6) + strings.Repeat("m", version-12)
+			member.Refusals = map[protocol.Code]protocol.MemberRefusals{
+				protocol.CodeNormBound: {Count: 59, LastRound: version, LastTime: time.Now(), LastMessage: refusalMessage},
+				protocol.CodeReplay:    {Count: 3},
+			}
 		case 398, 399:
 			member = protocol.MemberStatus{ID: member.ID, Name: member.Name, State: protocol.MemberInvited, ContractCount: 80_000, InvitationExpiry: time.Now().AddDate(0, 0, 9)}
 		}

@@ -40,31 +40,41 @@ type Report struct {
 	Warnings  []Warning `json:"warnings"`
 }
 
-// NewReport evaluates status at the given time.
-func NewReport(status protocol.Status, hasQuorum bool, now time.Time) Report {
-	report := Report{Status: status, Time: now, HasQuorum: hasQuorum, Warnings: []Warning{}}
-	if !hasQuorum {
-		report.addWarning("no_quorum", SeverityCritical, "no majority of the %d coordinators answers, so rounds have stopped; start the missing ones",
-			len(status.Replicas))
+// Observation is what the operator knows about a cluster at one time.
+type Observation struct {
+	Status    protocol.Status
+	HasQuorum bool
+	Time      time.Time
+	// AggregatorAddresses come from the cluster file. Coordinators know only the aggregators with recent heartbeats.
+	AggregatorAddresses       []string
+	OperatorCertificateExpiry time.Time
+}
+
+// NewReport derives the warnings and the members' notes from observation.
+func NewReport(observation Observation) Report {
+	report := Report{Status: observation.Status, Time: observation.Time, HasQuorum: observation.HasQuorum, Warnings: []Warning{}}
+	if !report.HasQuorum {
+		report.addWarning("no_quorum", SeverityCritical, "no majority of the %d coordinators answers; start or restart those that are down or hung, "+
+			"or check this machine's network. Rounds continue by themselves once a majority runs", len(report.Replicas))
 	}
 	var commitIndex uint64
-	for _, replica := range status.Replicas {
+	for _, replica := range report.Replicas {
 		commitIndex = max(commitIndex, replica.CommitIndex)
 	}
-	for _, replica := range status.Replicas {
+	for _, replica := range report.Replicas {
 		report.checkReplica(replica, commitIndex)
 	}
-	for _, aggregator := range status.Aggregators {
-		if !aggregator.Healthy {
-			report.addWarning("aggregator_unhealthy", SeverityWarning, "aggregator %s is not in use (%s); restart it, unless it was removed", aggregator.Address, aggregator.Problem)
-		}
+	report.checkCertificate("the operator", observation.OperatorCertificateExpiry)
+	if report.HasQuorum {
+		report.checkAggregators(observation.AggregatorAddresses)
+		report.checkRun()
+		report.Members = AnnotateMembers(report.Members, report.Time)
+		report.checkMembers()
 	}
-	report.checkMembers()
 	return report
 }
 
-// CheckCertificate adds a warning if the certificate of holder expires soon.
-func (r *Report) CheckCertificate(holder string, expiry time.Time) {
+func (r *Report) checkCertificate(holder string, expiry time.Time) {
 	remaining := expiry.Sub(r.Time)
 	if expiry.IsZero() || remaining > certificateWarningPeriod {
 		return
@@ -73,14 +83,30 @@ func (r *Report) CheckCertificate(holder string, expiry time.Time) {
 	if remaining < certificateWarningPeriod/10 {
 		severity = SeverityCritical
 	}
-	r.addWarning("certificate_expiring", severity, "the certificate of %s is valid until %s; run `sparsemerge cluster renew`",
-		holder, expiry.Format(time.RFC3339))
+	r.addWarning("certificate_expiring", severity, "the certificate of %s %s; run `sparsemerge cluster renew`", holder, describeExpiry(expiry, r.Time))
 }
 
-// CheckAggregatorPresence adds a warning if the coordinators know no aggregator at address.
-func (r *Report) CheckAggregatorPresence(address string) {
-	if r.HasQuorum && !slices.ContainsFunc(r.Aggregators, func(status protocol.AggregatorStatus) bool { return status.Address == address }) {
-		r.addWarning("aggregator_missing", SeverityWarning, "aggregator %s sends no heartbeat; start it, or run `sparsemerge cluster remove-aggregator`", address)
+func describeExpiry(expiry, now time.Time) string {
+	if expiry.Before(now) {
+		return "expired at " + expiry.UTC().Format(time.RFC3339)
+	}
+	return "is valid until " + expiry.UTC().Format(time.RFC3339)
+}
+
+// checkAggregators reduces r.Aggregators to those in use or at one of addresses, and adds those that are missing.
+func (r *Report) checkAggregators(addresses []string) {
+	r.Aggregators = slices.DeleteFunc(slices.Clone(r.Aggregators), func(aggregator protocol.AggregatorStatus) bool {
+		return !aggregator.Healthy && !slices.Contains(addresses, aggregator.Address)
+	})
+	for _, address := range addresses {
+		index := slices.IndexFunc(r.Aggregators, func(aggregator protocol.AggregatorStatus) bool { return aggregator.Address == address })
+		if index < 0 {
+			r.Aggregators = append(r.Aggregators, protocol.AggregatorStatus{Address: address, Problem: "no heartbeat"})
+			r.addWarning("aggregator_missing", SeverityWarning, "aggregator %s sends no heartbeat; start it, or run `sparsemerge cluster remove-aggregator`", address)
+		} else if aggregator := r.Aggregators[index]; !aggregator.Healthy {
+			r.addWarning("aggregator_unhealthy", SeverityWarning,
+				"aggregator %s is not in use (%s); restart it, or run `sparsemerge cluster remove-aggregator`", address, aggregator.Problem)
+		}
 	}
 }
 
@@ -104,40 +130,7 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 		r.addWarning("replica_lagging", SeverityWarning, "coordinator %d is %d log entries behind; check its disk and network",
 			replica.ID, commitIndex-replica.AppliedIndex)
 	}
-	r.CheckCertificate(fmt.Sprintf("coordinator %d", replica.ID), replica.CertificateExpiry)
-}
-
-func (r *Report) checkMembers() {
-	expiredCount := 0
-	for _, member := range r.Members {
-		if member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time) {
-			expiredCount++
-		}
-	}
-	if expiredCount > 0 {
-		r.addWarning("invitation_expired", SeverityWarning, "unused invitations have expired (%d); run `sparsemerge member invite NAME --reinvite`", expiredCount)
-	}
-	if count := CountMissingMembers(r.Status); count > 0 {
-		r.addWarning("run_waiting", SeverityWarning, "the run waits for more active members (%d); see `sparsemerge member list`", count)
-	}
-}
-
-// CountMissingMembers returns how many more active members the newest run waits for. It is 0 in the short time for
-// which a run with enough members waits for the leader to open a round.
-func CountMissingMembers(status protocol.Status) int {
-	if len(status.Runs) == 0 || status.Runs[len(status.Runs)-1].State != protocol.RunWaiting {
-		return 0
-	}
-	count := 1
-	if run := status.Runs[len(status.Runs)-1]; run.Version == 0 {
-		count = run.Settings.MinimumMembers
-	}
-	for _, member := range status.Members {
-		if member.State == protocol.MemberActive {
-			count--
-		}
-	}
-	return max(0, count)
+	r.checkCertificate(fmt.Sprintf("coordinator %d", replica.ID), replica.CertificateExpiry)
 }
 
 func (r *Report) addWarning(code string, severity Severity, format string, arguments ...any) {

@@ -22,20 +22,42 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 		"critical certificate_expiring":  func(s *protocol.Status) { s.Replicas[0].CertificateExpiry = now.AddDate(0, 0, 1) },
 		"warning aggregator_unhealthy":   func(s *protocol.Status) { s.Aggregators[0].Healthy = false },
 		"warning invitation_expired":     func(s *protocol.Status) { s.Members[0].InvitationExpiry = now.Add(-time.Second) },
-		"warning run_waiting":            func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
+		"warning aggregator_missing":     func(s *protocol.Status) { s.Aggregators = nil },
+		"warning member_suspended":       func(s *protocol.Status) { s.Members[0].State = protocol.MemberSuspended },
+		"warning member_screened":        func(s *protocol.Status) { s.Members[0].State, s.Members[0].ProbationEnd = protocol.MemberSuspended, 9 },
+		"warning empty_rounds":           func(s *protocol.Status) { s.Runs[0].LastPublication = &protocol.Publication{} },
+		"warning loss_regression":        func(s *protocol.Status) { s.Runs[0].LossRegression = &protocol.LossRegression{} },
+		"critical loss_regression": func(s *protocol.Status) {
+			s.Runs[0].State, s.Runs[0].LossRegression = protocol.RunPaused, &protocol.LossRegression{CausedPause: true}
+		},
+		"warning run_waiting": func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
 	} {
 		replica := protocol.ReplicaStatus{CommitIndex: 9000, AppliedIndex: 8990, CertificateExpiry: now.AddDate(0, 0, 31)}
 		status := protocol.Status{
 			Replicas:    []protocol.ReplicaStatus{replica, replica},
-			Aggregators: []protocol.AggregatorStatus{{Healthy: true}},
+			Aggregators: []protocol.AggregatorStatus{{Address: "listed", Healthy: true}, {Address: "removed"}},
 			Members:     []protocol.MemberStatus{{State: protocol.MemberInvited, InvitationExpiry: now.Add(time.Hour)}, {State: protocol.MemberActive}},
 			Runs:        []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.RunSettings{MinimumMembers: 1}}},
 		}
 		change(&status)
 		var actual string
-		for _, warning := range NewReport(status, true, now).Warnings {
+		for _, warning := range NewReport(Observation{Status: status, HasQuorum: true, Time: now, AggregatorAddresses: []string{"listed"}}).Warnings {
 			actual += string(warning.Severity) + " " + warning.Code
 		}
 		require.Equal(t, expected, actual)
+	}
+}
+
+func TestNotesStateEachMembersCondition(t *testing.T) {
+	now := time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)
+	for expected, member := range map[string]protocol.MemberStatus{
+		"":                          {State: protocol.MemberActive, LastContactSeconds: new(30.0)},
+		"out of contact":            {State: protocol.MemberActive, LastContactSeconds: new(121.0)},
+		"joined, not connected yet": {State: protocol.MemberActive},
+		"out of contact; reported a lost disk (1)":       {State: protocol.MemberActive, SavedCount: 1, StateLossCount: 1},
+		"invitation is valid until 2030-01-03T00:00:00Z": {State: protocol.MemberInvited, InvitationExpiry: now.AddDate(0, 0, 1)},
+		"invitation expired at 2030-01-01T00:00:00Z":     {State: protocol.MemberInvited, InvitationExpiry: now.AddDate(0, 0, -1)},
+	} {
+		require.Equal(t, expected, AnnotateMembers([]protocol.MemberStatus{member}, now)[0].Note)
 	}
 }

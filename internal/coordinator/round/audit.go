@@ -28,6 +28,8 @@ type AuditLog struct {
 	// UnloggedCounts are the refusals without a record since the last publication.
 	UnloggedCounts map[protocol.Code]uint64 `json:"unlogged_counts"`
 	StaleCount     uint64                   `json:"stale_count"`
+
+	Activity Activity `json:"activity,omitzero"`
 }
 
 // AuditArchive names the blob that holds the records from FirstSequence to LastSequence.
@@ -67,7 +69,7 @@ type LogRefusal struct {
 	Refusal protocol.Refusal `json:"refusal"`
 }
 
-func (c *LogRefusal) decide(s *State, _ *Command) (decision, error) {
+func (c *LogRefusal) decide(s *State, command *Command) (decision, error) {
 	member := s.GetMember(c.Member)
 	if member.Logged.Refusals >= recordLimit {
 		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
@@ -75,6 +77,7 @@ func (c *LogRefusal) decide(s *State, _ *Command) (decision, error) {
 	return decide(func(log auditor) {
 		member.Logged.Refusals++
 		s.Audit.RefusalCounts[c.Refusal.Code]++
+		s.observeLoggedRefusal(c, command.Time)
 		log(protocol.AuditRecord{Event: protocol.EventRefused, Run: c.Run, Round: c.Round, Member: c.Member, Code: c.Refusal.Code, Detail: c.Refusal.Message})
 	}), nil
 }
@@ -83,6 +86,8 @@ func (c *LogRefusal) decide(s *State, _ *Command) (decision, error) {
 type CountRefusals struct {
 	Counts     map[protocol.Code]uint64 `json:"counts,omitempty"`
 	StaleCount uint64                   `json:"stale_count,omitempty"`
+	// Members holds the part of the counts that belongs to members' updates. It is ignored until the state is upgraded.
+	Members map[uint32]protocol.RefusalCounts `json:"members,omitempty"`
 }
 
 func (c *CountRefusals) decide(s *State, _ *Command) (decision, error) {
@@ -92,6 +97,9 @@ func (c *CountRefusals) decide(s *State, _ *Command) (decision, error) {
 			s.Audit.UnloggedCounts[code] += count
 		}
 		s.Audit.StaleCount += c.StaleCount
+		for member, counts := range c.Members {
+			s.observeCountedRefusals(member, counts)
+		}
 	}), nil
 }
 

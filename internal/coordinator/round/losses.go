@@ -1,10 +1,12 @@
 package round
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/regression"
 )
 
 // Losses aggregates the members' evaluations. Reports are accepted for the newest two versions.
@@ -13,14 +15,18 @@ type Losses struct {
 	Reports map[uint32]reports   `json:"reports"`
 	// RosterCount is the size of the last published round's roster.
 	RosterCount int `json:"roster_count"`
+	// Trend covers the versions in Final.
+	Trend regression.Trend `json:"trend,omitzero"`
+	// LastPause is the regression at which the run last paused itself.
+	LastPause protocol.LossRegression `json:"last_pause,omitzero"`
 }
 
 // reports maps a member to its evaluation of one version.
 type reports map[uint32]protocol.Evaluation
 
-// aggregate adds the typical base loss to the typical change. Members' data differ more than versions do, so the
+// aggregateReports adds the typical base loss to the typical change. Members' data differ more than versions do, so the
 // paired change is far less sensitive to which members reported than the loss itself.
-func (l *Losses) aggregate(version uint32) protocol.LossPoint {
+func (l *Losses) aggregateReports(version uint32) protocol.LossPoint {
 	var baseLosses, changes []float64
 	for _, evaluation := range l.Reports[version] {
 		baseLosses = append(baseLosses, evaluation.BaseLoss)
@@ -47,7 +53,7 @@ func computeInterquartileMean(values []float64) float64 {
 func (l *Losses) ListPoints() []protocol.LossPoint {
 	points := append([]protocol.LossPoint{}, l.Final...)
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
-		points = append(points, l.aggregate(version))
+		points = append(points, l.aggregateReports(version))
 	}
 	return points
 }
@@ -56,7 +62,7 @@ func (l *Losses) ListPoints() []protocol.LossPoint {
 func (l *Losses) finalize(limit uint32) {
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		if version < limit {
-			l.Final = append(l.Final, l.aggregate(version))
+			l.Final = append(l.Final, l.aggregateReports(version))
 			delete(l.Reports, version)
 		}
 	}
@@ -65,6 +71,57 @@ func (l *Losses) finalize(limit uint32) {
 func (l *Losses) advance(newestVersion uint32, rosterCount int) {
 	l.RosterCount = rosterCount
 	l.finalize(newestVersion - 1)
+}
+
+// advanceLosses closes the evaluation of all versions but the newest two.
+func (s *State) advanceLosses(run *Run, rosterCount int) {
+	losses := &run.Losses
+	losses.RosterCount = rosterCount
+	for _, version := range slices.Sorted(maps.Keys(losses.Reports)) {
+		if version+1 < run.GetVersion() && s.IsUpgraded() {
+			losses.Trend = losses.Trend.AddVersion(version, losses.Reports[version], rosterCount)
+		}
+	}
+	losses.finalize(run.GetVersion() - 1)
+}
+
+// getRegression extends Trend with the recent versions that most of the roster has evaluated. It returns nil if the
+// last of them has not regressed.
+func (l *Losses) getRegression() *protocol.LossRegression {
+	trend := l.Trend
+	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
+		if 2*len(l.Reports[version]) > l.RosterCount {
+			trend = trend.AddVersion(version, l.Reports[version], l.RosterCount)
+		}
+	}
+	if trend.Regression == (protocol.LossRegression{}) {
+		return nil
+	}
+	trend.Regression.CausedPause = regression.IsSameRegression(trend.Regression, l.LastPause)
+	return &trend.Regression
+}
+
+func (r *Run) pauseOnRegression(log auditor) {
+	if r.Paused || r.Ending != "" || r.Losses.Trend.Regression.VersionCount+len(r.Losses.Reports) < regression.PauseVersionCount {
+		return
+	}
+	if current := r.Losses.getRegression(); current != nil && regression.ShouldPause(*current, r.Losses.LastPause) {
+		r.Paused, r.Losses.LastPause = true, *current
+		log(protocol.AuditRecord{
+			Event: protocol.EventRunPausedByLoss, Run: r.ID, Round: current.Version,
+			Detail: fmt.Sprintf("the median loss is %.3g above that of version %d", current.Increase, current.ReferenceVersion),
+		})
+	}
+}
+
+// findCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
+func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) {
+	for _, point := range points {
+		if current == nil || point.Representative || !current.Representative {
+			current = &point
+		}
+	}
+	return current
 }
 
 // FindBestVersion returns the representative version that lowered the loss most, or nil.
@@ -107,8 +164,11 @@ func (c *Evaluate) decide(s *State, _ *Command) (decision, error) {
 	if _, isReported := existing[c.Member]; isReported {
 		return decision{}, nil
 	}
-	return decide(func(auditor) {
+	return decide(func(log auditor) {
 		existing[c.Member] = c.Evaluation
 		run.Losses.Reports[version] = existing
+		if s.IsUpgraded() {
+			run.pauseOnRegression(log)
+		}
 	}), nil
 }

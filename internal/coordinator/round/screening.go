@@ -1,16 +1,18 @@
 package round
 
 import (
+	"strings"
+
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 )
 
-// Screening is the replicated memory of the defence against hostile members.
+// Screening is the replicated state of the screening of updates.
 type Screening struct {
 	State screening.State `json:"state"`
-	// Version is the newest version whose updates have been judged.
+	// Version is the newest version whose updates have been screened.
 	Version uint32 `json:"version"`
-	// Revision counts the changes of State, so that a judgement made before a reinstatement is discarded.
+	// Revision counts the changes of State, so that a result computed before a reinstatement is discarded.
 	Revision uint64 `json:"revision"`
 }
 
@@ -19,7 +21,7 @@ func (s *Screening) forgetMember(member uint32) {
 	s.Revision++
 }
 
-// Screen commits the judgement of a published round. Suspensions apply to rosters that are formed later.
+// Screen commits the screening of a published round. Suspensions apply to rosters that are formed later.
 type Screen struct {
 	Run         protocol.RunID         `json:"run"`
 	Version     uint32                 `json:"version"`
@@ -38,8 +40,45 @@ func (c *Screen) decide(s *State, _ *Command) (decision, error) {
 		for _, suspension := range c.Suspensions {
 			if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {
 				member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
+				s.startProbation(member, c.Version)
 				log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
 			}
 		}
 	}), nil
+}
+
+// startProbation limits the suspension of member, whose update in the round of version was the last evidence.
+func (s *State) startProbation(member *Member, version uint32) {
+	if !s.IsUpgraded() {
+		return
+	}
+	member.ProbationEnd = version + screening.ProbationVersionCount
+	s.updateActivity(member.ID, func(activity *protocol.MemberActivity) {
+		activity.SuspensionCount++
+		activity.LastSuspensionReason = member.StateReason
+	})
+}
+
+func (s *State) endProbations(log auditor, isDue func(end uint32) bool) {
+	for _, member := range s.Members {
+		if member.ProbationEnd > 0 && isDue(member.ProbationEnd) {
+			member.State, member.StateReason, member.ProbationEnd = protocol.MemberActive, "", 0
+			log(protocol.AuditRecord{Event: protocol.EventProbationEnded, Member: member.ID})
+		}
+	}
+}
+
+// upgradeScreening discards the evidence of BaseFormatVersion's rules, and limits their suspensions, which only the
+// text of the reason tells from the operator's.
+func (s *State) upgradeScreening() {
+	run := s.GetLastRun()
+	if run == nil {
+		return
+	}
+	run.Screening = Screening{Version: run.Screening.Version, Revision: run.Screening.Revision + 1}
+	for _, member := range s.Members {
+		if member.State == protocol.MemberSuspended && strings.Contains(member.StateReason, " in several rounds: the last has ") {
+			s.startProbation(member, run.Participants[member.ID].LastSavedRound)
+		}
+	}
 }

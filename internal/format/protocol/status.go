@@ -10,13 +10,30 @@ import (
 
 // Status is the operator's view of the cluster.
 type Status struct {
-	Runs     []RunStatus     `json:"runs"` // oldest first; only the last can be active
-	Members  []MemberStatus  `json:"members"`
-	Refusals map[Code]uint64 `json:"refusals"`
-	// StaleCount is the number of updates that arrived after their round had closed.
-	StaleCount  uint64             `json:"stale_count"`
+	Runs    []RunStatus    `json:"runs"` // oldest first; only the last can be active
+	Members []MemberStatus `json:"members"`
+	// RefusalCounts cover the life of the cluster, and RunRefusals the time since the last run was created.
+	RefusalCounts
+	RunRefusals RefusalCounts      `json:"run_refusals"`
 	Replicas    []ReplicaStatus    `json:"replicas"`
 	Aggregators []AggregatorStatus `json:"aggregators"`
+}
+
+// RefusalCounts count the refused requests by reason, and the updates that arrived after their round had closed.
+type RefusalCounts struct {
+	Refusals   map[Code]uint64 `json:"refusals"`
+	StaleCount uint64          `json:"stale_count"`
+}
+
+// AddCounts adds other to c.
+func (c *RefusalCounts) AddCounts(other RefusalCounts) {
+	c.StaleCount += other.StaleCount
+	for code, count := range other.Refusals {
+		if c.Refusals == nil {
+			c.Refusals = map[Code]uint64{}
+		}
+		c.Refusals[code] += count
+	}
 }
 
 // RunStatus summarizes one run.
@@ -35,6 +52,27 @@ type RunStatus struct {
 	BestVersion        *uint32      `json:"best_version,omitempty"`
 	Round              *RoundStatus `json:"round,omitempty"`
 	LastPublication    *Publication `json:"last_publication,omitempty"`
+	// LastMerge is the newest publication that has updates.
+	LastMerge *Publication `json:"last_merge,omitempty"`
+	// CurrentLoss is the newest representative point of Losses, or the newest point if none is representative.
+	CurrentLoss *LossPoint `json:"current_loss,omitempty"`
+	// LossRegression is set while the newest evaluated version is clearly worse than an earlier one.
+	LossRegression *LossRegression `json:"loss_regression,omitempty"`
+}
+
+// LossRegression describes a rise of the members' median loss beyond noise.
+type LossRegression struct {
+	// The regression lasts from FirstVersion to Version.
+	FirstVersion uint32 `json:"first_version"`
+	Version      uint32 `json:"version"`
+	// ReferenceVersion is the last version that lowered the median loss.
+	ReferenceVersion uint32 `json:"reference_version"`
+	// Increase is the median rise of the members' losses from ReferenceVersion to Version.
+	Increase float64 `json:"increase"`
+	// VersionCount counts the consecutive evaluated versions whose rise more than half of the roster reported.
+	VersionCount int `json:"version_count"`
+	// CausedPause is true if the run has paused itself during this regression.
+	CausedPause bool `json:"caused_pause"`
 }
 
 // LossPoint is the robust aggregate of the members' evaluations of one version.
@@ -54,6 +92,8 @@ type RoundStatus struct {
 	Open           bool       `json:"open"`
 	SavedCount     int        `json:"saved_count"`
 	ElapsedSeconds float64    `json:"elapsed_seconds"`
+	// PendingCount is the number of updates that wait until RunSettings.MinimumUpdates can be saved together.
+	PendingCount int `json:"pending_count,omitempty"`
 }
 
 // Publication describes how a version was merged.
@@ -86,6 +126,53 @@ type MemberStatus struct {
 	StateLossCount      int `json:"state_loss_count"`
 	// LastContactSeconds is absent when no running replica has heard from the member.
 	LastContactSeconds *float64 `json:"last_contact_seconds,omitempty"`
+
+	// Weight is ContractCount after the run's caps. It is 0 unless the member is in the unpublished round's roster.
+	Weight uint32 `json:"weight,omitempty"`
+	// Withdrawn is true if the member has left the last run.
+	Withdrawn        bool   `json:"withdrawn,omitempty"`
+	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
+	// ProbationEnd is the version whose publication ends the member's automatic suspension, or 0.
+	ProbationEnd uint32 `json:"probation_end,omitempty"`
+	MemberActivity
+
+	// OutOfContact and Note are derived by the operator's commands; coordinators leave them empty.
+	OutOfContact bool   `json:"out_of_contact,omitempty"`
+	Note         string `json:"note,omitempty"`
+}
+
+// The characters of MemberActivity.RecentRounds.
+const (
+	RoundSaved       = "s"
+	RoundMissed      = "m"
+	RoundNotInRoster = "-"
+)
+
+// MemberActivity is a member's history in the last run.
+type MemberActivity struct {
+	// RecentRounds has one character for each recent round; the last is the round of the newest version.
+	RecentRounds string                  `json:"recent_rounds,omitempty"`
+	Refusals     map[Code]MemberRefusals `json:"refusals,omitempty"`
+	StaleCount   uint64                  `json:"stale_count,omitempty"`
+	// SuspensionCount and LastSuspensionReason cover automatic suspensions, also those that have ended.
+	SuspensionCount      int    `json:"suspension_count,omitempty"`
+	LastSuspensionReason string `json:"last_suspension_reason,omitempty"`
+}
+
+// CountRefusals returns the number of the member's refused updates.
+func (a MemberActivity) CountRefusals() (count uint64) {
+	for _, refusals := range a.Refusals {
+		count += refusals.Count
+	}
+	return count
+}
+
+// MemberRefusals counts a member's updates that were refused with one code, and describes the last that was logged.
+type MemberRefusals struct {
+	Count       uint64    `json:"count"`
+	LastRound   uint32    `json:"last_round,omitempty"`
+	LastTime    time.Time `json:"last_time,omitzero"`
+	LastMessage string    `json:"last_message,omitempty"`
 }
 
 // ReplicaStatus is the health of one coordinator replica.
@@ -158,6 +245,8 @@ const (
 	EventKeyRotated      = "member_key_rotated"
 	EventMemberChanged   = "member_changed"
 	EventScreened        = "member_suspended_by_screening"
+	EventProbationEnded  = "member_probation_ended"
+	EventRunPausedByLoss = "run_paused_by_loss_regression"
 	EventStateLoss       = "member_state_lost"
 	EventRunCreated      = "run_created"
 	EventRunControlled   = "run_controlled"

@@ -32,6 +32,10 @@ const (
 	patternEvidence = 1.5
 )
 
+// ProbationVersionCount is the number of versions from a member's last screened update to the end of its suspension.
+// It does not grow with repetition: a wrongly suspended member must still be saved once in any 10 rounds.
+const ProbationVersionCount = 7
+
 // State is the replicated memory of the screening. The zero value starts a run. No function modifies a State.
 type State struct {
 	// Suspicions holds the members whose suspicion is above 0.

@@ -83,8 +83,9 @@ func (s metricSink) addMembers(status protocol.Status) {
 	for state, count := range counts {
 		s.addGauge("members", "Members by state.", float64(count), "state", string(state))
 	}
-	for code, count := range status.Refusals {
-		s.addMetric(prometheus.CounterValue, "refusals_total", "Refusals in the whole cluster, by reason.", float64(count), "code", string(code))
+	// A series must exist at 0, or increase() misses its first refusals.
+	for _, code := range protocol.ListCodes() {
+		s.addMetric(prometheus.CounterValue, "refusals_total", "Refusals in the whole cluster, by reason.", float64(status.Refusals[code]), "code", string(code))
 	}
 	s.addMetric(prometheus.CounterValue, "stale_updates_total", "Updates that arrived after their round had closed.", float64(status.StaleCount))
 }
@@ -93,8 +94,10 @@ func (s metricSink) addRun(run protocol.RunStatus) {
 	s.addGauge("run_state", "1 for the state of the newest run.", 1, "state", string(run.State))
 	s.addGauge("version", "Newest published version.", float64(run.Version))
 	s.addGauge("trained_rounds", "Published rounds with at least one update.", float64(run.TrainedRoundCount))
-	if len(run.Losses) > 0 {
-		s.addGauge("held_out_loss", "Aggregate held-out loss of the newest evaluated version.", run.Losses[len(run.Losses)-1].Loss)
+	s.addGauge("empty_rounds", "Published rounds without an update.", float64(int(run.Version)-run.TrainedRoundCount))
+	s.addCondition("loss_has_regressed", "1 while the members' median loss is clearly above that of an earlier version.", run.LossRegression != nil)
+	if run.CurrentLoss != nil {
+		s.addGauge("held_out_loss", "Aggregate held-out loss of the newest version that half of the members evaluated.", run.CurrentLoss.Loss)
 	}
 	if round := run.Round; round != nil {
 		s.addGauge("round_saved_updates", "Updates saved in the current round.", float64(round.SavedCount))

@@ -1,18 +1,15 @@
 // Warnings, replica health, shard balance and refusals.
 
 import {
-  createBadge, createBar, createElement, createHeading, createMeter, createPlaceholder, formatCount, formatPercent, replaceContent,
+  createBadge, createBar, createElement, createHeading, createMeter, createPlaceholder, formatCount, formatPercent, sumValues, updateContent,
 } from "./elements.js";
+import { countRefusals, createMemberButton } from "./member-detail.js";
 
-const sumValues = (values) => values.reduce((total, value) => total + value, 0);
-let shownWarnings;
+const listedMemberCount = 3;
 
-// renderWarnings leaves unchanged warnings alone, so that a command can be selected and is announced only once.
 export function renderWarnings(warnings) {
-  if (JSON.stringify(warnings) === shownWarnings) return;
-  shownWarnings = JSON.stringify(warnings);
   const formatMessage = (message) => message.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
-  replaceContent("warnings", warnings.map((warning) => createElement("div", { class: `alert ${warning.severity}` }, formatMessage(warning.message))));
+  updateContent("warnings", warnings.map((warning) => createElement("div", { class: `alert ${warning.severity}` }, formatMessage(warning.message))));
 }
 
 function createReplicaBadge(replica) {
@@ -35,32 +32,40 @@ export function renderReplicas(replicas) {
     createElement("td", { class: "number", title: "Committed log entries not yet applied" }, replica.error ? "–" : formatCount(commitIndex - replica.applied_index)),
   ));
   const heading = createHeading("Coordinators", `${healthyCount} of ${replicas.length} healthy, term ${term}`);
-  replaceContent("replicas", heading, createElement("table", {}, header, rows));
+  updateContent("replicas", heading, createElement("table", {}, header, rows));
+}
+
+export function renderUnknownReplicas() {
+  updateContent("replicas", createHeading("Coordinators"), createPlaceholder("Their state is unknown."));
 }
 
 export function renderShards(aggregators, entryCounts) {
-  const addresses = [...new Set([...aggregators.map((aggregator) => aggregator.address), ...Object.keys(entryCounts)])].sort();
-  if (addresses.length === 0) {
-    replaceContent("shards", createHeading("Shard balance"), createPlaceholder("No aggregator is running; the leader merges."));
+  if (aggregators.length === 0) {
+    updateContent("shards", createHeading("Shard balance"), createPlaceholder("The cluster has no aggregator; the leader merges."));
     return;
   }
   const counts = Object.values(entryCounts);
   const total = sumValues(counts);
   const [largest, mean] = [Math.max(...counts), total / counts.length];
-  const meters = addresses.map((address) => {
-    const aggregator = aggregators.find((candidate) => candidate.address === address);
+  const meters = aggregators.map(({ address, healthy }) => {
     const count = entryCounts[address] ?? 0;
-    const isUnhealthy = aggregator && !aggregator.healthy;
+    const isUnhealthy = !healthy;
     const value = isUnhealthy ? createBadge("critical", "not in use") : total ? `${formatCount(count)} entries, ${formatPercent(count / total)}` : "ready";
     const fullScale = 1.15 * largest;
     return createMeter(address, value, createBar(isUnhealthy ? "critical" : "accent", count / fullScale, total ? mean / fullScale : undefined));
   });
-  replaceContent("shards", createHeading("Shard balance", total ? `last merge; the busiest had ${(largest / mean).toFixed(2)}× the mean` : ""), meters);
+  updateContent("shards", createHeading("Shard balance", total ? `last merge; the busiest had ${(largest / mean).toFixed(2)}× the mean` : ""), meters);
 }
 
-export function renderRefusals(refusals, staleCount) {
-  const entries = Object.entries(refusals).sort((left, right) => right[1] - left[1]);
+export function renderRefusals({ refusals, stale_count: staleCount }, members) {
+  const entries = Object.entries(refusals ?? {}).sort((left, right) => right[1] - left[1]);
   const meters = entries.map(([code, count]) => createMeter(code.replaceAll("_", " "), formatCount(count), createBar("warning", count / entries[0][1])));
-  const detail = `${formatCount(sumValues(Object.values(refusals)))} in total, besides ${formatCount(staleCount)} stale updates`;
-  replaceContent("refusals", createHeading("Refusals", detail), entries.length ? meters : createPlaceholder("Nothing has been refused."));
+  const detail = `${formatCount(sumValues(entries.map(([, count]) => count)))} in this run, besides ${formatCount(staleCount)} stale updates`;
+  const refused = members.filter(countRefusals).sort((left, right) => countRefusals(right) - countRefusals(left)).slice(0, listedMemberCount);
+  const links = refused.map((member) => createElement("span", {}, createMemberButton(member), ` (${formatCount(countRefusals(member))})`));
+  updateContent(
+    "refusals", createHeading("Refusals", detail),
+    createElement("div", {}, entries.length ? meters : createPlaceholder("Nothing has been refused.")),
+    createElement("div", { class: "legend" }, links.length ? "Most refused:" : [], links),
+  );
 }

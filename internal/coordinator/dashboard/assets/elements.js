@@ -14,8 +14,32 @@ export function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-export function replaceContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children.flat());
+// updateNode makes node equal to template. It leaves equal parts untouched, which keeps the selection and the focus.
+function updateNode(node, template) {
+  if (node.isEqualNode(template)) return;
+  if (node.nodeName !== template.nodeName) {
+    node.replaceWith(template);
+  } else if (node.nodeType === Node.TEXT_NODE) {
+    node.data = template.data;
+  } else {
+    node.getAttributeNames().filter((name) => !template.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
+    for (const { name, value } of template.attributes) {
+      // The content security policy forbids setting the style attribute, but not the style object.
+      if (name === "style") node.style.cssText = value;
+      else node.setAttribute(name, value);
+    }
+    updateChildren(node, [...template.childNodes]);
+  }
+}
+
+export function updateChildren(parent, templates) {
+  const nodes = [...parent.childNodes];
+  nodes.forEach((node, index) => (index < templates.length ? updateNode(node, templates[index]) : node.remove()));
+  parent.append(...templates.slice(nodes.length));
+}
+
+export function updateContent(id, ...children) {
+  updateChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
 }
 
 export function createHeading(title, detail = "") {
@@ -45,6 +69,10 @@ export function createBar(tone, fraction, markerFraction) {
 export function createMeter(label, value, bar) {
   const labels = createElement("div", { class: "meter-label" }, createElement("span", {}, label), createElement("span", {}, value));
   return createElement("div", { class: "meter" }, labels, bar);
+}
+
+export function sumValues(values) {
+  return values.reduce((total, value) => total + value, 0);
 }
 
 export function formatCount(count) {

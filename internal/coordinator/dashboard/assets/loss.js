@@ -1,6 +1,6 @@
 // The loss curve.
 
-import { createPlaceholder, createShape, replaceContent } from "./elements.js";
+import { createPlaceholder, createShape, updateContent } from "./elements.js";
 
 const margin = { left: 46, right: 14, top: 10, bottom: 24 };
 const maximumMarkerCount = 120;
@@ -22,7 +22,7 @@ function createScale(ticks, start, end) {
 export function renderLoss(run) {
   const points = run?.losses ?? [];
   if (points.length === 0) {
-    replaceContent("loss", createPlaceholder("No member has reported a loss yet."));
+    updateContent("loss", createPlaceholder("No member has reported a loss yet."));
     return;
   }
   const { width, height } = document.getElementById("loss").getBoundingClientRect();
@@ -55,5 +55,5 @@ export function renderLoss(run) {
     return [marker, createShape("text", { class: "best", ...position }, `best: version ${point.version}`)];
   });
   const curve = [createShape("polygon", { class: "area", points: area }), createShape("polyline", { class: "curve", points: line })];
-  replaceContent("loss", createShape("svg", { role: "img", "aria-label": "Held-out loss by version" }, axes, curve, markers));
+  updateContent("loss", createShape("svg", { role: "img", "aria-label": "Held-out loss by version" }, axes, curve, markers));
 }

@@ -1,51 +1,76 @@
-// Polls the report and renders the page. Without a quorum or a connection, the last known state stays, dimmed.
+// Polls the report and renders the page. Without a current report, the last known state stays, dimmed.
 
-import { renderRefusals, renderReplicas, renderShards, renderWarnings } from "./cluster.js";
-import { replaceContent } from "./elements.js";
+import { renderRefusals, renderReplicas, renderShards, renderUnknownReplicas, renderWarnings } from "./cluster.js";
+import { createBadge, updateContent } from "./elements.js";
 import { renderLoss } from "./loss.js";
+import { renderMemberDetail } from "./member-detail.js";
 import { renderMembers } from "./members.js";
 import { renderRound, renderSummary } from "./run.js";
 
-const pollMilliseconds = 2000;
-const timeoutMilliseconds = 45000;
+const pollMilliseconds = 1500;
+// A request that is pending for overdueMilliseconds makes the shown state unknown. The server answers within 6 s.
+const overdueMilliseconds = 3000;
+const timeoutMilliseconds = 10000;
 const main = document.querySelector("main");
 let run;
+let lastUpdate = "";
+
+function renderOutdatedState(className, label) {
+  main.className = className;
+  document.title = `${label} · sparsemerge`;
+  updateContent("run-state", createBadge("critical", "state unknown"));
+  updateContent("connection", lastUpdate ? `${label}; data from ${lastUpdate}` : label);
+}
 
 function renderReport(report) {
   renderWarnings(report.warnings);
   renderReplicas(report.replicas ?? []);
-  main.className = report.has_quorum ? "" : "outdated";
   if (!report.has_quorum) {
-    document.title = "No quorum · sparsemerge";
-    replaceContent("connection", "No quorum");
+    renderOutdatedState("outdated", "No quorum");
     return;
   }
+  main.className = "";
   run = report.runs.at(-1);
   renderSummary(run, report.members);
   renderRound(run, report.members);
-  renderShards(report.aggregators ?? [], run?.last_publication?.entry_counts ?? {});
-  renderRefusals(report.refusals ?? {}, report.stale_count);
+  renderShards(report.aggregators ?? [], run?.last_merge?.entry_counts ?? {});
+  renderRefusals(report.run_refusals, report.members);
   renderMembers(report.members);
+  renderMemberDetail(run, report.members);
   renderLoss(run);
   document.title = `${report.warnings.length ? "⚠ " : ""}${run ? `Version ${run.version}, ${run.state}` : "No run"} · sparsemerge`;
-  replaceContent("connection", `Updated ${new Date().toLocaleTimeString()}`);
+  lastUpdate = new Date().toLocaleTimeString();
+  updateContent("connection", `Updated ${lastUpdate}`);
 }
 
-function renderDisconnection() {
-  main.className = "disconnected";
-  document.title = "Disconnected · sparsemerge";
-  replaceContent("connection", "Disconnected");
-  renderWarnings([{ severity: "critical", message: "No coordinator answers, or `sparsemerge dashboard` has stopped. Retrying." }]);
+function renderFailure(label, message) {
+  renderOutdatedState("disconnected", label);
+  renderUnknownReplicas();
+  renderWarnings([{ severity: "critical", message }]);
 }
 
+function renderOverdueReport() {
+  if (main.className === "") renderFailure("No answer", "The status is overdue: the coordinators, or the connection to `sparsemerge dashboard`, do not answer.");
+}
+
+// fetchReport returns either a report or the message of the failure.
 async function fetchReport() {
-  const response = await fetch("report.json", { signal: AbortSignal.timeout(timeoutMilliseconds) });
-  if (!response.ok && response.status !== 503) throw new Error(`report.json: HTTP status ${response.status}`);
-  return response.json();
+  try {
+    const response = await fetch("report.json", { signal: AbortSignal.timeout(timeoutMilliseconds) });
+    const isReport = response.headers.get("Content-Type") === "application/json";
+    return isReport ? { report: await response.json() } : { failure: await response.text() };
+  } catch {
+    return { failure: "The command `sparsemerge dashboard` does not answer; restore the tunnel to it, or start it again and open the URL that it prints. Retrying." };
+  }
 }
 
-function pollReport() {
-  fetchReport().then(renderReport, renderDisconnection).finally(() => setTimeout(pollReport, pollMilliseconds));
+async function pollReport() {
+  const overdueTimer = setTimeout(renderOverdueReport, overdueMilliseconds);
+  const { report, failure } = await fetchReport();
+  clearTimeout(overdueTimer);
+  setTimeout(pollReport, pollMilliseconds);
+  if (report) renderReport(report);
+  else renderFailure("Disconnected", failure);
 }
 
 window.addEventListener("resize", () => renderLoss(run));

@@ -1,19 +1,15 @@
-// The member table, with its filter and sort order.
+// The member table. Rows are sorted when the user chooses a column, and keep their order through refreshes.
 
-import { createBadge, createBar, createElement, formatCount, formatPercent, formatSeconds } from "./elements.js";
+import { createBar, createElement, formatCount, formatPercent, updateChildren, updateContent } from "./elements.js";
+import { countRefusals, createMemberButton, createStateBadge, formatContact } from "./member-detail.js";
 
-const maximumRowCount = 1000;
-// Every live member is saved at least every third round, so a lower inclusion needs attention.
+// Scrolling to the end of the table adds rowBatchSize rows.
+const rowBatchSize = 2000;
+// A live member is saved about every second round, so a lower inclusion needs attention.
 const minimumInclusion = 1 / 3;
-const stateTones = { active: "good", invited: "neutral", suspended: "critical", revoked: "neutral" };
 
 const getInclusion = (member) => (member.eligible_count ? member.saved_count / member.eligible_count : Infinity);
-const getContactSeconds = (member) => member.last_contact_seconds ?? Infinity;
-
-// isSilent reports whether an active member has missed several of its 30-second polls.
-export function isSilent(member) {
-  return member.state === "active" && getContactSeconds(member) > 120;
-}
+const highlightText = (text, isHighlighted) => createElement("span", { class: isHighlighted ? "warning highlight" : "" }, text);
 
 function formatInclusion(member) {
   if (!member.eligible_count) return "–";
@@ -26,68 +22,89 @@ function formatInclusion(member) {
   );
 }
 
-function formatContact(member) {
-  const text = member.last_contact_seconds === undefined ? "–" : `${formatSeconds(member.last_contact_seconds)} ago`;
-  return createElement("span", { class: isSilent(member) ? "warning highlight" : "" }, text);
-}
-
-function getNote(member) {
-  if (member.state === "invited") return `Invitation valid until ${member.invitation_expiry.slice(0, 10)}`;
-  return member.state_reason ?? (member.state_loss_count ? `Reported a lost disk (${member.state_loss_count})` : "");
-}
-
 const columns = [
-  { title: "Name", kind: "text", getKey: (member) => member.name },
-  { title: "State", getKey: (member) => member.state, format: (member) => createBadge(stateTones[member.state], member.state) },
-  { title: "Contracts", kind: "number", getKey: (member) => member.contract_count, format: (member) => formatCount(member.contract_count) },
-  { title: "Inclusion", getKey: getInclusion, format: formatInclusion },
-  { title: "Last saved round", kind: "number", getKey: (member) => member.last_saved_round, format: (member) => member.last_saved_round || "–" },
-  { title: "Longest gap", kind: "number", getKey: (member) => member.longest_missed_streak },
-  { title: "Last contact", kind: "number", getKey: getContactSeconds, format: formatContact },
-  { title: "Note", kind: "text", getKey: getNote },
+  { title: "Name", kind: "text name", getKey: (member) => member.name, format: createMemberButton },
+  { title: "State", kind: "", getKey: (member) => member.state, format: createStateBadge },
+  { title: "Contracts", kind: "number secondary", getKey: (member) => member.contract_count, format: (member) => formatCount(member.contract_count) },
+  { title: "Inclusion", kind: "", getKey: getInclusion, format: formatInclusion },
+  { title: "Refused", kind: "number", getKey: countRefusals, format: (member) => highlightText(formatCount(countRefusals(member)), countRefusals(member) > 0) },
+  { title: "Last saved", kind: "number secondary", getKey: (member) => member.last_saved_round, format: (member) => member.last_saved_round || "–" },
+  { title: "Longest gap", kind: "number secondary", getKey: (member) => member.longest_missed_streak },
+  {
+    title: "Last contact", kind: "number secondary", getKey: (member) => member.last_contact_seconds ?? Infinity,
+    format: (member) => highlightText(formatContact(member), member.out_of_contact),
+  },
+  { title: "Note", kind: "text secondary", getKey: (member) => member.note ?? "" },
 ];
 
 const table = document.getElementById("members");
 const filter = document.getElementById("member-filter");
-let members = [];
+const collator = new Intl.Collator("en", { numeric: true });
+// rowSources maps each row to the JSON of the member that it shows.
+const rowSources = new WeakMap();
+// membersById is in the order of the rows.
+let membersById = new Map();
 let order = { column: columns.find((column) => column.getKey === getInclusion), direction: 1 };
+let rowLimit = rowBatchSize;
 
 function compareMembers(left, right) {
   const [leftKey, rightKey] = [left, right].map(order.column.getKey);
-  const result = typeof leftKey === "string" ? leftKey.localeCompare(rightKey) : (leftKey > rightKey) - (leftKey < rightKey);
+  const result = typeof leftKey === "string" ? collator.compare(leftKey, rightKey) : (leftKey > rightKey) - (leftKey < rightKey);
   return order.direction * result || left.id - right.id;
 }
 
-function createCell(column, member) {
-  const content = (column.format ?? column.getKey)(member);
-  return createElement("td", column.kind === "text" ? { class: "text", title: content } : { class: column.kind ?? "" }, content);
-}
-
-function renderRows() {
-  const query = filter.value.trim().toLowerCase();
-  const matches = members.filter((member) => member.name.toLowerCase().includes(query) || member.state === query);
-  const shown = matches.sort(compareMembers).slice(0, maximumRowCount);
-  table.tBodies[0].replaceChildren(...shown.map((member) => createElement("tr", {}, columns.map((column) => createCell(column, member)))));
-  const total = formatCount(members.length);
-  document.getElementById("member-count").textContent = shown.length === members.length ? total : `${formatCount(shown.length)} of ${total}`;
+function sortMembers() {
+  membersById = new Map([...membersById].sort(([, left], [, right]) => compareMembers(left, right)));
   columns.forEach((column, index) => {
     table.tHead.rows[0].cells[index].ariaSort = column !== order.column ? null : order.direction > 0 ? "ascending" : "descending";
   });
+}
+
+const normalizeText = (text) => text.normalize().toLowerCase().replaceAll("_", " ");
+const getSearchText = (member) => normalizeText([member.name, member.state, member.note, ...Object.keys(member.refusals ?? {})].join("\n"));
+
+function renderRows() {
+  const query = normalizeText(filter.value.trim());
+  const matches = [...membersById.values()].filter((member) => !query || getSearchText(member).includes(query));
+  const shown = matches.slice(0, rowLimit);
+  const rows = [...table.tBodies[0].rows];
+  rows.slice(shown.length).forEach((row) => row.remove());
+  shown.forEach((member, index) => {
+    const row = rows[index] ?? table.tBodies[0].appendChild(createElement("tr", {}));
+    const source = JSON.stringify(member);
+    if (rowSources.get(row) === source) return;
+    rowSources.set(row, source);
+    updateChildren(row, columns.map((column) => createElement("td", { class: column.kind }, (column.format ?? column.getKey)(member))));
+  });
+  const total = formatCount(membersById.size);
+  updateContent("member-count", query ? `${formatCount(matches.length)} of ${total}` : total);
 }
 
 function createHeaderCell(column) {
   const button = createElement("button", { type: "button" }, column.title);
   button.addEventListener("click", () => {
     order = { column, direction: order.column === column ? -order.direction : 1 };
+    sortMembers();
     renderRows();
   });
-  return createElement("th", { class: column.kind ?? "", scope: "col" }, button);
+  return createElement("th", { class: column.kind, scope: "col" }, button);
 }
 
-export function renderMembers(currentMembers) {
-  members = currentMembers;
+function extendTableAtEnd({ target: container }) {
+  if (table.tBodies[0].rows.length < rowLimit || container.scrollTop + 2 * container.clientHeight < container.scrollHeight) return;
+  rowLimit += rowBatchSize;
+  renderRows();
+}
+
+export function renderMembers(members) {
+  // The member count falls only when a backup is restored.
+  if (members.length < membersById.size) membersById.clear();
+  const isFirst = membersById.size === 0;
+  for (const member of members) membersById.set(member.id, member);
+  if (isFirst) sortMembers();
   renderRows();
 }
 
 table.tHead.append(createElement("tr", {}, columns.map(createHeaderCell)));
+table.parentElement.addEventListener("scroll", extendTableAtEnd);
 filter.addEventListener("input", renderRows);

@@ -2,9 +2,8 @@
 
 import {
   createBadge, createBar, createElement, createHeading, createMeter, createPlaceholder,
-  formatBytes, formatCount, formatPercent, formatSeconds, replaceContent,
+  formatBytes, formatCount, formatPercent, formatSeconds, updateContent,
 } from "./elements.js";
-import { isSilent } from "./members.js";
 
 const runTones = { running: "good", waiting: "warning", paused: "warning" };
 const maximumCellCount = 2000;
@@ -15,27 +14,28 @@ function createTile(label, value, detail) {
 }
 
 function createLossTile(run) {
-  // The newest version has reports only from the fastest members.
-  const allPoints = run?.losses ?? [];
-  const representative = allPoints.filter((point) => point.representative);
-  const points = representative.length ? representative : allPoints;
-  if (points.length === 0) return createTile("Held-out loss", "–", "no reports yet");
-  const [first, last] = [points[0], points.at(-1)];
-  return createTile("Held-out loss", last.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}`);
+  const current = run?.current_loss;
+  if (!current) return createTile("Held-out loss", "–", "no reports yet");
+  const [first] = run.losses;
+  return createTile(`Held-out loss at version ${current.version}`, current.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}`);
+}
+
+function createPrivacyBadge({ privacy }) {
+  return privacy?.epsilon ? createBadge("accent", `private, ε = ${privacy.epsilon}`) : createBadge("neutral", "not private");
 }
 
 export function renderSummary(run, members) {
-  replaceContent("run-name", run?.name ?? "No run");
-  replaceContent("run-state", run ? createBadge(runTones[run.state] ?? "neutral", run.state) : "");
+  updateContent("run-name", run?.name ?? "No run");
+  updateContent("run-state", run ? [createBadge(runTones[run.state] ?? "neutral", run.state), " ", createPrivacyBadge(run.settings)] : []);
   const activeCount = members.filter((member) => member.state === "active").length;
-  const silentCount = members.filter(isSilent).length;
-  const merge = run?.last_publication?.saved_count ? run.last_publication : undefined;
-  const missing = ["–", "no merged round yet"];
-  replaceContent(
+  const outOfContactCount = members.filter((member) => member.out_of_contact).length;
+  const merge = run?.last_merge;
+  const missing = ["–", run?.trained_round_count ? "the last round was empty" : "no merged round yet"];
+  updateContent(
     "summary",
     createTile("Version", ...(run ? [run.version, `${run.trained_round_count} of ${run.settings.rounds} rounds trained`] : ["–", "no run yet"])),
     createLossTile(run),
-    createTile("Active members", formatCount(activeCount), silentCount ? `${silentCount} out of contact` : `of ${formatCount(members.length)} invited`),
+    createTile("Active members", formatCount(activeCount), outOfContactCount ? `${outOfContactCount} out of contact` : `of ${formatCount(members.length)} invited`),
     createTile("Largest upload", ...(merge
       ? [formatBytes(merge.upload_bytes_max), `${formatCount(Math.floor((4 * run.parameter_count) / merge.upload_bytes_max))}× smaller than float32`] : missing)),
     createTile("Version download", ...(merge
@@ -48,12 +48,13 @@ export function renderSummary(run, members) {
 function classifyMember(member, roundNumber) {
   if (member.last_saved_round === roundNumber) return "saved";
   if (member.state !== "active") return member.state;
-  return isSilent(member) ? "out of contact" : "pending";
+  if (member.withdrawn) return "withdrawn";
+  return member.out_of_contact ? "out of contact" : "not saved";
 }
 
 // createMemberCells draws one cell per member, in the order of their ids, and a legend.
 function createMemberCells(members, roundNumber) {
-  const tones = { saved: "accent", pending: "idle", "out of contact": "warning", suspended: "critical" };
+  const tones = { saved: "accent", "not saved": "idle", "out of contact": "warning", suspended: "critical" };
   const entries = members.map((member) => ({ member, kind: classifyMember(member, roundNumber) })).filter(({ kind }) => kind in tones);
   const createCell = (kind, title = "") => createElement("span", { class: `cell ${tones[kind]}`, title });
   const cells = entries.length > maximumCellCount ? [] : entries.map(({ member, kind }) => createCell(kind, `${member.name}: ${kind}`));
@@ -69,16 +70,19 @@ function createMemberCells(members, roundNumber) {
 export function renderRound(run, members) {
   if (!run?.round) {
     const text = run ? `No round is open; the run is ${run.state}.` : "Start a run with: sparsemerge run create --adapter DIRECTORY";
-    replaceContent("round", createHeading("Round"), createPlaceholder(text));
+    updateContent("round", createHeading("Round"), createPlaceholder(text));
     return;
   }
   const { descriptor, open: isOpen, saved_count: savedCount, elapsed_seconds: elapsedSeconds } = run.round;
   const elapsedFraction = isOpen ? elapsedSeconds / descriptor.deadline_seconds : 1;
+  const progress = run.round.pending_count
+    ? `${run.round.pending_count} pending; ${run.settings.minimum_updates} needed to save any`
+    : `${formatCount(savedCount)} of ${formatCount(descriptor.quorum_count)} saved`;
   const quorumShare = formatPercent(descriptor.quorum_count / descriptor.roster_count);
-  replaceContent(
+  updateContent(
     "round",
     createHeading(`Round ${descriptor.round}`, `closes at ${quorumShare} of ${formatCount(descriptor.roster_count)} members, or at the deadline`),
-    createMeter("Quorum", `${formatCount(savedCount)} of ${formatCount(descriptor.quorum_count)} saved`, createBar("accent", savedCount / descriptor.quorum_count)),
+    createMeter("Quorum", progress, createBar("accent", savedCount / descriptor.quorum_count)),
     createMeter(
       "Deadline", isOpen ? `${formatSeconds(descriptor.deadline_seconds - elapsedSeconds)} left` : "closed, merging",
       createBar(isOpen && elapsedFraction > 0.8 ? "warning" : "neutral", elapsedFraction),

@@ -21,8 +21,8 @@ func getHTTPStatus(t *testing.T, method, target string) int {
 	return response.StatusCode
 }
 
-func TestProxyServesOnlyThePageToTheTokenHolder(t *testing.T) {
-	pageURL := startProxy(t, startCoordinator(t, protocol.Status{}))
+func TestServerServesOnlyThePageToTheTokenHolder(t *testing.T) {
+	pageURL := startFakeCluster(t, protocol.Status{}).pageURL
 	parsed, err := url.Parse(pageURL)
 	require.NoError(t, err)
 	require.Equal(t, "127.0.0.1", parsed.Hostname())
@@ -40,15 +40,4 @@ func TestProxyServesOnlyThePageToTheTokenHolder(t *testing.T) {
 		require.Equal(t, expected, getHTTPStatus(t, http.MethodGet, target), target)
 	}
 	require.Equal(t, http.StatusNotFound, getHTTPStatus(t, http.MethodPost, pageURL+reportFile))
-}
-
-func TestProxyPrefersACoordinatorWithAQuorum(t *testing.T) {
-	isolated, connected := startCoordinator(t, protocol.Status{}), startCoordinator(t, protocol.Status{})
-	isolated.setStatus(protocol.Status{}, false)
-	reportURL := startProxy(t, isolated, connected) + reportFile
-	require.Equal(t, http.StatusOK, getHTTPStatus(t, http.MethodGet, reportURL))
-	connected.Close()
-	require.Equal(t, http.StatusServiceUnavailable, getHTTPStatus(t, http.MethodGet, reportURL))
-	isolated.Close()
-	require.Equal(t, http.StatusBadGateway, getHTTPStatus(t, http.MethodGet, reportURL))
 }

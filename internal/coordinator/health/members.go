@@ -1,0 +1,109 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// contactTimeoutSeconds covers several of an agent's 30-second polls.
+	contactTimeoutSeconds = 120
+	listedNameCount       = 3
+)
+
+// AnnotateMembers returns a copy of members with OutOfContact and Note set for the time now.
+func AnnotateMembers(members []protocol.MemberStatus, now time.Time) []protocol.MemberStatus {
+	annotated := make([]protocol.MemberStatus, len(members))
+	for index, member := range members {
+		member.OutOfContact = isOutOfContact(member)
+		member.Note = strings.Join(listNotes(member, now), "; ")
+		annotated[index] = member
+	}
+	return annotated
+}
+
+func isOutOfContact(member protocol.MemberStatus) bool {
+	switch {
+	case member.State != protocol.MemberActive || member.Withdrawn:
+		return false
+	case member.LastContactSeconds == nil: // Without a saved update, the member may not have started its agent yet.
+		return member.SavedCount > 0
+	}
+	return *member.LastContactSeconds > contactTimeoutSeconds
+}
+
+func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
+	switch {
+	case member.State == protocol.MemberInvited:
+		notes = append(notes, "invitation "+describeExpiry(member.InvitationExpiry, now))
+	case member.Withdrawn:
+		notes = append(notes, fmt.Sprintf("withdrew from the run: %q", member.WithdrawalReason))
+	case member.OutOfContact:
+		notes = append(notes, "out of contact")
+	case member.State == protocol.MemberActive && member.LastContactSeconds == nil:
+		notes = append(notes, "joined, not connected yet")
+	}
+	if count := member.CountRefusals(); count > 0 {
+		code := slices.MaxFunc(slices.Sorted(maps.Keys(member.Refusals)), func(left, right protocol.Code) int {
+			return cmp.Compare(member.Refusals[left].Count, member.Refusals[right].Count)
+		})
+		notes = append(notes, fmt.Sprintf("updates refused, most often for %s", code))
+	}
+	if member.StateLossCount > 0 {
+		notes = append(notes, fmt.Sprintf("reported a lost disk (%d)", member.StateLossCount))
+	}
+	if member.ProbationEnd > 0 {
+		notes = append(notes, fmt.Sprintf("probation until version %d or the next run", member.ProbationEnd))
+	} else if member.SuspensionCount > 0 {
+		notes = append(notes, fmt.Sprintf("was suspended by screening (%d)", member.SuspensionCount))
+	}
+	if member.StateReason != "" {
+		notes = append(notes, member.StateReason)
+	}
+	return notes
+}
+
+func (r *Report) checkMembers() {
+	var expired, screened, suspended []string
+	for _, member := range r.Members {
+		switch {
+		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):
+			expired = append(expired, member.Name)
+		case member.ProbationEnd > 0:
+			screened = append(screened, member.Name)
+		case member.State == protocol.MemberSuspended:
+			suspended = append(suspended, member.Name)
+		}
+	}
+	if len(screened) > 0 {
+		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s until the end of a probation; "+
+			"`sparsemerge member list` has the reasons, and `sparsemerge member suspend NAME` keeps a member out", formatNames(screened))
+	}
+	if len(suspended) > 0 {
+		r.addWarning("member_suspended", SeverityWarning,
+			"suspended until reinstated: %s; run `sparsemerge member reinstate NAME` or `sparsemerge member revoke NAME`", formatNames(suspended))
+	}
+	if len(expired) > 0 {
+		r.addWarning("invitation_expired", SeverityWarning,
+			"unused invitations have expired: %s; run `sparsemerge member invite NAME --reinvite`", formatNames(expired))
+	}
+}
+
+// formatNames quotes the first listedNameCount names and counts the rest.
+func formatNames(names []string) string {
+	var quoted []string
+	for _, name := range names[:min(len(names), listedNameCount)] {
+		quoted = append(quoted, strconv.Quote(name))
+	}
+	if len(names) > listedNameCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(quoted, ", "), len(names)-listedNameCount)
+	}
+	return strings.Join(quoted, ", ")
+}

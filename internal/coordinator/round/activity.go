@@ -1,0 +1,105 @@
+package round
+
+import (
+	"maps"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// recentRoundLimit is the length of protocol.MemberActivity.RecentRounds.
+const recentRoundLimit = 100
+
+// Activity is the history of the last run that the status shows. No decision depends on it.
+type Activity struct {
+	// EarlierRefusals are the totals of the audit log when the run was created.
+	EarlierRefusals protocol.RefusalCounts             `json:"earlier_refusals,omitzero"`
+	LastMerge       *protocol.Publication              `json:"last_merge,omitempty"`
+	Members         map[uint32]protocol.MemberActivity `json:"members,omitempty"`
+}
+
+// observeRunCreation starts the history of a new run, and ends the probations of the previous one.
+func (s *State) observeRunCreation(log auditor) {
+	if s.IsUpgraded() {
+		s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
+		s.endProbations(log, func(uint32) bool { return true })
+	}
+}
+
+// observePublication records the published round, and ends the probations that are due before the next roster forms.
+func (s *State) observePublication(run *Run, round *Round, log auditor) {
+	s.advanceLosses(run, len(round.Roster))
+	if !s.IsUpgraded() {
+		return
+	}
+	if len(round.Saved) > 0 {
+		s.Audit.Activity.LastMerge = run.LastPublication
+	}
+	for _, member := range s.Members {
+		outcome := protocol.RoundNotInRoster
+		if _, isSaved := round.Saved[member.ID]; isSaved {
+			outcome = protocol.RoundSaved
+		} else if round.Roster[member.ID] > 0 {
+			outcome = protocol.RoundMissed
+		} else if s.Audit.Activity.Members[member.ID].RecentRounds == "" {
+			continue
+		}
+		s.updateActivity(member.ID, func(activity *protocol.MemberActivity) {
+			outcomes := activity.RecentRounds + outcome
+			activity.RecentRounds = outcomes[max(0, len(outcomes)-recentRoundLimit):]
+		})
+	}
+	s.endProbations(log, func(end uint32) bool { return end <= run.GetVersion() })
+}
+
+func (s *State) updateActivity(member uint32, update func(*protocol.MemberActivity)) {
+	if !s.IsUpgraded() {
+		return
+	}
+	if s.Audit.Activity.Members == nil {
+		s.Audit.Activity.Members = map[uint32]protocol.MemberActivity{}
+	}
+	activity := s.Audit.Activity.Members[member]
+	update(&activity)
+	s.Audit.Activity.Members[member] = activity
+}
+
+// updateRefusals replaces the member's map of refusals, so that a status may share the previous one.
+func (s *State) updateRefusals(member uint32, code protocol.Code, update func(*protocol.MemberRefusals)) {
+	s.updateActivity(member, func(activity *protocol.MemberActivity) {
+		refusals := activity.Refusals[code]
+		update(&refusals)
+		updated := map[protocol.Code]protocol.MemberRefusals{}
+		maps.Copy(updated, activity.Refusals)
+		updated[code] = refusals
+		activity.Refusals = updated
+	})
+}
+
+func (s *State) observeLoggedRefusal(record *LogRefusal, now time.Time) {
+	s.updateRefusals(record.Member, record.Refusal.Code, func(refusals *protocol.MemberRefusals) {
+		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: record.Round, LastTime: now, LastMessage: truncateDetail(record.Refusal.Message)}
+	})
+}
+
+func (s *State) observeCountedRefusals(member uint32, counts protocol.RefusalCounts) {
+	s.updateActivity(member, func(activity *protocol.MemberActivity) { activity.StaleCount += counts.StaleCount })
+	for code, count := range counts.Refusals {
+		s.updateRefusals(member, code, func(refusals *protocol.MemberRefusals) { refusals.Count += count })
+	}
+}
+
+func (a *AuditLog) getTotals() protocol.RefusalCounts {
+	return protocol.RefusalCounts{Refusals: maps.Clone(a.RefusalCounts), StaleCount: a.StaleCount}
+}
+
+func (a *AuditLog) getRunRefusals() protocol.RefusalCounts {
+	counts, earlier := a.getTotals(), a.Activity.EarlierRefusals
+	counts.StaleCount -= earlier.StaleCount
+	for code, count := range earlier.Refusals {
+		if counts.Refusals[code] -= count; counts.Refusals[code] == 0 {
+			delete(counts.Refusals, code)
+		}
+	}
+	return counts
+}

@@ -1,0 +1,80 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/wallclock"
+)
+
+// Reporter produces the reports of `sparsemerge status` and of the status page. It is safe for concurrent use.
+type Reporter struct {
+	operator *Operator
+	// voters are the coordinators in the last status. They differ from those of an outdated cluster file.
+	voters atomic.Pointer[[]config.Server]
+}
+
+// NewReporter returns a reporter that follows changes of the cluster file and of the coordinators.
+func (o *Operator) NewReporter() *Reporter {
+	return &Reporter{operator: o}
+}
+
+// GetReport returns the status with its warnings. If no quorum answers before ctx ends, it returns that error together
+// with a report of what each replica knows by itself. After any other error, the report is nil.
+func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
+	cluster, err := provision.LoadCluster(r.operator.Directory)
+	if err != nil {
+		return nil, err
+	}
+	addresses := cluster.ListCoordinators()
+	if voters := r.voters.Load(); voters != nil {
+		cluster.Coordinators = *voters
+		addresses = slices.Compact(slices.Sorted(slices.Values(append(addresses, cluster.ListCoordinators()...))))
+	}
+	status, err := r.getFirstStatus(ctx, addresses)
+	if err == nil {
+		var voters []config.Server
+		for _, replica := range status.Replicas {
+			voters = append(voters, config.Server{ID: replica.ID, Address: replica.Address})
+		}
+		r.voters.Store(&voters)
+	} else {
+		for _, report := range r.operator.probeServers(context.WithoutCancel(ctx), cluster.Coordinators) {
+			status.Replicas = append(status.Replicas, report.Replica)
+		}
+	}
+	observation := health.Observation{Status: status, HasQuorum: err == nil, Time: wallclock.Now(), OperatorCertificateExpiry: r.operator.Credentials.GetExpiry()}
+	for _, aggregator := range cluster.Aggregators {
+		observation.AggregatorAddresses = append(observation.AggregatorAddresses, aggregator.Address)
+	}
+	return new(health.NewReport(observation)), err
+}
+
+// getFirstStatus asks all addresses at once, so that a hung coordinator does not delay the answer.
+func (r *Reporter) getFirstStatus(ctx context.Context, addresses []string) (_ protocol.Status, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		status protocol.Status
+		err    error
+	}
+	answers := make(chan answer, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			status, err := r.operator.Client.SelectReplica(address, attemptLimit).GetStatus(ctx)
+			answers <- answer{status, err}
+		}()
+	}
+	for range addresses {
+		received := <-answers
+		if err = received.err; err == nil {
+			return received.status, nil
+		}
+	}
+	return protocol.Status{}, err
+}

@@ -1,0 +1,118 @@
+package operator_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+)
+
+// trainWithLosses completes a round once the cluster has the given loss of the newest version from each firm.
+func (c *consortium) trainWithLosses(firms []*firm, losses ...float64) protocol.RunStatus {
+	run := c.getRun()
+	for index, trained := range firms {
+		c.submitLoss(trained, c.waitForTask(trained, run), losses[index])
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		require.True(t, slices.ContainsFunc(c.getRun().Losses, func(point protocol.LossPoint) bool {
+			return point.Version == run.Version && point.ReportCount == len(firms)
+		}))
+	})
+	return c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
+}
+
+// Invariant 11: under default settings a run does not damage the model unnoticed.
+func TestRunPausesWhenTheMajoritysLossRegresses(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	for version := range 5 {
+		honest, hostile := 6.5-0.1*float64(version), 6.5+10*float64(version)
+		require.Equal(t, protocol.RunRunning, c.trainWithLosses(firms, hostile, honest, honest).State)
+	}
+	c.runCommand("status", "--strict")
+
+	for _, expected := range []protocol.RunState{protocol.RunRunning, protocol.RunRunning, protocol.RunPaused} {
+		require.Equal(t, expected, c.trainWithLosses(firms, 1, 7.7, 7.8).State, "a minority cannot hide a regression")
+		output, _ := c.expectExit(5, "status", "--strict")
+		require.Contains(t, output, "median loss has regressed by 1.6 from version 4")
+	}
+	require.Contains(t, c.runCommand("status"), "the run has paused itself")
+	require.Contains(t, c.runCommand("audit"), protocol.EventRunPausedByLoss)
+	require.Contains(t, c.runCommand("export", "newest"), "The best is version 4")
+	require.NotContains(t, c.runCommand("export", "lowest", "--best"), "The best is")
+
+	c.runCommand("run", "resume")
+	require.Equal(t, protocol.RunRunning, c.trainWithLosses(firms, 7.7, 7.7, 7.7).State, "a resumed run does not pause again at once")
+	c.trainWithLosses(firms, 6, 6, 6)
+	c.runCommand("status", "--strict")
+}
+
+// trainWithCommonDirection completes a round in which the firms share a direction, which flipper negates.
+func (c *consortium) trainWithCommonDirection(firms []*firm, flipper *firm) protocol.RunStatus {
+	return c.completeRound(firms, func(index int, task *member.Task) {
+		values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
+		for position, common := range generateValues(1, parameterCount) {
+			if values[position] += common / 2; firms[index] == flipper {
+				values[position] = -values[position]
+			}
+		}
+		c.submitValues(firms[index], task, values)
+	})
+}
+
+// Invariant 9 holds even for a member that screening suspends: it is saved once in any 10 rounds.
+func TestScreeningSuspendsASignFlipperForAProbation(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(6)
+	c.writeAdapter("initial")
+	c.createRun("initial", "screening=true", "rounds=100")
+	getFlipper := func() protocol.MemberStatus { return c.getReport().Members[0] }
+
+	run := c.getRun()
+	for run.Round == nil || run.Round.Descriptor.RosterCount == len(firms) {
+		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
+		run = c.trainWithCommonDirection(firms, firms[0])
+	}
+	suspended := getFlipper()
+	require.Equal(t, protocol.MemberSuspended, suspended.State)
+	require.Contains(t, c.runCommand("member", "list"), "opposed")
+	output, _ := c.expectExit(5, "status", "--strict")
+	require.Contains(t, output, `screening has suspended "firm-0" until`)
+	t.Run("status page", func(t *testing.T) {
+		page := openMemberDetail(t, c.startDashboard(), suspended.ID)
+		page.WaitForText("dialog", suspended.StateReason)
+		page.WaitForText("#warnings", `"firm-0"`)
+	})
+
+	for run.Round.Descriptor.RosterCount < len(firms) {
+		require.Less(t, run.Version+1, suspended.LastSavedRound+10, "the probation has not ended")
+		run = c.trainWithCommonDirection(firms[1:], nil)
+	}
+	for range 3 {
+		c.trainWithCommonDirection(firms, nil)
+	}
+	require.Regexp(t, `^s+-+sss$`, getFlipper().RecentRounds)
+	require.Equal(t, 1, strings.Count(c.runCommand("audit"), protocol.EventProbationEnded))
+	c.runCommand("status", "--strict")
+}
+
+func TestEmptyRoundIsAWarningUnlessTheRunWasStopped(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.inviteFirm("absent")
+	c.writeAdapter("initial")
+	c.createRun("initial", "training_seconds=0", "deadline_seconds=0.5")
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "empty_rounds") })
+	c.expectExit(5, "status", "--strict")
+	c.runCommand("run", "stop")
+	c.runCommand("status", "--strict")
+}
