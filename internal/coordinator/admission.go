@@ -48,7 +48,7 @@ func (c *coordinator) handleUpdate(exchange *exchange) (_ any, err error) {
 		return nil, c.logRefusal(ctx, round.LogRefusal{Run: upload.run, Round: upload.header.Round, Member: exchange.member}, err)
 	}
 	if receipt.Outcome == protocol.OutcomeStale {
-		c.counts.addStale()
+		c.counts.addStaleUpdate(exchange.member)
 	}
 	return protocol.Sign(c.Credentials.SigningKey, receipt)
 }

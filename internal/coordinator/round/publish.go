@@ -37,7 +37,7 @@ func (c *Publish) decide(s *State, _ *Command) (decision, error) {
 			run.TrainedRoundCount++
 		}
 		run.countParticipation(round)
-		run.Losses.advance(c.Round, len(round.Roster))
+		s.observePublication(run, round, log)
 		run.retainRound(round, c.Delta)
 		s.resetAuditLimits(run, log)
 		log(protocol.AuditRecord{

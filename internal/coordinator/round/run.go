@@ -127,6 +127,7 @@ func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
 		if previous != nil {
 			previous.archive()
 		}
+		s.observeRunCreation(log)
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,

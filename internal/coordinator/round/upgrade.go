@@ -27,6 +27,7 @@ func (*Upgrade) decide(s *State, _ *Command) (decision, error) {
 
 func (s *State) upgradeFormat() {
 	s.FormatVersion = FormatVersion
+	s.upgradeScreening()
 	for _, run := range s.Runs {
 		run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
 	}
