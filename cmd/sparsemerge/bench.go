@@ -80,7 +80,7 @@ names them as unavailable.`,
 		if condition.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
 			options.AgentCount = faultAgentCount
 		}
-		if err := errors.Join(options.Validate(), condition.Validate()); err != nil {
+		if err := errors.Join(options.Validate(), condition.ValidateRanges()); err != nil {
 			return withExitCode(exitUsage, err)
 		}
 		if condition.HasFaults && options.CoordinatorCount < 3 {
@@ -103,7 +103,7 @@ names them as unavailable.`,
 
 func runBench(command *cobra.Command, options bench.Options, condition bench.StopCondition) (err error) {
 	ctx := command.Context()
-	session, err := bench.Start(ctx, options)
+	session, err := bench.StartSession(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 func TestOnlyFaultBuildHasFaultInjection(t *testing.T) {
@@ -25,11 +24,11 @@ func TestOnlyFaultBuildHasFaultInjection(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 			content, err := os.ReadFile(binary)
 			require.NoError(t, err)
-			for _, text := range []string{"mkfs.ext4", "internal/testbed/faults", wallclock.OffsetVariable} {
+			for _, text := range []string{"mkfs.ext4", "internal/testbed/faults", identity.ClockOffsetVariable} {
 				require.Equal(t, hasFaults, bytes.Contains(content, []byte(text)), text)
 			}
 
-			t.Setenv(wallclock.OffsetVariable, offset.String())
+			t.Setenv(identity.ClockOffsetVariable, offset.String())
 			output, err = exec.Command(binary, "cluster", "init", "--cluster", filepath.Join(directory, "cluster")).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			credentials, err := identity.Load(filepath.Join(directory, "cluster", "operator"))

@@ -10,6 +10,6 @@ import (
 const versionSuffix = "+faults"
 
 // newFaultInjector is the binary's only reference to package faults.
-func newFaultInjector() (bench.FaultInjector, error) { //nolint:unparam // The variant without the build tag fails.
+func newFaultInjector() (bench.FaultInjector, error) {
 	return new(faults.Injector), nil
 }

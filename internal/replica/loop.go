@@ -49,7 +49,7 @@ func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write,
 	defer ticker.Stop()
 	var queuedTasks []*consensus.Task
 	for {
-		output := n.core.Flush()
+		output := n.core.FlushOutput()
 		if output.Err != nil {
 			return output.Err
 		}
@@ -68,7 +68,7 @@ func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write,
 		case taskSink <- queuedTasks:
 			queuedTasks = nil
 		case <-ticker.C:
-			n.core.Tick()
+			n.core.AdvanceClock()
 		case event := <-n.events:
 			event()
 			for range len(n.events) {
@@ -83,7 +83,7 @@ func (n *Node) dispatchOutput(ctx context.Context, output consensus.Output) {
 		n.transport.SetAddresses(output.Addresses)
 	}
 	for _, message := range output.Messages {
-		n.transport.Send(message)
+		n.transport.SendMessage(message)
 	}
 	for _, result := range output.Results {
 		n.completeRequest(result)
@@ -106,7 +106,7 @@ func (n *Node) runWrites(ctx context.Context, writes <-chan *consensus.Write) {
 			return
 		case write := <-writes:
 			start := time.Now()
-			err := n.log.Write(write)
+			err := n.log.PersistWrite(write)
 			latency := time.Since(start)
 			n.notifyCore(func() { n.core.CompleteWrite(latency, err) })
 		}
@@ -120,7 +120,7 @@ func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) err
 			return nil
 		case batch := <-tasks:
 			for _, task := range batch {
-				if err := task.Run(n.config.StateMachine); err != nil {
+				if err := task.RunTask(n.config.StateMachine); err != nil {
 					return err
 				}
 				n.notifyCore(func() { n.core.CompleteTask(task) })
@@ -135,7 +135,7 @@ func (n *Node) runCollector(ctx context.Context) {
 		if status := n.status.Load(); status.Recovering && status.DiskError == "" {
 			gracePeriod = recoveryGracePeriod
 		}
-		if err := n.store.Collect(gracePeriod); err != nil {
+		if err := n.store.CollectGarbage(gracePeriod); err != nil {
 			n.config.Logger.Error("blob garbage collection failed", "error", err)
 		}
 	}
@@ -144,8 +144,8 @@ func (n *Node) runCollector(ctx context.Context) {
 // eventReceiver passes the transport's notifications to the event loop.
 type eventReceiver struct{ node *Node }
 
-func (r eventReceiver) Receive(message consensus.Message) {
-	r.node.notifyCore(func() { r.node.core.Receive(message) })
+func (r eventReceiver) ReceiveMessage(message consensus.Message) {
+	r.node.notifyCore(func() { r.node.core.ReceiveMessage(message) })
 }
 
 func (r eventReceiver) ReportDisconnect(peer uint64) {

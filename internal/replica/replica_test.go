@@ -228,7 +228,7 @@ func TestCompactionReleasesBlobs(t *testing.T) {
 	names := cluster.submitBlobs(1, 100)
 	store := cluster.getNode(2).GetStore()
 	require.Eventually(t, func() bool {
-		err := store.Collect(0)
+		err := store.CollectGarbage(0)
 		blobCount, _ := store.GetUsage()
 		return err == nil && blobCount <= 3*16+4 && store.Has(names[99])
 	}, testTimeout, 10*time.Millisecond)

@@ -59,14 +59,14 @@ func (n *Node) Submit(ctx context.Context, command []byte, blobs ...Blob) (resul
 		}
 	}
 	return n.waitForResult(ctx, func(requestID uint64) {
-		n.core.Propose(&consensus.Proposal{RequestID: requestID, Command: command, Blobs: names})
+		n.core.ProposeRequest(&consensus.Proposal{RequestID: requestID, Command: command, Blobs: names})
 	})
 }
 
 // WaitForReadIndex returns once the local state machine has applied every command that was committed before
 // the call. Concurrent calls share a round trip.
 func (n *Node) WaitForReadIndex(ctx context.Context) error {
-	_, err := n.waitForResult(ctx, n.core.Read)
+	_, err := n.waitForResult(ctx, n.core.RequestReadIndex)
 	return err
 }
 
@@ -80,7 +80,7 @@ func (n *Node) ReplaceVoter(ctx context.Context, oldID, newID uint64, address st
 	}
 	replacement := &consensus.Replacement{OldID: oldID, NewID: newID, Address: address}
 	_, err := n.waitForResult(ctx, func(requestID uint64) {
-		n.core.Propose(&consensus.Proposal{RequestID: requestID, Replacement: replacement})
+		n.core.ProposeRequest(&consensus.Proposal{RequestID: requestID, Replacement: replacement})
 	})
 	return err
 }

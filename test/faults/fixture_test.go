@@ -41,8 +41,8 @@ func getOptions(memberCount int) bench.Options {
 	}
 }
 
-// getFreeOptions returns a small workload whose members run on their own, two of them as agent processes.
-func getFreeOptions(memberCount int) bench.Options {
+// getAsynchronousOptions returns a small workload whose members run on their own, two of them as agent processes.
+func getAsynchronousOptions(memberCount int) bench.Options {
 	options := getOptions(memberCount)
 	options.TrainingSeconds, options.DeadlineSeconds, options.AgentCount = 0.1, 5, 2
 	return options
@@ -61,7 +61,7 @@ func startFixture(t *testing.T, options bench.Options) fixture {
 	options.Directory, options.Binary, options.Injector = t.TempDir(), clustertest.GetBinary(t), injector
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
-	session, err := bench.Start(ctx, options)
+	session, err := bench.StartSession(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -175,8 +175,8 @@ func (r gatedRound) saveUpdates(count int) {
 
 func (r gatedRound) releaseAll() { close(r.permits) }
 
-// finish waits until the round's version is downloaded and checked, and returns its manifest.
-func (r gatedRound) finish() protocol.Manifest {
+// finishRound waits until the round's version is downloaded and checked, and returns its manifest.
+func (r gatedRound) finishRound() protocol.Manifest {
 	r.wait()
 	return r.getManifest(r.start.Version + 1)
 }

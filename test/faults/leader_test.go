@@ -24,9 +24,9 @@ func (f fixture) killLeaderInRound(prepare func(round gatedRound, leader *faults
 	leader := f.findLeader()
 	round := f.startGatedRound()
 	cleanUp := prepare(round, leader)
-	restart := faults.Kill(leader)
+	restart := faults.KillTargets(leader)
 	cleanUp()
-	require.Len(f.t, round.finish().Updates, fullQuorumCount)
+	require.Len(f.t, round.finishRound().Updates, fullQuorumCount)
 	require.Equal(f.t, fullMemberCount, round.countReplies())
 	require.NoError(f.t, restart())
 }
@@ -40,7 +40,7 @@ func TestLeaderDiesBeforeAppend(t *testing.T) {
 	f.killLeaderInRound(func(round gatedRound, leader *faults.Target) func() {
 		// The paused leader appends nothing, and its peers cannot elect another one.
 		heal := f.Testbed.Network.AddRules(f.Testbed.ListReplicationRules()...)
-		_, err := faults.Pause(leader)
+		_, err := faults.PauseTarget(leader)
 		require.NoError(t, err)
 		round.releaseAll()
 		f.waitForPendingUploads(fullMemberCount)
@@ -126,7 +126,7 @@ func TestLeaderAndAggregatorDieInMidRound(t *testing.T) {
 	f.killLeaderInRound(func(round gatedRound, _ *faults.Target) func() {
 		round.saveUpdates(fullQuorumCount / 2)
 		round.releaseAll()
-		restartAggregator = faults.Kill(f.Testbed.Aggregators[0])
+		restartAggregator = faults.KillTargets(f.Testbed.Aggregators[0])
 		return func() {}
 	})
 	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetRoundCount() == 3 }))

@@ -42,7 +42,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	f.waitUntil("round 1 is published without a reply", func() bool { return f.getStatus().Runs[0].Version == 1 })
 	require.Zero(t, round.countReplies())
 	heal()
-	round.finish()
+	round.finishRound()
 
 	f.waitUntil("the agent has the task of round 2", func() bool { return trainer.GetCheckedRound() == 2 })
 	heal = f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropReplies})
@@ -68,7 +68,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 
 // The history checks that the residual restarts at zero, so that merged mass is not sent again.
 func TestMemberReportsOldAndEmptyDisk(t *testing.T) {
-	f := startFixture(t, getFreeOptions(10))
+	f := startFixture(t, getAsynchronousOptions(10))
 	agent, stop := f.Testbed.Agents[0], f.startRounds()
 	f.waitForSavedUpdate(agent)
 

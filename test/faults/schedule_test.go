@@ -11,7 +11,7 @@ import (
 // runSchedule injects the share of the fault catalog that the seed puts first.
 func runSchedule(t *testing.T, replicaCount int, seed uint64, share float64) {
 	t.Helper()
-	options := getFreeOptions(10)
+	options := getAsynchronousOptions(10)
 	options.CoordinatorCount, options.Seed, options.HostileCount = replicaCount, seed, 1
 	f := startFixture(t, options)
 	faultCount := int(share * float64(f.CountFaults()))

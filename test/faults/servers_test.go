@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/testbed/faults"
 )
 
@@ -36,7 +36,7 @@ func TestAllServersLosePower(t *testing.T) {
 					require.NoError(t, err)
 				}
 				require.NoError(t, restore())
-				require.Len(t, round.finish().Updates, 60)
+				require.Len(t, round.finishRound().Updates, 60)
 			}
 			f.requireNoViolation()
 		})
@@ -47,9 +47,9 @@ func TestAllAggregatorsDie(t *testing.T) {
 	f := startFixture(t, getOptions(20))
 	round := f.startGatedRound()
 	round.saveUpdates(6)
-	restart := faults.Kill(f.Testbed.Aggregators...)
+	restart := faults.KillTargets(f.Testbed.Aggregators...)
 	round.releaseAll()
-	require.Len(t, round.finish().Updates, 12)
+	require.Len(t, round.finishRound().Updates, 12)
 	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetRoundCount() == 3 }))
 	require.NoError(t, restart())
 	f.requireNoViolation()
@@ -100,9 +100,9 @@ func TestDeadlineSurvivesRestartsWithWrongClocks(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		require.NoError(t, f.Workload.ReadView(t.Context()))
 		for _, coordinator := range f.Testbed.Coordinators {
-			coordinator.Environment = append(coordinator.Environment, wallclock.OffsetVariable+"="+offset)
+			coordinator.Environment = append(coordinator.Environment, identity.ClockOffsetVariable+"="+offset)
 		}
-		require.NoError(t, faults.Kill(f.Testbed.Coordinators...)())
+		require.NoError(t, faults.KillTargets(f.Testbed.Coordinators...)())
 		require.NoError(t, f.Workload.ReadView(t.Context()))
 	}
 	wait()
@@ -117,7 +117,7 @@ func TestRemainingTimeDoesNotRiseAfterLossOfMajority(t *testing.T) {
 	options.CoordinatorCount = 5
 	f := startFixture(t, options)
 	round := f.startGatedRound()
-	restart := faults.Kill(f.Testbed.Coordinators[:3]...)
+	restart := faults.KillTargets(f.Testbed.Coordinators[:3]...)
 	// The survivors stay cut off until a restarted replica leads.
 	heal := f.Testbed.Network.AddRules(slices.Concat(
 		f.Testbed.ListOutboundRules(f.Testbed.Coordinators[3]), f.Testbed.ListInboundRules(f.Testbed.Coordinators[3]),
@@ -129,25 +129,25 @@ func TestRemainingTimeDoesNotRiseAfterLossOfMajority(t *testing.T) {
 	require.NoError(t, f.Testbed.WaitForRecovery(t.Context()))
 	time.Sleep(2 * time.Second)
 	round.releaseAll()
-	round.finish()
+	round.finishRound()
 	f.requireNoViolation()
 }
 
 func TestEveryRoleRestartsFiftyTimes(t *testing.T) {
 	const restartCount = 50
-	f := startFixture(t, getFreeOptions(5))
+	f := startFixture(t, getAsynchronousOptions(5))
 	stop := f.startRounds()
 	for index := range restartCount {
 		leader, agent, trainer := f.findLeader(), f.Testbed.Agents[index%2], f.Trainers[1-index%2]
 		f.Workload.WaitForPeak(t.Context())
-		require.NoError(t, faults.Kill(leader, f.Testbed.Aggregators[index%2], agent)())
+		require.NoError(t, faults.KillTargets(leader, f.Testbed.Aggregators[index%2], agent)())
 		trainer.Crash()()
 		version := f.Workload.GetProgress().Version
 		f.waitUntil("both agents' residuals are checked again", func() bool {
 			return min(f.Trainers[0].GetCheckedRound(), f.Trainers[1].GetCheckedRound()) > version+1
 		})
 		next := (slices.Index(f.Testbed.Coordinators, f.findLeader()) + 1 + index%2) % len(f.Testbed.Coordinators)
-		require.NoError(t, faults.Kill(f.Testbed.Coordinators[next])())
+		require.NoError(t, faults.KillTargets(f.Testbed.Coordinators[next])())
 	}
 	stop()
 	report := f.requireNoViolation()
@@ -169,11 +169,11 @@ func TestReplicaWithLostDiskDoesNotFormMajority(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.NoError(t, f.Testbed.WaitForRecovery(t.Context()))
-			restartLagging := faults.Kill(lagging)
+			restartLagging := faults.KillTargets(lagging)
 			round := f.startGatedRound()
 			round.saveUpdates(8)
 
-			restartIntact := faults.Kill(intact)
+			restartIntact := faults.KillTargets(intact)
 			restartDamaged, err := damageDisk()
 			require.NoError(t, errors.Join(err, restartDamaged(), restartLagging()))
 			round.releaseAll()
@@ -181,14 +181,14 @@ func TestReplicaWithLostDiskDoesNotFormMajority(t *testing.T) {
 			require.Equal(t, 8, round.countReplies(), "replicas without the acknowledged updates answered")
 
 			require.NoError(t, restartIntact())
-			require.Len(t, round.finish().Updates, 12)
+			require.Len(t, round.finishRound().Updates, 12)
 			f.requireNoViolation()
 		})
 	}
 }
 
 // A replica that members reach, but that has lost one direction to its peers, must send its uploads elsewhere. The
-// bound is far above the failover time, and below the 30 s after which a replica gives up on a commit in any case.
+// bound is far above the failover time, and below the 30 s after which a replica times out a commit in any case.
 func TestUploadsLeaveCutOffReplica(t *testing.T) {
 	const maximumPause = 20 * time.Second
 	f := startFixture(t, getOptions(40))
@@ -198,7 +198,7 @@ func TestUploadsLeaveCutOffReplica(t *testing.T) {
 			round := f.startGatedRound()
 			heal := f.Testbed.Network.AddRules(listRules(f.Testbed.Coordinators[index%len(f.Testbed.Coordinators)])...)
 			round.releaseAll()
-			round.finish()
+			round.finishRound()
 			heal()
 			require.Less(t, f.Workload.TakeLongestPause(), maximumPause)
 		}
@@ -215,20 +215,20 @@ func TestFiveReplicasWithOneDownSurviveRebootsAndPowerLoss(t *testing.T) {
 	runRoundWithFault := func(injectFault func(...*faults.Target) (func() error, error), targets ...*faults.Target) {
 		round := f.startGatedRound()
 		round.saveUpdates(40)
-		faults.Kill(down)
+		faults.KillTargets(down)
 		round.releaseAll()
 		restart, err := injectFault(targets...)
 		require.NoError(t, errors.Join(err, restart()))
-		require.Len(t, round.finish().Updates, 60)
+		require.Len(t, round.finishRound().Updates, 60)
 		t.Logf("%d replicas restarted: pause of %s", len(targets), f.Workload.TakeLongestPause())
 	}
-	runRoundWithFault(faults.Reboot, survivors[0])
-	runRoundWithFault(faults.Reboot, survivors[1])
-	runRoundWithFault(faults.Reboot, survivors[2:]...)
+	runRoundWithFault(faults.RebootTargets, survivors[0])
+	runRoundWithFault(faults.RebootTargets, survivors[1])
+	runRoundWithFault(faults.RebootTargets, survivors[2:]...)
 	if f.Testbed.DiskError == nil {
 		runRoundWithFault(f.Testbed.CutPower, survivors...)
 	} else {
-		runRoundWithFault(faults.Reboot, survivors...)
+		runRoundWithFault(faults.RebootTargets, survivors...)
 	}
 	require.NoError(t, down.Start())
 	f.requireNoViolation()
@@ -240,10 +240,10 @@ func TestEmptyDisksDoNotCountTowardsRecovery(t *testing.T) {
 	options := getOptions(20)
 	options.CoordinatorCount = 5
 	f := startFixture(t, options)
-	restartLagging := faults.Kill(f.Testbed.Coordinators[3:]...)
+	restartLagging := faults.KillTargets(f.Testbed.Coordinators[3:]...)
 	round := f.startGatedRound()
 	round.saveUpdates(8)
-	restartIntact := faults.Kill(f.Testbed.Coordinators[0])
+	restartIntact := faults.KillTargets(f.Testbed.Coordinators[0])
 	for _, target := range f.Testbed.Coordinators[1:3] {
 		restart, err := faults.EraseDisk(target)
 		require.NoError(t, errors.Join(err, restart()))
@@ -254,6 +254,6 @@ func TestEmptyDisksDoNotCountTowardsRecovery(t *testing.T) {
 	require.Equal(t, 8, round.countReplies(), "replicas without the acknowledged updates answered")
 
 	require.NoError(t, restartIntact())
-	require.Len(t, round.finish().Updates, 12)
+	require.Len(t, round.finishRound().Updates, 12)
 	f.requireNoViolation()
 }

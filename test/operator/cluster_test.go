@@ -19,7 +19,7 @@ import (
 
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/provision"
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 )
 
 // startCommand starts a long-running command and decodes its first JSON result.
@@ -120,10 +120,10 @@ func TestClusterFromOneFile(t *testing.T) {
 		copied := s.getPath("machine-" + node.Name)
 		require.NoError(t, os.CopyFS(copied, os.DirFS(s.getPath(node.Directory))))
 		require.NoError(t, os.RemoveAll(s.getPath(node.Directory)))
-		t.Setenv(wallclock.OffsetVariable, []string{"-1h", "1h"}[index%2])
+		t.Setenv(identity.ClockOffsetVariable, []string{"-1h", "1h"}[index%2])
 		s.startProcess(node.Name, string(node.Role), "--directory", copied)
 	}
-	t.Setenv(wallclock.OffsetVariable, "")
+	t.Setenv(identity.ClockOffsetVariable, "")
 	require.NoError(t, os.Rename(s.getPath("cluster", "authority"), s.getPath("offline")))
 	s.runCommand("cluster", "wait")
 	firm := s.inviteFirm("first")

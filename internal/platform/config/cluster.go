@@ -106,7 +106,7 @@ func (s Server) ListHosts() []string {
 func validateServers(role string, servers []Server, addresses map[string]bool) error {
 	ids := map[uint64]bool{}
 	for index, server := range servers {
-		err := server.validate()
+		err := server.validateFields()
 		switch {
 		case err != nil:
 			return fmt.Errorf("[[%s]] number %d: %w", role, index+1, err)
@@ -120,7 +120,7 @@ func validateServers(role string, servers []Server, addresses map[string]bool) e
 	return nil
 }
 
-func (s Server) validate() error {
+func (s Server) validateFields() error {
 	if s.ID == 0 {
 		return errors.New("id is missing or 0, expected a positive integer")
 	}

@@ -48,7 +48,7 @@ func LoadNode(directory string) (Node, error) {
 	if err := ReadTOML(path, &node); err != nil {
 		return Node{}, err
 	}
-	if err := node.validate(); err != nil {
+	if err := node.validateFields(); err != nil {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
 	temporaryName := fmt.Sprintf("sparsemerge-%d-%.16s", os.Getuid(), digest.Compute([]byte(directory)))
@@ -74,7 +74,7 @@ func (n Node) ListCoordinators() []string {
 	return addresses
 }
 
-func (n Node) validate() error {
+func (n Node) validateFields() error {
 	if err := durable.CheckFormatVersion(n.FormatVersion, formatVersion); err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (n Node) validate() error {
 			return fmt.Errorf("coordinator %d: %w", id, err)
 		}
 	}
-	return Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy}.validate()
+	return Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy}.validateFields()
 }
 
 func resolvePath(directory, path string) string {

@@ -132,7 +132,7 @@ func SyncFile(path string) error {
 	return errors.Join(SyncOpenFile(file), file.Close())
 }
 
-// SyncObserver, unless nil, receives the path of each file before its fsync. Only package durabletest sets it.
+// SyncObserver is nil, or receives the path of each file before its fsync. Only package durabletest sets it.
 var SyncObserver func(path string)
 
 // SyncOpenFile calls fsync. Use it instead of os.File.Sync, so that package durabletest detects a missing call.

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"sparsemerge/internal/platform/durable"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 const authorityLifetimeYears = 30
@@ -43,7 +42,7 @@ type Subject struct {
 // certificates in directories if that is later. So a cutoff can separate two certificates of the same second.
 // It skips a certificate that is unreadable or not valid yet, which a renewal must be able to replace.
 func GetNextValidityStart(directories ...string) time.Time {
-	now := wallclock.Now()
+	now := GetWallTime()
 	start := now.Add(-ClockTolerance).Truncate(time.Second)
 	for _, directory := range directories {
 		certificate, err := readPEM[*x509.Certificate](filepath.Join(directory, IdentityFile), x509.ParseCertificate)
@@ -63,8 +62,8 @@ func CreateAuthority(directory string) (*Authority, error) {
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "sparsemerge cluster authority"},
-		NotBefore: wallclock.Now().Add(-ClockTolerance),
-		NotAfter:  wallclock.Now().AddDate(authorityLifetimeYears, 0, 0),
+		NotBefore: GetWallTime().Add(-ClockTolerance),
+		NotAfter:  GetWallTime().AddDate(authorityLifetimeYears, 0, 0),
 		KeyUsage:  x509.KeyUsageCertSign,
 		IsCA:      true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
@@ -128,7 +127,7 @@ func newTemplate(subject Subject) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{string(subject.Role)}},
 		NotBefore:   cmp.Or(subject.ValidityStart, GetNextValidityStart()),
-		NotAfter:    wallclock.Now().Add(subject.Lifetime),
+		NotAfter:    GetWallTime().Add(subject.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

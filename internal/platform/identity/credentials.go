@@ -15,7 +15,6 @@ import (
 	"weak"
 
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 // reloadInterval is how often a process looks for a renewed IdentityFile.
@@ -114,7 +113,7 @@ func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
 	if key, ok := leaf.PublicKey.(ed25519.PublicKey); ok {
 		return Peer{Role: RoleMember, MemberKey: key}
 	}
-	if wallclock.Now().After(leaf.NotAfter) || c.GetRevocations().IsRevoked(leaf) {
+	if GetWallTime().After(leaf.NotAfter) || c.GetRevocations().IsRevoked(leaf) {
 		return Peer{}
 	}
 	if _, found := c.issuedCertificates.Load(string(leaf.Raw)); !found {
@@ -128,7 +127,7 @@ func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
 
 func (c *Credentials) verifyIssuer(leaf *x509.Certificate) error {
 	_, err := leaf.Verify(x509.VerifyOptions{
-		Roots: c.roots, CurrentTime: wallclock.Now(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		Roots: c.roots, CurrentTime: GetWallTime(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
 	return err
 }
@@ -166,5 +165,5 @@ func (c *Credentials) reloadCertificate() error {
 }
 
 func newTLSConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: []string{"http/1.1"}, Time: wallclock.Now}
+	return &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: []string{"http/1.1"}, Time: GetWallTime}
 }

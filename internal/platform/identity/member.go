@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 // ErrWrongAuthority reports a server that is not part of the pinned cluster.
@@ -26,8 +25,8 @@ var ErrWrongAuthority = errors.New("the server's certificate is not from the clu
 func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.Config, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "sparsemerge member"},
-		NotBefore:   wallclock.Now().Add(-ClockTolerance),
-		NotAfter:    wallclock.Now().AddDate(authorityLifetimeYears, 0, 0),
+		NotBefore:   GetWallTime().Add(-ClockTolerance),
+		NotAfter:    GetWallTime().AddDate(authorityLifetimeYears, 0, 0),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -57,7 +56,7 @@ func verifyCoordinator(state tls.ConnectionState, authorityDigest digest.Digest)
 	roots := x509.NewCertPool()
 	roots.AddCert(state.PeerCertificates[index])
 	leaf := state.PeerCertificates[0]
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: state.ServerName, CurrentTime: wallclock.Now()}); err != nil {
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: state.ServerName, CurrentTime: GetWallTime()}); err != nil {
 		return err
 	}
 	return checkServerRole(leaf, RoleCoordinator)

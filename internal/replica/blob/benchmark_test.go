@@ -24,7 +24,7 @@ func BenchmarkPutDuringCheckpoint(b *testing.B) {
 		})
 		require.NoError(b, err)
 		committed, commitStart := make(chan error, 1), time.Now()
-		go func() { committed <- checkpoint.Commit() }()
+		go func() { committed <- checkpoint.CommitBlob() }()
 		for sequence := uint64(0); len(committed) == 0; sequence++ {
 			time.Sleep(20 * time.Millisecond)
 			binary.LittleEndian.PutUint64(content, sequence)

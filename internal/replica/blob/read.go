@@ -42,7 +42,7 @@ func (s *Store) Read(name digest.Digest) ([]byte, error) {
 	return content, nil
 }
 
-// OpenFile returns the verified file of a blob at offset 0. The file stays readable after Collect.
+// OpenFile returns the verified file of a blob at offset 0. The file stays readable after CollectGarbage.
 func (s *Store) OpenFile(name digest.Digest) (*os.File, error) {
 	defer s.Pin(name)()
 	found := s.findRecord(name)

@@ -1,6 +1,6 @@
 // Package blob stores immutable files under their SHA-256 digest.
 //
-// A blob is present only once it is durable. It is verified on read, and deleted by Collect once no pin
+// A blob is present only once it is durable. It is verified on read, and deleted by CollectGarbage once no pin
 // refers to it. Pin followed by Has is free of races: a pinned blob that is present stays on disk.
 package blob
 
@@ -118,7 +118,7 @@ func (s *Store) GetUsage() (blobCount int, byteCount int64) {
 	return len(s.records), byteCount
 }
 
-// Pin protects the blobs from Collect until release is called. They need not be present yet.
+// Pin protects the blobs from CollectGarbage until release is called. They need not be present yet.
 // Further calls of release do nothing. The caller must not modify names.
 func (s *Store) Pin(names ...digest.Digest) (release func()) {
 	s.mutex.Lock()
@@ -142,8 +142,8 @@ func (s *Store) Pin(names ...digest.Digest) (release func()) {
 	})
 }
 
-// Collect deletes every blob that has had no pin for at least gracePeriod.
-func (s *Store) Collect(gracePeriod time.Duration) error {
+// CollectGarbage deletes every blob that has had no pin for at least gracePeriod.
+func (s *Store) CollectGarbage(gracePeriod time.Duration) error {
 	cutoff := time.Now().Add(-gracePeriod)
 	var candidates []digest.Digest
 	s.mutex.Lock()

@@ -29,10 +29,10 @@ func openTestStore(t *testing.T) (*Store, digest.Digest) {
 func TestReopenKeepsOnlyCommittedBlobs(t *testing.T) {
 	store, name := openTestStore(t)
 	uncommitted := digest.Compute([]byte("uncommitted"))
-	_, err := store.Stage(uncommitted, strings.NewReader("uncommitted"))
+	_, err := store.StageBlob(uncommitted, strings.NewReader("uncommitted"))
 	require.NoError(t, err)
 	require.False(t, store.Has(uncommitted))
-	_, err = store.Stage(uncommitted, strings.NewReader("truncated"))
+	_, err = store.StageBlob(uncommitted, strings.NewReader("truncated"))
 	require.ErrorContains(t, err, "have the digest")
 
 	store, err = Open(store.directory)
@@ -70,12 +70,12 @@ func TestCollectRespectsPinsAndGracePeriod(t *testing.T) {
 	releaseFirst, releaseSecond := store.Pin(name), store.Pin(name)
 	releaseFirst()
 	releaseFirst()
-	require.NoError(t, store.Collect(0))
+	require.NoError(t, store.CollectGarbage(0))
 	require.True(t, store.Has(name))
 	releaseSecond()
-	require.NoError(t, store.Collect(time.Hour))
+	require.NoError(t, store.CollectGarbage(time.Hour))
 	require.True(t, store.Has(name))
-	require.NoError(t, store.Collect(0))
+	require.NoError(t, store.CollectGarbage(0))
 	require.False(t, store.Has(name))
 	require.NoFileExists(t, store.getPath(name))
 }
@@ -86,7 +86,7 @@ func TestPinnedBlobSurvivesConcurrentCollection(t *testing.T) {
 	var collector, writers errgroup.Group
 	collector.Go(func() (err error) {
 		for err == nil && !isFinished.Load() {
-			err = store.Collect(0)
+			err = store.CollectGarbage(0)
 		}
 		return err
 	})

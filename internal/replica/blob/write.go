@@ -18,7 +18,7 @@ var ErrWriteFailed = errors.New("blob write failed")
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 
-// Staged is content that is written but not yet durable. The caller must call Commit.
+// Staged is content that is written but not yet durable. The caller must call CommitBlob.
 type Staged struct {
 	name  digest.Digest
 	size  int64
@@ -26,7 +26,7 @@ type Staged struct {
 	file  *durable.Temporary
 }
 
-// Put durably stores content. To keep the blob beyond the grace period of Collect, pin it.
+// Put durably stores content. To keep the blob beyond the grace period of CollectGarbage, pin it.
 func (s *Store) Put(content []byte) (digest.Digest, error) {
 	name, _, release, err := s.PutStream(func(writer io.Writer) error {
 		_, err := writer.Write(content)
@@ -45,16 +45,16 @@ func (s *Store) PutStream(write func(io.Writer) error) (name digest.Digest, size
 		return digest.Digest{}, 0, nil, err
 	}
 	release = s.Pin(staged.name)
-	if err := staged.Commit(); err != nil {
+	if err := staged.CommitBlob(); err != nil {
 		release()
 		return digest.Digest{}, 0, nil, err
 	}
 	return staged.name, staged.size, release, nil
 }
 
-// Stage copies source and checks that its digest is name, without waiting for the disk. A caller that
+// StageBlob copies source and checks that its digest is name, without waiting for the disk. A caller that
 // receives many blobs in sequence stages each one and commits them concurrently.
-func (s *Store) Stage(name digest.Digest, source io.Reader) (*Staged, error) {
+func (s *Store) StageBlob(name digest.Digest, source io.Reader) (*Staged, error) {
 	staged, err := s.stageStream(getSubdirectoryIndex(name), func(writer io.Writer) error {
 		_, err := io.Copy(writer, source)
 		return err
@@ -98,8 +98,8 @@ func (w stagedWriter) Write(content []byte) (int, error) {
 	return byteCount, err
 }
 
-// Commit makes the blob durable and present. It replaces a corrupt copy.
-func (b *Staged) Commit() error {
+// CommitBlob makes the blob durable and present. It replaces a corrupt copy.
+func (b *Staged) CommitBlob() error {
 	store := b.store
 	defer b.file.Discard()
 	defer store.Pin(b.name)()

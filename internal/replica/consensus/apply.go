@@ -31,8 +31,8 @@ type Task struct {
 	values [][]byte // the result of each entry
 }
 
-// Run carries out the task. After an error the replica must stop.
-func (t *Task) Run(machine StateMachine) (err error) {
+// RunTask carries out the task. After an error the replica must stop.
+func (t *Task) RunTask(machine StateMachine) (err error) {
 	switch {
 	case t.snapshot:
 		if t.state, t.blobs, err = machine.TakeSnapshot(); err != nil {
@@ -96,7 +96,7 @@ func (c *Core) CompleteTask(task *Task) {
 		}
 	}
 	for _, response := range task.responses {
-		c.step(response)
+		c.stepRaft(response)
 	}
 	c.completeReads()
 	if !applied.snapshotRunning && c.isSnapshotDue() {

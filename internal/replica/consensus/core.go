@@ -1,7 +1,7 @@
 // Package consensus is the replication protocol without I/O: Raft stepping, holding of messages until their
 // blobs are durable, recovery of an old or empty disk, compaction and voter replacement.
 //
-// A driver feeds a Core with ticks, messages, requests and completions from one goroutine, then calls Flush
+// A driver feeds a Core with ticks, messages, requests and completions from one goroutine, then calls FlushOutput
 // and carries out the Output. Package replica is the production driver; the tests drive the same Core in a
 // deterministic simulation.
 package consensus
@@ -18,7 +18,7 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// TickInterval is the period at which the driver calls Tick.
+// TickInterval is the period at which the driver calls AdvanceClock.
 const TickInterval = 50 * time.Millisecond
 
 const (
@@ -65,7 +65,7 @@ type Output struct {
 	Tasks []*Task
 	// Fetches must each be reported to CompleteFetch.
 	Fetches []Fetch
-	// Results complete the requests passed to Propose and Read.
+	// Results complete the requests passed to ProposeRequest and RequestReadIndex.
 	Results []Result
 	// Addresses, unless nil, replaces the set of replicas that the transport connects to.
 	Addresses map[uint64]string
@@ -95,7 +95,7 @@ type Core struct {
 	recovery *recoveryState // nil once the replica has caught up
 }
 
-// New returns the Core of a starting replica. The driver must call Flush before anything else.
+// New returns the Core of a starting replica. The driver must call FlushOutput before anything else.
 func New(config Config) (*Core, error) {
 	c := &Core{config: config, addresses: make(map[uint64]string)}
 	c.holding.fetching = make(map[digest.Digest]bool)
@@ -108,7 +108,7 @@ func New(config Config) (*Core, error) {
 	if err := c.loadDisk(); err != nil {
 		return nil, err
 	}
-	if config.Marker != nil && config.Disk.WriteID.Covers(*config.Marker) {
+	if config.Marker != nil && config.Disk.WriteID.CoversMarker(*config.Marker) {
 		c.storage.writeID = config.Disk.WriteID
 		c.storage.next.required = true // renews the marker before any response relies on the disk
 		c.startRaft()
@@ -148,8 +148,8 @@ func (c *Core) startRaft() {
 	c.election.countdown = c.getCampaignStagger()
 }
 
-// Tick advances the logical clock by TickInterval.
-func (c *Core) Tick() {
+// AdvanceClock advances the logical clock by TickInterval.
+func (c *Core) AdvanceClock() {
 	c.tickCount++
 	c.tickStorage()
 	c.tickRecovery()
@@ -162,9 +162,9 @@ func (c *Core) Tick() {
 	}
 }
 
-// Receive processes a message from a peer. The transport may drop and delay messages, but must deliver
+// ReceiveMessage processes a message from a peer. The transport may drop and delay messages, but must deliver
 // those of one peer and one Lane in order, also across a restart of that peer.
-func (c *Core) Receive(message Message) {
+func (c *Core) ReceiveMessage(message Message) {
 	if message.To != c.config.ID {
 		return
 	}
@@ -201,17 +201,17 @@ func (c *Core) receiveRaft(message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		c.stepHeartbeat(message)
 	default:
-		c.step(message)
+		c.stepRaft(message)
 	}
 }
 
-// step ignores the error of Step, which only reports a message from an unknown peer or a dropped proposal.
-func (c *Core) step(message *raftpb.Message) {
+// stepRaft ignores the error of Step, which only reports a message from an unknown peer or a dropped proposal.
+func (c *Core) stepRaft(message *raftpb.Message) {
 	_ = c.node.Step(message)
 }
 
-// Flush returns the work that has accumulated since the previous call.
-func (c *Core) Flush() Output {
+// FlushOutput returns the work that has accumulated since the previous call.
+func (c *Core) FlushOutput() Output {
 	for progress := true; progress; {
 		if c.node != nil {
 			c.drainReady()
@@ -250,17 +250,17 @@ func (c *Core) drainReady() {
 func (c *Core) sendRaft(message *raftpb.Message) {
 	switch {
 	case message.GetTo() == c.config.ID:
-		c.step(message)
+		c.stepRaft(message)
 		return
 	case message.GetType() == raftpb.MsgSnap:
 		c.startSnapshotTransfer(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
 		c.election.countdown = electionTicks + c.getCampaignStagger()
 	}
-	c.send(message.GetTo(), Message{Raft: message})
+	c.sendMessage(message.GetTo(), Message{Raft: message})
 }
 
-func (c *Core) send(to uint64, message Message) {
+func (c *Core) sendMessage(to uint64, message Message) {
 	message.From, message.To = c.config.ID, to
 	c.output.Messages = append(c.output.Messages, message)
 }

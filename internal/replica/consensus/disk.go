@@ -19,9 +19,9 @@ type WriteID struct {
 	Sequence uint64 `json:"sequence"`
 }
 
-// Covers reports whether a log with write ID s holds every write up to marker. The log may be ahead of the
+// CoversMarker reports whether a log with write ID s holds every write up to marker. The log may be ahead of the
 // marker: a process that is killed between the fsync and the marker update has sent nothing about that write.
-func (s WriteID) Covers(marker WriteID) bool {
+func (s WriteID) CoversMarker(marker WriteID) bool {
 	return s.Epoch == marker.Epoch && s.Sequence >= marker.Sequence
 }
 
@@ -49,8 +49,8 @@ func NewDisk() *Disk {
 	return &Disk{Log: raft.NewMemoryStorage()}
 }
 
-// Apply changes the state by write.
-func (d *Disk) Apply(write *Write) error {
+// ApplyWrite changes the state by write.
+func (d *Disk) ApplyWrite(write *Write) error {
 	d.WriteID = write.WriteID
 	if write.Snapshot != nil {
 		if err := d.Log.ApplySnapshot(write.Snapshot); err != nil {

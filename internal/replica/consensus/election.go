@@ -157,6 +157,6 @@ func (c *Core) ReportLostBlob(name digest.Digest, err error) {
 
 // advanceTerm makes this replica a follower without a leader in term.
 func (c *Core) advanceTerm(term uint64) {
-	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 	c.drainReady()
 }

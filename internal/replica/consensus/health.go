@@ -17,8 +17,8 @@ const (
 	// A leader hands over if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
 	slowDiskFactor = 4
 	slowDiskMargin = 30 * time.Millisecond
-	// A proposal or a write that has waited for suspectDuration makes the replicas measure their disks.
-	suspectDuration = 250 * time.Millisecond
+	// A proposal or a write that has waited for slowWriteThreshold makes the replicas measure their disks.
+	slowWriteThreshold = 250 * time.Millisecond
 	// hungDuration is the age from which one unfinished write counts as the leader's write latency.
 	hungDuration = 1500 * time.Millisecond
 )
@@ -73,7 +73,7 @@ func (c *Core) broadcastHealth() {
 	}
 	for _, id := range c.listPeers() {
 		health.ReceiverIsSilent = c.isSilent(id)
-		c.send(id, Message{Health: new(health)})
+		c.sendMessage(id, Message{Health: new(health)})
 	}
 }
 
@@ -85,7 +85,7 @@ func (c *Core) receiveHealth(from uint64, health Health) {
 	if from != c.leader {
 		return
 	}
-	if health.WriteAge >= suspectDuration {
+	if health.WriteAge >= slowWriteThreshold {
 		c.measureDisk() // a stall of a disk that the replicas share must not look like the leader's own
 	}
 	if health.Isolated {
@@ -97,7 +97,7 @@ func (c *Core) receiveHealth(from uint64, health Health) {
 // checkLeaderDisk hands the leadership over if the leader's disk is full, hung or much slower than a
 // follower's, because every command waits for the leader's copy of its blobs.
 func (c *Core) checkLeaderDisk() {
-	if held := c.requests.held; len(held) > 0 && c.tickCount%healthTicks == 0 && c.getDurationSince(held[0].startTick) >= suspectDuration {
+	if held := c.requests.held; len(held) > 0 && c.tickCount%healthTicks == 0 && c.getDurationSince(held[0].startTick) >= slowWriteThreshold {
 		c.measureDisk()
 	}
 	var latency time.Duration

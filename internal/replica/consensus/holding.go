@@ -95,7 +95,7 @@ func listFetches(names []digest.Digest, origin, source uint64) []Fetch {
 func (c *Core) holdMessage(message *raftpb.Message) {
 	c.drainReady()
 	if message.GetTerm() < c.term {
-		c.step(message) // Raft appends nothing and tells the sender the current term
+		c.stepRaft(message) // Raft appends nothing and tells the sender the current term
 		return
 	}
 	if queue := c.holding.messages; len(queue) > 0 {
@@ -143,7 +143,7 @@ func (c *Core) releaseHeldMessages() {
 			return
 		}
 		c.holding.messages = c.holding.messages[1:]
-		c.step(held.message)
+		c.stepRaft(held.message)
 		c.drainReady() // pins what Raft accepted
 		held.release()
 	}

@@ -74,7 +74,7 @@ func (c *Core) tickMembership() {
 	c.promoteLearner()
 	if c.applied.lastChangeIndex > c.applied.position.Index && c.leader == raft.None && c.tickCount%electionTicks == 0 {
 		for _, id := range c.listPeers() {
-			c.send(id, Message{Probe: &Probe{}})
+			c.sendMessage(id, Message{Probe: &Probe{}})
 		}
 	}
 }
@@ -91,8 +91,8 @@ func (c *Core) learnCommittedChange(from uint64, report *Report) {
 	if c.leader != raft.None || !isLogDurable || index <= c.storage.hardState.GetCommit() || err != nil || term != report.Membership.Term {
 		return
 	}
-	// A heartbeat is Raft's only input for a commit index. Its term shuts out leaders from before the commit.
-	c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: new(max(c.term, report.Term)), Commit: &index})
+	// A heartbeat is Raft's only input for a commit index. Its term excludes leaders from before the commit.
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: new(max(c.term, report.Term)), Commit: &index})
 	_ = c.node.ForgetLeader() // never fails
 }
 

@@ -24,14 +24,14 @@ const (
 func (m mutation) deliverMessage(core *Core, message Message) {
 	switch {
 	case m == withoutPreVoteTerm && message.Raft.GetType() == raftpb.MsgPreVote && core.recovery == nil:
-		core.step(message.Raft)
+		core.stepRaft(message.Raft)
 		return
 	case message.Probe != nil && (m == withoutFence || m == withoutLaterRounds):
 		message.Probe.Term = 0
 	case message.Report != nil && core.recovery != nil && core.recovery.probing != nil:
 		m.alterReport(core.config.ID, core.recovery.probing, message.Report)
 	}
-	core.Receive(message)
+	core.ReceiveMessage(message)
 }
 
 func (m mutation) alterReport(receiver uint64, probing *probingState, report *Report) {

@@ -33,7 +33,7 @@ func (c *Core) stepHeartbeat(message *raftpb.Message) {
 		c.config.Logger.Error("the leader expects entries that this log lacks", "commit_index", message.GetCommit(), "last_index", c.storage.lastIndex)
 		c.advanceTerm(message.GetTerm() + 1)
 	}
-	c.step(message)
+	c.stepRaft(message)
 }
 
 // checkDivergence guards against the return of a replica that an override skipped, and that alone holds

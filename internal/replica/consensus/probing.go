@@ -56,7 +56,7 @@ type probingState struct {
 }
 
 func (c *Core) startProbing(isOverride bool) {
-	c.recovery.probing = &probingState{isOverride: isOverride, startTick: c.tickCount, reportTicks: make(map[uint64]int)}
+	c.recovery.probing = &probingState{roundIndex: readTermRound, isOverride: isOverride, startTick: c.tickCount, reportTicks: make(map[uint64]int)}
 	c.startProbeRound()
 }
 
@@ -75,7 +75,7 @@ func (c *Core) startProbeRound() {
 
 func (c *Core) sendProbes() {
 	for _, id := range c.listPeers() {
-		c.send(id, Message{Probe: new(c.recovery.probing.probe)})
+		c.sendMessage(id, Message{Probe: new(c.recovery.probing.probe)})
 	}
 }
 
@@ -110,7 +110,7 @@ func (c *Core) answerProbe(from uint64, probe Probe) {
 		if c.isCommittedVoter() {
 			answer.Position = c.config.Disk.getPosition()
 		}
-		c.send(from, Message{Report: answer})
+		c.sendMessage(from, Message{Report: answer})
 	}
 	c.reachTerm(probe.Term)
 	if c.storage.failure == nil {

@@ -38,9 +38,9 @@ type requestState struct {
 	leaderlessTicks int
 }
 
-// Propose submits a command or a replacement. proposal.RequestID must be unique, also across restarts.
+// ProposeRequest submits a command or a replacement. proposal.RequestID must be unique, also across restarts.
 // The driver stores the blobs locally and pushes them to the peers in the meantime.
-func (c *Core) Propose(proposal *Proposal) {
+func (c *Core) ProposeRequest(proposal *Proposal) {
 	if cause := c.explainUnavailability(); cause != "" {
 		c.output.Results = append(c.output.Results, newFailure(proposal.RequestID, cause))
 		return
@@ -74,7 +74,7 @@ func (c *Core) dispatchRequests() {
 		if c.leader == c.config.ID {
 			c.holdProposal(pending.proposal)
 		} else {
-			c.send(c.leader, Message{Proposal: pending.proposal})
+			c.sendMessage(c.leader, Message{Proposal: pending.proposal})
 		}
 	}
 	c.requests.unsent = nil
@@ -112,7 +112,7 @@ func (c *Core) proposeHeldProposals() {
 		}
 	}
 	if len(entries) > 0 {
-		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.config.ID), Entries: entries})
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.config.ID), Entries: entries})
 		c.drainReady() // pins the entries' blobs before the holds end
 	}
 }
@@ -133,7 +133,7 @@ func (c *Core) replyToOrigin(proposal *Proposal, result RemoteResult) {
 	if proposal.Origin == c.config.ID {
 		c.completeRequest(result.convertToResult())
 	} else {
-		c.send(proposal.Origin, Message{Result: &result})
+		c.sendMessage(proposal.Origin, Message{Result: &result})
 	}
 }
 
@@ -153,7 +153,7 @@ func (c *Core) failRequests(cause string, isSelected func(*request) bool) {
 	c.requests.unsent = slices.DeleteFunc(c.requests.unsent, isSelected)
 }
 
-// failSentRequests ends the wait for every proposal that went to the leader.
+// failSentRequests ends the wait indefinitelyy proposal that went to the leader.
 func (c *Core) failSentRequests(cause string) {
 	c.failRequests(cause, func(pending *request) bool { return pending.sent })
 }

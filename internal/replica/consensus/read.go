@@ -37,9 +37,9 @@ type readState struct {
 	ready bool
 }
 
-// Read requests a linearizable barrier: its Result follows once the state machine has applied every command
+// RequestReadIndex requests a linearizable barrier: its Result follows once the state machine has applied every command
 // that was committed before this call.
-func (c *Core) Read(requestID uint64) {
+func (c *Core) RequestReadIndex(requestID uint64) {
 	if cause := c.explainUnavailability(); cause != "" {
 		c.output.Results = append(c.output.Results, newFailure(requestID, cause))
 		return

@@ -44,9 +44,9 @@ func TestRecoveryQuorumIsSufficientAndNecessary(t *testing.T) {
 
 func rebootReplicas(replicas ...*simulatedReplica) {
 	for _, replica := range replicas {
-		replica.crash(false)
+		replica.crashProcess(false)
 		replica.marker = nil
-		replica.start()
+		replica.startProcess()
 	}
 }
 
@@ -62,7 +62,7 @@ func TestFiveVotersWithOneDownSurviveReboots(t *testing.T) {
 	s := newSimulator(1, 5)
 	leader, followers := s.startCluster(t)
 	s.commitWithout(t, leader, followers[2:])
-	leader.crash(false)
+	leader.crashProcess(false)
 	for rebootCount := 4; rebootCount > 0; rebootCount-- {
 		rebootReplicas(followers[:rebootCount]...)
 		for _, follower := range followers {
@@ -76,9 +76,9 @@ func TestFiveVotersWithOneDownSurviveReboots(t *testing.T) {
 func TestPowerCutWithOneVoterDownToleratesOneOldDisk(t *testing.T) {
 	s := newSimulator(1, 5)
 	leader, followers := s.startCluster(t)
-	oldCopy := followers[0].disk.clone()
+	oldCopy := followers[0].disk.cloneDisk()
 	s.commitWithout(t, leader, followers[2:])
-	leader.crash(false)
+	leader.crashProcess(false)
 	followers[0].replaceDisk(oldCopy)
 	rebootReplicas(followers...)
 	require.True(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
@@ -88,7 +88,7 @@ func TestPowerCutWithOneVoterDownToleratesOneOldDisk(t *testing.T) {
 func TestPowerCutWithAllVotersUpToleratesTwoOldDisks(t *testing.T) {
 	s := newSimulator(1, 5)
 	leader, followers := s.startCluster(t)
-	oldCopies := []simulatedDisk{followers[0].disk.clone(), followers[1].disk.clone()}
+	oldCopies := []simulatedDisk{followers[0].disk.cloneDisk(), followers[1].disk.cloneDisk()}
 	s.commitWithout(t, leader, followers[2:])
 	for index, oldCopy := range oldCopies {
 		followers[index].replaceDisk(oldCopy)
@@ -105,19 +105,19 @@ func TestPowerCutWithAllVotersUpToleratesTwoOldDisks(t *testing.T) {
 // A disk that was empty has a log once its probing ends, but lacks the command.
 func TestEmptyDiskDoesNotCountAfterInterruptedRecovery(t *testing.T) {
 	requireViolationOnlyWith(t, withoutLogStates, func(s *simulator, leader *simulatedReplica, followers []*simulatedReplica) {
-		oldCopy := followers[1].disk.clone()
+		oldCopy := followers[1].disk.cloneDisk()
 		s.isDropped = func(message Message) bool { return message.GetLane() == LaneLog && message.To >= followers[2].id }
 		s.requireCommit(t, leader)
 		s.isDropped = func(message Message) bool { return message.GetLane() == LaneLog }
 		followers[0].replaceDisk(newSimulatedDisk())
-		followers[0].start()
+		followers[0].startProcess()
 		require.True(t, s.runUntil(time.Second, func() bool { return followers[0].core.node != nil }))
-		leader.crash(false)
+		leader.crashProcess(false)
 		followers[1].replaceDisk(oldCopy)
 		s.isDropped = nil
 		rebootReplicas(followers...)
 		require.False(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
-		leader.start()
+		leader.startProcess()
 		require.True(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead))
 	})
 }
@@ -135,7 +135,7 @@ func TestFenceStopsLeaderThatDoesNotAnswer(t *testing.T) {
 
 		s.blockedLinks[link{damaged.id, leader.id}], s.blockedLinks[link{leader.id, damaged.id}] = true, true
 		damaged.replaceDisk(newSimulatedDisk())
-		damaged.start()
+		damaged.startProcess()
 		require.True(t, s.runUntil(time.Second, func() bool { return damaged.core.node != nil }))
 		s.isDropped = nil
 		s.setIsolation(late.id, true)
@@ -159,15 +159,15 @@ func TestRecoveredTermCoversVoteForCandidateThatDoesNotAnswer(t *testing.T) {
 				return false
 			}
 		}
-		leader.crash(false)
-		leader.start()
+		leader.crashProcess(false)
+		leader.startProcess()
 		require.True(t, s.runUntil(scenarioTimeout, func() bool { return damaged.core.term == votedTerm }))
 		s.runFor(20 * time.Millisecond)
 		require.Equal(t, candidate.id, damaged.core.storage.hardState.GetVote())
 
 		s.setIsolation(candidate.id, true)
 		damaged.replaceDisk(newSimulatedDisk())
-		damaged.start()
+		damaged.startProcess()
 		require.True(t, s.runUntil(time.Second, func() bool { return damaged.core.node != nil }))
 		require.Equal(t, raft.StateCandidate, candidate.core.role)
 		if damaged.core.term < votedTerm {

@@ -47,15 +47,15 @@ func TestLaterProbeRoundFindsEntryCommittedDuringFirst(t *testing.T) {
 			s.runFor(100 * time.Millisecond)
 			// That follower loses its disk. The other one reports its position, then completes the commit.
 			damaged.replaceDisk(newSimulatedDisk())
-			damaged.start()
+			damaged.startProcess()
 			s.runFor(20 * time.Millisecond)
 			s.isDropped = func(message Message) bool { return message.Probe != nil }
 			require.True(t, s.runUntil(time.Second, func() bool { return isAcknowledged }))
 			// The leader restarts without the entry, and reports.
-			leader.crash(false)
+			leader.crashProcess(false)
 			leader.diskLatency, s.isDropped = time.Millisecond, nil
 			s.setIsolation(origin.id, true)
-			leader.start()
+			leader.startProcess()
 			s.retryRequest(5*time.Second, leader, s.submitCommand)
 			s.setIsolation(origin.id, false)
 			s.requireCommit(t, damaged)
@@ -65,7 +65,7 @@ func TestLaterProbeRoundFindsEntryCommittedDuringFirst(t *testing.T) {
 	}
 }
 
-// A majority that waits for an uncommitted entry must not wait for ever once its only holder has lost it.
+// A majority that waits for an uncommitted entry must not wait indefinitely once its only holder has lost it.
 func TestRecoveryDoesNotWaitForLostUncommittedEntry(t *testing.T) {
 	s := newSimulator(1, 3)
 	leader, followers := s.startCluster(t)
@@ -73,14 +73,14 @@ func TestRecoveryDoesNotWaitForLostUncommittedEntry(t *testing.T) {
 	s.submitCommand(leader, func(error) {})
 	s.runFor(100 * time.Millisecond)
 	for _, follower := range followers {
-		follower.crash(false)
+		follower.crashProcess(false)
 		follower.marker = nil
-		follower.start()
+		follower.startProcess()
 	}
 	s.runFor(time.Second)
 	require.Equal(t, leader.core.config.Disk.getPosition(), followers[0].core.recovery.target.position)
 	leader.replaceDisk(newSimulatedDisk())
-	leader.start()
+	leader.startProcess()
 	s.isDropped = nil
 	s.requireCommit(t, leader)
 }
@@ -89,12 +89,12 @@ func TestRecoveryDoesNotWaitForLostUncommittedEntry(t *testing.T) {
 func TestLogAheadOfMarkerNeedsNoRecovery(t *testing.T) {
 	s := newSimulator(1, 3)
 	leader, followers := s.startCluster(t)
-	followers[1].crash(false)
+	followers[1].crashProcess(false)
 	s.submitCommand(leader, func(error) {})
 	require.True(t, s.runUntil(time.Second, func() bool { return followers[0].currentWrite != nil }))
-	followers[0].crash(true)
+	followers[0].crashProcess(true)
 	require.NotEqual(t, *followers[0].marker, followers[0].disk.replayWrites().WriteID)
-	followers[0].start()
+	followers[0].startProcess()
 	s.requireCommit(t, followers[0])
 }
 
@@ -106,26 +106,26 @@ func TestCopyFromEarlierEpochNeedsRecovery(t *testing.T) {
 		s.requireCommit(t, leader)
 	}
 	damaged := followers[0]
-	oldCopy := damaged.disk.clone()
+	oldCopy := damaged.disk.cloneDisk()
 	damaged.replaceDisk(newSimulatedDisk())
-	damaged.start()
+	damaged.startProcess()
 	require.True(t, s.retryRequest(scenarioTimeout, damaged, s.submitRead))
 	s.runFor(time.Second)
 	require.Greater(t, oldCopy.replayWrites().WriteID.Sequence, damaged.marker.Sequence)
 	damaged.replaceDisk(oldCopy)
-	damaged.start()
+	damaged.startProcess()
 	require.True(t, damaged.core.GetStatus().Recovering)
 }
 
 // The times are virtual. The limit leaves 1 s of the product's 3 s to the client and the coordinator.
 func TestFailoverTime(t *testing.T) {
 	faults := map[string]func(s *simulator, leader *simulatedReplica){
-		"silent leader": func(_ *simulator, leader *simulatedReplica) { leader.pause(time.Hour) },
+		"silent leader": func(_ *simulator, leader *simulatedReplica) { leader.pauseProcess(time.Hour) },
 		"leader that only sends": func(s *simulator, leader *simulatedReplica) {
 			s.isDropped = func(message Message) bool { return message.To == leader.id }
 		},
 		"killed leader": func(s *simulator, leader *simulatedReplica) {
-			leader.crash(false)
+			leader.crashProcess(false)
 			s.closeConnections(leader.id)
 		},
 	}
@@ -165,7 +165,7 @@ func TestStallsAndSlowDisksCauseNoElection(t *testing.T) {
 	for range 300 {
 		replica := s.replicas[s.random.IntN(len(s.replicas))]
 		s.submitCommand(replica, func(err error) { require.NoError(t, err) })
-		replica.pause(s.drawDuration(700 * time.Millisecond))
+		replica.pauseProcess(s.drawDuration(700 * time.Millisecond))
 		s.runFor(time.Second)
 	}
 	require.Equal(t, term, s.getLastTerm())
@@ -202,7 +202,7 @@ func TestFullDiskStopsOnlyItsReplica(t *testing.T) {
 	require.True(t, s.retryRequest(scenarioTimeout, full, s.submitRead))
 }
 
-// No follower can append an entry whose only blob is corrupt, so its leader must give way.
+// No follower can append an entry whose only blob is corrupt, so its leader must step down.
 func TestLeaderWithLostUncommittedBlobStepsDown(t *testing.T) {
 	s := newSimulator(1, 3)
 	leader, followers := s.startCluster(t)
@@ -229,10 +229,10 @@ func TestReplicaSkippedByOverrideStopsIfItDiverges(t *testing.T) {
 		for range lostCount {
 			s.requireCommit(t, skipped)
 		}
-		skipped.crash(false)
+		skipped.crashProcess(false)
 		s.setIsolation(followers[1].id, false)
 		followers[0].replaceDisk(newSimulatedDisk())
-		followers[0].start()
+		followers[0].startProcess()
 		require.False(t, s.retryRequest(5*time.Second, followers[1], s.submitRead))
 
 		s.history, s.acknowledgedCount = s.history[:survivingCount], survivingCount
@@ -240,7 +240,7 @@ func TestReplicaSkippedByOverrideStopsIfItDiverges(t *testing.T) {
 		s.requireCommit(t, followers[1])
 		s.isHistoryChecked = false
 		found := catchViolation(func() {
-			skipped.start()
+			skipped.startProcess()
 			s.runFor(5 * time.Second)
 		})
 		if lostCount == 0 {
@@ -260,7 +260,7 @@ func TestRecoveryIgnoresPositionOfLearner(t *testing.T) {
 	learner := s.addReplica()
 	s.isDropped = func(message Message) bool { return message.Health != nil } // prevents the promotion
 	s.submitReplacement(leader, followers[0].id, learner.id)
-	learner.start()
+	learner.startProcess()
 	require.True(t, s.retryRequest(scenarioTimeout, learner, s.submitRead))
 	s.runFor(time.Second)
 
@@ -271,9 +271,9 @@ func TestRecoveryIgnoresPositionOfLearner(t *testing.T) {
 	require.True(t, leader.core.config.Disk.getPosition().isBehind(learner.core.config.Disk.getPosition()))
 	leader.diskLatency, s.isDropped = time.Millisecond, nil
 	for _, voter := range append(followers, leader) {
-		voter.crash(false)
+		voter.crashProcess(false)
 		voter.marker = nil
-		voter.start()
+		voter.startProcess()
 	}
 	s.requireCommit(t, leader)
 }
@@ -324,8 +324,8 @@ func TestSingleVoterReadsAcknowledgedCommandsAfterRestart(t *testing.T) {
 	s := newSimulator(1, 1)
 	voter, _ := s.startCluster(t)
 	found := catchViolation(func() {
-		voter.crash(false)
-		voter.start()
+		voter.crashProcess(false)
+		voter.startProcess()
 		require.True(t, s.retryRequest(scenarioTimeout, voter, s.submitRead))
 	})
 	require.Nil(t, found)

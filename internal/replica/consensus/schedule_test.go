@@ -61,7 +61,7 @@ func runOutageSchedule(seed uint64, voterCount int, mutated mutation) (*simulato
 		s.runFaultPeriod(seed, s.listFaults())
 		for _, replica := range s.replicas {
 			replica.isDown = false
-			replica.start()
+			replica.startProcess()
 		}
 		s.checkConvergence()
 	})
@@ -75,7 +75,7 @@ func runPermanentOutageSchedule(seed uint64, voterCount int, mutated mutation) (
 		s.runFor(5 * time.Second)
 		s.startOutage(s.cutPower)
 		s.runFaultPeriod(seed, []faultFunc{
-			s.killProcess, s.cutPower, s.cutPower, s.isolateReplica, s.blockLink, s.delayLink, s.slowDownDisk, s.fillDisk, (*simulatedReplica).pause,
+			s.killProcess, s.cutPower, s.cutPower, s.isolateReplica, s.blockLink, s.delayLink, s.slowDownDisk, s.fillDisk, (*simulatedReplica).pauseProcess,
 		})
 		s.checkConvergence()
 	})
@@ -87,7 +87,7 @@ func (s *schedule) runFaultPeriod(seed uint64, faults []faultFunc) {
 	s.repeatAction(400*time.Millisecond, func() { s.submitRead(s.drawReplica(), func(error) {}) })
 	s.repeatAction(time.Second, func() {
 		replica := s.drawReplica()
-		s.diskCopies[replica.id] = append(s.diskCopies[replica.id], replica.disk.clone())
+		s.diskCopies[replica.id] = append(s.diskCopies[replica.id], replica.disk.cloneDisk())
 	})
 	s.repeatAction(time.Duration(1+seed%4)*600*time.Millisecond, func() { s.injectFault(faults) })
 	s.runFor(faultPeriod)
@@ -107,7 +107,7 @@ func (s *schedule) startOutage(fault faultFunc) {
 		s.blockedLinks[link{leader.id, lagging.id}] = true
 	}
 	s.scheduleEvent(s.drawDuration(time.Second), func() {
-		leader.crash(false)
+		leader.crashProcess(false)
 		leader.isDown = true
 		for _, current := range others[len(s.peers)/2:] {
 			if s.random.IntN(3) > 0 {
@@ -133,7 +133,7 @@ func (s *schedule) drawReplica() *simulatedReplica {
 func (s *schedule) listFaults() []faultFunc {
 	return []faultFunc{
 		s.killProcess, s.killProcess, s.cutPower, s.damageDisk, s.damageDisk, s.isolateReplica, s.blockLink, s.delayLink,
-		s.slowDownDisk, s.fillDisk, s.replaceVoter, s.damageDiskOfMajority, (*simulatedReplica).pause,
+		s.slowDownDisk, s.fillDisk, s.replaceVoter, s.damageDiskOfMajority, (*simulatedReplica).pauseProcess,
 	}
 }
 
@@ -146,9 +146,9 @@ func (s *schedule) injectFault(faults []faultFunc) {
 }
 
 func (s *schedule) killProcess(target *simulatedReplica, duration time.Duration) {
-	target.crash(s.random.IntN(2) == 0)
+	target.crashProcess(s.random.IntN(2) == 0)
 	s.closeConnections(target.id)
-	s.scheduleEvent(duration/2, target.start)
+	s.scheduleEvent(duration/2, target.startProcess)
 }
 
 func (s *schedule) cutPower(target *simulatedReplica, duration time.Duration) {
@@ -157,9 +157,9 @@ func (s *schedule) cutPower(target *simulatedReplica, duration time.Duration) {
 		targets = s.replicas
 	}
 	for _, replica := range targets {
-		replica.crash(s.random.IntN(2) == 0)
+		replica.crashProcess(s.random.IntN(2) == 0)
 		replica.marker = nil
-		s.scheduleEvent(s.drawDuration(duration/2), replica.start)
+		s.scheduleEvent(s.drawDuration(duration/2), replica.startProcess)
 	}
 }
 
@@ -176,13 +176,13 @@ func (s *schedule) damageDisk(target *simulatedReplica, duration time.Duration) 
 	disk := newSimulatedDisk()
 	mayBeOld := !s.allowsOneOldDisk || s.lastOldDisk == nil || !s.lastOldDisk.isDamaged
 	if copies := s.diskCopies[target.id]; len(copies) > 0 && mayBeOld && s.random.IntN(3) > 0 {
-		disk, s.lastOldDisk = copies[s.random.IntN(len(copies))].clone(), target
+		disk, s.lastOldDisk = copies[s.random.IntN(len(copies))].cloneDisk(), target
 	}
 	target.replaceDisk(disk)
 	if s.random.IntN(2) == 0 {
 		target.marker = nil
 	}
-	s.scheduleEvent(duration/8, target.start)
+	s.scheduleEvent(duration/8, target.startProcess)
 }
 
 // damageDiskOfMajority lets a bare majority commit, damages one of its disks, then isolates the leader.
@@ -234,7 +234,7 @@ func (s *schedule) replaceVoter(target *simulatedReplica, duration time.Duration
 	if len(s.replicas) < len(s.peers)+3 {
 		origin := s.drawReplica()
 		added := s.addReplica()
-		s.scheduleEvent(duration/2, added.start)
+		s.scheduleEvent(duration/2, added.startProcess)
 		s.scheduleEvent(s.drawDuration(duration/2), func() { s.submitReplacement(origin, target.id, added.id) })
 	}
 }

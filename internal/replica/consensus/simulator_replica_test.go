@@ -64,7 +64,7 @@ func newSimulatedDisk() simulatedDisk {
 	return simulatedDisk{blobs: map[digest.Digest]bool{}}
 }
 
-func (d simulatedDisk) clone() simulatedDisk {
+func (d simulatedDisk) cloneDisk() simulatedDisk {
 	return simulatedDisk{writes: slices.Clone(d.writes), blobs: maps.Clone(d.blobs)}
 }
 
@@ -78,7 +78,7 @@ func (d *simulatedDisk) appendWrite(write *Write) {
 func (d simulatedDisk) replayWrites() *Disk {
 	disk := NewDisk()
 	for _, write := range d.writes {
-		checkInvariant(disk.Apply(write))
+		checkInvariant(disk.ApplyWrite(write))
 	}
 	return disk
 }
@@ -130,7 +130,7 @@ func (r *simulatedReplica) Pin(names ...digest.Digest) func() {
 	}
 }
 
-func (r *simulatedReplica) start() {
+func (r *simulatedReplica) startProcess() {
 	if r.core != nil || r.isDown {
 		return
 	}
@@ -147,20 +147,20 @@ func (r *simulatedReplica) start() {
 	})
 	checkInvariant(err)
 	r.core = core
-	r.process(func() {})
-	r.scheduleWhileRunning(s.drawDuration(TickInterval), r.tick)
+	r.processEvent(func() {})
+	r.scheduleWhileRunning(s.drawDuration(TickInterval), r.runTick)
 }
 
-func (r *simulatedReplica) tick() {
-	r.core.Tick()
+func (r *simulatedReplica) runTick() {
+	r.core.AdvanceClock()
 	if r.core.tickCount%10 == 0 {
 		r.collectGarbage()
 	}
-	r.scheduleWhileRunning(TickInterval, r.tick)
+	r.scheduleWhileRunning(TickInterval, r.runTick)
 }
 
-// crash ends the process. The write in progress reaches the disk if keepsWrite is true; the marker does not.
-func (r *simulatedReplica) crash(keepsWrite bool) {
+// crashProcess ends the process. The write in progress reaches the disk if keepsWrite is true; the marker does not.
+func (r *simulatedReplica) crashProcess(keepsWrite bool) {
 	if r.currentWrite != nil && keepsWrite && !r.isDiskFull {
 		r.disk.appendWrite(r.currentWrite)
 	}
@@ -168,15 +168,15 @@ func (r *simulatedReplica) crash(keepsWrite bool) {
 }
 
 func (r *simulatedReplica) replaceDisk(disk simulatedDisk) {
-	r.crash(false)
+	r.crashProcess(false)
 	r.disk, r.isDamaged = disk, true
 	r.damageCount++
 }
 
-// pause defers every event of the replica, as SIGSTOP does.
-func (r *simulatedReplica) pause(duration time.Duration) {
+// pauseProcess defers every event of the replica, as SIGSTOP does.
+func (r *simulatedReplica) pauseProcess(duration time.Duration) {
 	r.pausedUntil = max(r.pausedUntil, r.simulator.now+duration)
-	r.simulator.scheduleEvent(duration, func() { r.process(func() {}) })
+	r.simulator.scheduleEvent(duration, func() { r.processEvent(func() {}) })
 }
 
 // scheduleWhileRunning processes an event later, unless the process has crashed by then.
@@ -184,13 +184,13 @@ func (r *simulatedReplica) scheduleWhileRunning(delay time.Duration, run func())
 	core := r.core
 	r.simulator.scheduleEvent(delay, func() {
 		if r.core == core {
-			r.process(run)
+			r.processEvent(run)
 		}
 	})
 }
 
-// process is one iteration of the event loop.
-func (r *simulatedReplica) process(run func()) {
+// processEvent is one iteration of the event loop.
+func (r *simulatedReplica) processEvent(run func()) {
 	s := r.simulator
 	if r.core == nil {
 		return
@@ -202,7 +202,7 @@ func (r *simulatedReplica) process(run func()) {
 		deferred()
 	}
 	r.pausedEvents = r.pausedEvents[:0]
-	output := r.core.Flush()
+	output := r.core.FlushOutput()
 	if output.Err != nil {
 		s.reportViolation(errors.Is(output.Err, ErrDiverged), "replica %d stopped: %v", r.id, output.Err)
 	}
@@ -219,7 +219,7 @@ func (r *simulatedReplica) process(run func()) {
 	for _, task := range output.Tasks {
 		r.taskDeadline = max(r.taskDeadline, s.now) + s.drawDuration(r.diskLatency/2)
 		r.scheduleWhileRunning(r.taskDeadline-s.now, func() {
-			checkInvariant(task.Run(r.machine))
+			checkInvariant(task.RunTask(r.machine))
 			r.core.CompleteTask(task)
 		})
 	}

@@ -87,7 +87,7 @@ func newSimulator(seed uint64, voterCount int) *simulator {
 
 func (s *simulator) startAll() {
 	for _, replica := range s.replicas {
-		replica.start()
+		replica.startProcess()
 	}
 }
 
@@ -155,7 +155,7 @@ func (s *simulator) sendMessage(message Message) {
 	s.laneDeadlines[key] = max(s.laneDeadlines[key], s.now+s.drawLinkDelay(route))
 	s.scheduleEvent(s.laneDeadlines[key]-s.now, func() {
 		receiver := s.getReplica(message.To)
-		receiver.process(func() { s.mutation.deliverMessage(receiver.core, message) })
+		receiver.processEvent(func() { s.mutation.deliverMessage(receiver.core, message) })
 	})
 }
 
@@ -208,7 +208,7 @@ func (s *simulator) submitCommand(origin *simulatedReplica, onResult func(error)
 	s.lastRequestID++
 	command := s.lastRequestID
 	name := getCommandBlob(command)
-	origin.process(func() {
+	origin.processEvent(func() {
 		for _, receiver := range s.replicas {
 			if route := (link{origin.id, receiver.id}); receiver == origin {
 				origin.bufferedBlobs[name] = true
@@ -225,7 +225,7 @@ func (s *simulator) submitCommand(origin *simulatedReplica, onResult func(error)
 			}
 			onResult(result.Err)
 		}
-		origin.core.Propose(&Proposal{RequestID: command, Command: encodeNumber(command), Blobs: []digest.Digest{name}})
+		origin.core.ProposeRequest(&Proposal{RequestID: command, Command: encodeNumber(command), Blobs: []digest.Digest{name}})
 	})
 }
 
@@ -250,23 +250,23 @@ func (s *simulator) checkAcknowledgement(command uint64, result []byte) {
 func (s *simulator) submitRead(reader *simulatedReplica, onResult func(error)) {
 	s.lastRequestID++
 	requestID, expectedCount := s.lastRequestID, s.acknowledgedCount
-	reader.process(func() {
+	reader.processEvent(func() {
 		reader.callbacks[requestID] = func(result Result) {
 			if appliedCount := len(reader.machine.commands); result.Err == nil && appliedCount < expectedCount {
 				s.reportViolation(true, "replica %d read %d commands after %d were acknowledged", reader.id, appliedCount, expectedCount)
 			}
 			onResult(result.Err)
 		}
-		reader.core.Read(requestID)
+		reader.core.RequestReadIndex(requestID)
 	})
 }
 
 func (s *simulator) submitReplacement(origin *simulatedReplica, oldID, newID uint64) {
 	s.lastRequestID++
 	proposal := &Proposal{RequestID: s.lastRequestID, Replacement: &Replacement{OldID: oldID, NewID: newID, Address: fmt.Sprint("host", newID)}}
-	origin.process(func() {
+	origin.processEvent(func() {
 		origin.callbacks[proposal.RequestID] = func(Result) {}
-		origin.core.Propose(proposal)
+		origin.core.ProposeRequest(proposal)
 	})
 }
 

@@ -44,7 +44,7 @@ type Voter struct {
 	Reachable bool `json:"reachable"`
 }
 
-// IsLeader reports whether this replica is the leader as of the last Flush.
+// IsLeader reports whether this replica is the leader as of the last FlushOutput.
 func (c *Core) IsLeader() bool {
 	return c.role == raft.StateLeader
 }

@@ -218,7 +218,7 @@ func (c *Core) CompleteWrite(latency time.Duration, err error) {
 	if completed.compaction {
 		c.compactLog(completed)
 	} else {
-		checkInvariant(c.config.Disk.Apply(write))
+		checkInvariant(c.config.Disk.ApplyWrite(write))
 		if write.Snapshot != nil {
 			c.installSnapshot(write.Snapshot, completed.content)
 		}

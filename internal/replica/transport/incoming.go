@@ -103,9 +103,9 @@ func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout
 }
 
 func (t *Transport) storeBlob(name digest.Digest, source io.Reader) error {
-	staged, err := t.config.Store.Stage(name, source)
+	staged, err := t.config.Store.StageBlob(name, source)
 	if err != nil {
 		return err
 	}
-	return staged.Commit()
+	return staged.CommitBlob()
 }

@@ -158,7 +158,7 @@ func (t *Transport) pushBatch(target *peer, batch []pushedBlob) error {
 }
 
 // servePush streams each blob into its file, and syncs the files concurrently while it reads on.
-// It gives up when the sender becomes unreachable, because a half-received blob blocks the fetch from others.
+// It aborts when the sender becomes unreachable, because a half-received blob blocks the fetch from others.
 func (t *Transport) servePush(writer http.ResponseWriter, request *http.Request, from uint64) error {
 	sender := t.findPeer(from)
 	if sender == nil {
@@ -193,14 +193,14 @@ func (t *Transport) receivePushedBlob(name digest.Digest, content io.Reader, com
 		_, err := io.Copy(io.Discard, content)
 		return err
 	}
-	staged, err := t.config.Store.Stage(name, content)
+	staged, err := t.config.Store.StageBlob(name, content)
 	if err != nil {
 		release()
 		return err
 	}
 	commits.Go(func() error {
 		defer release()
-		return staged.Commit()
+		return staged.CommitBlob()
 	})
 	return nil
 }

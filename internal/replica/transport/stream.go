@@ -26,9 +26,9 @@ const (
 	unreachableQueueLength = 16
 )
 
-// Send queues a message. If the peer does not drain its queue, the oldest message is dropped.
+// SendMessage queues a message. If the peer does not drain its queue, the oldest message is dropped.
 // It must be called from one goroutine.
-func (t *Transport) Send(message consensus.Message) {
+func (t *Transport) SendMessage(message consensus.Message) {
 	target := t.findPeer(message.To)
 	if target == nil {
 		return
@@ -107,7 +107,7 @@ func (t *Transport) writeStream(ctx context.Context, writer http.ResponseWriter,
 }
 
 // runStreamReaders reads one connection per lane at a time, which keeps the lane's messages in order.
-// The lanes end together, so that heartbeats never vouch for a peer whose proposals cannot arrive.
+// The lanes end together, so that heartbeats never mark a peer as reachable whose proposals cannot arrive.
 func (t *Transport) runStreamReaders(source *peer) {
 	for {
 		var wasConnected atomic.Bool
@@ -151,7 +151,7 @@ func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus
 		}
 		t.markReachable(source)
 		if message.From == source.id {
-			t.config.Receiver.Receive(message)
+			t.config.Receiver.ReceiveMessage(message)
 		}
 	}
 }

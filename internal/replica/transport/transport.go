@@ -1,7 +1,7 @@
 // Package transport carries messages and blobs between replicas over HTTPS.
 //
 // Each replica reads one long-lived response per peer and lane. Blobs use other connections, so bulk data
-// never delays a heartbeat. Every peer has its own queues and goroutines, and Send never blocks, so a paused
+// never delays a heartbeat. Every peer has its own queues and goroutines, and SendMessage never blocks, so a paused
 // or unreachable peer delays no other.
 package transport
 
@@ -36,7 +36,7 @@ var errClosed = fmt.Errorf("%w: it has stopped", consensus.ErrUnavailable)
 
 // Receiver takes the transport's notifications. They mean the same as the methods of consensus.Core.
 type Receiver interface {
-	Receive(message consensus.Message)
+	ReceiveMessage(message consensus.Message)
 	ReportDisconnect(peer uint64)
 	ReportLostBlob(name digest.Digest, err error)
 }

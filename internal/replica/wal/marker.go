@@ -46,7 +46,7 @@ func openMarker(runtimeDirectory string) (*marker, *consensus.WriteID, error) {
 	return opened, &writeID, nil
 }
 
-func (m *marker) write(writeID consensus.WriteID) (err error) {
+func (m *marker) writeFile(writeID consensus.WriteID) (err error) {
 	if m.file == nil {
 		m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
@@ -59,8 +59,8 @@ func (m *marker) write(writeID consensus.WriteID) (err error) {
 	return nil
 }
 
-// remove is called only before the first write.
-func (m *marker) remove() error {
+// removeFile is called only before the first write.
+func (m *marker) removeFile() error {
 	if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("remove the runtime marker: %w", err)
 	}

@@ -18,7 +18,7 @@ func TestEveryWriteSurvivesPowerLoss(t *testing.T) {
 	disk := durabletest.NewDisk(t)
 	log, _ := directories{data: disk.Directory, runtime: t.TempDir()}.openLog(t)
 	for sequence := uint64(1); sequence <= 3; sequence++ {
-		require.NoError(t, log.Write(newWrite(sequence, 1, sequence)))
+		require.NoError(t, log.PersistWrite(newWrite(sequence, 1, sequence)))
 		require.Equal(t, []byte{1, 2, 3}[:sequence], readAfterPowerLoss(t, disk))
 	}
 }

@@ -92,7 +92,7 @@ func (l *Log) replayRecords(content []byte, disk *consensus.Disk) error {
 		case record.replicaID != l.id:
 			return fmt.Errorf("the log belongs to replica %d, not to replica %d; check the data directory in the configuration", record.replicaID, l.id)
 		}
-		if err := disk.Apply(&record.write); err != nil {
+		if err := disk.ApplyWrite(&record.write); err != nil {
 			return err
 		}
 		remainder = remainder[size:]
@@ -106,11 +106,11 @@ func (l *Log) openFile() (err error) {
 	return errors.Join(l.file.Truncate(l.size), durable.SyncOpenFile(l.file))
 }
 
-// Write makes write durable and updates the marker. After an error, the next call must repeat the same write.
+// PersistWrite makes write durable and updates the marker. After an error, the next call must repeat the same write.
 // It rewrites the same bytes, because a failed fsync may have marked the pages clean.
-func (l *Log) Write(write *consensus.Write) error {
+func (l *Log) PersistWrite(write *consensus.Write) error {
 	if !write.Recovered {
-		if err := l.marker.remove(); err != nil {
+		if err := l.marker.removeFile(); err != nil {
 			return err
 		}
 	}
@@ -123,7 +123,7 @@ func (l *Log) Write(write *consensus.Write) error {
 	if !write.Recovered {
 		return nil
 	}
-	return l.marker.write(write.WriteID)
+	return l.marker.writeFile(write.WriteID)
 }
 
 func (l *Log) writeRecord(write *consensus.Write) error {

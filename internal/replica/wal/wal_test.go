@@ -55,7 +55,7 @@ func readEntryData(t *testing.T, state State) (data []byte) {
 func writeEntries(t *testing.T, d directories) (sizes []int) {
 	log, _ := d.openLog(t)
 	for sequence := uint64(1); sequence <= 3; sequence++ {
-		require.NoError(t, log.Write(newWrite(sequence, 1, sequence)))
+		require.NoError(t, log.PersistWrite(newWrite(sequence, 1, sequence)))
 		sizes = append(sizes, int(log.size))
 	}
 	return sizes
@@ -65,7 +65,7 @@ func TestReopenReplaysOverwritesAndSnapshots(t *testing.T) {
 	d := newDirectories(t)
 	writeEntries(t, d)
 	log, _ := d.openLog(t)
-	require.NoError(t, log.Write(newWrite(4, 2, 2)))
+	require.NoError(t, log.PersistWrite(newWrite(4, 2, 2)))
 	log, state := d.openLog(t)
 	require.Equal(t, []byte{1, 4}, readEntryData(t, state))
 	require.Equal(t, &consensus.WriteID{Epoch: 7, Sequence: 4}, state.Marker)
@@ -75,8 +75,8 @@ func TestReopenReplaysOverwritesAndSnapshots(t *testing.T) {
 
 	compaction := newWrite(5, 2, 10)
 	compaction.Snapshot = &raftpb.Snapshot{Data: []byte("state"), Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(9)), Term: new(uint64(2))}}
-	require.NoError(t, log.Write(compaction))
-	require.NoError(t, log.Write(newWrite(6, 2, 11)))
+	require.NoError(t, log.PersistWrite(compaction))
+	require.NoError(t, log.PersistWrite(newWrite(6, 2, 11)))
 	_, state = d.openLog(t)
 	require.Equal(t, []byte{5, 6}, readEntryData(t, state))
 	snapshot, err := state.Disk.Log.Snapshot()
@@ -101,7 +101,7 @@ func TestDamagedRecordEndsLogAndInvalidatesMarker(t *testing.T) {
 			require.NoError(t, os.WriteFile(d.getLogPath(), damaged, 0o600))
 			_, state := d.openLog(t)
 			require.Equal(t, expected, readEntryData(t, state), "offset %d", offset)
-			require.False(t, state.Disk.WriteID.Covers(*state.Marker))
+			require.False(t, state.Disk.WriteID.CoversMarker(*state.Marker))
 		}
 	}
 }
@@ -130,12 +130,12 @@ func TestMarkerIsAbsentDuringRecoveryAndAfterReboot(t *testing.T) {
 	log, _ := d.openLog(t)
 	write := newWrite(4, 2, 4)
 	write.Recovered = false
-	require.NoError(t, log.Write(write))
+	require.NoError(t, log.PersistWrite(write))
 	log, state := d.openLog(t)
 	require.Nil(t, state.Marker)
 
 	log.marker.bootID = "an-earlier-boot"
-	require.NoError(t, log.Write(newWrite(5, 2, 5)))
+	require.NoError(t, log.PersistWrite(newWrite(5, 2, 5)))
 	_, state = d.openLog(t)
 	require.Nil(t, state.Marker)
 }
@@ -146,12 +146,12 @@ func TestFailedWriteCanBeRepeated(t *testing.T) {
 	log, _ := d.openLog(t)
 	write := newWrite(4, 1, 4)
 	require.NoError(t, log.file.Close())
-	require.Error(t, log.Write(write), "the log file fails")
+	require.Error(t, log.PersistWrite(write), "the log file fails")
 	require.NoError(t, log.openFile())
 	require.NoError(t, os.RemoveAll(d.runtime))
-	require.ErrorContains(t, log.Write(write), "runtime marker")
+	require.ErrorContains(t, log.PersistWrite(write), "runtime marker")
 	require.NoError(t, os.Mkdir(d.runtime, 0o700))
-	require.NoError(t, log.Write(write))
+	require.NoError(t, log.PersistWrite(write))
 	_, state := d.openLog(t)
 	require.Equal(t, []byte{1, 2, 3, 4}, readEntryData(t, state))
 	require.Equal(t, write.WriteID, *state.Marker)

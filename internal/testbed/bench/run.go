@@ -35,8 +35,8 @@ type StopCondition struct {
 	HasFaults bool
 }
 
-// Validate names the first value that is out of range.
-func (c StopCondition) Validate() error {
+// ValidateRanges names the first value that is out of range.
+func (c StopCondition) ValidateRanges() error {
 	switch {
 	case c.RoundCount < 1:
 		return fmt.Errorf("round count is %d, expected at least 1", c.RoundCount)

@@ -48,8 +48,8 @@ type Session struct {
 	sampler *sampler
 }
 
-// Start sets a benchmark up. The caller must call Close.
-func Start(ctx context.Context, options Options) (_ *Session, err error) {
+// StartSession sets a benchmark up. The caller must call Close.
+func StartSession(ctx context.Context, options Options) (_ *Session, err error) {
 	s := &Session{options: options}
 	defer func() {
 		if err != nil {

@@ -29,7 +29,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	if err != nil {
 		return nil, nil, err
 	}
-	restart, logger := Kill(target), slog.New(slog.DiscardHandler)
+	restart, logger := KillTargets(target), slog.New(slog.DiscardHandler)
 	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{DialContext: b.Network.GetDialer(target.Name)})
 	server := aggregator.NewServer(aggregator.ServerConfig{
 		Address: target.Node.Address, Coordinators: b.Cluster.Operator.Client.GetCoordinators(), Client: httpClient, Logger: logger,

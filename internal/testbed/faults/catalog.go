@@ -50,38 +50,38 @@ var (
 // catalog lists every kind of fault. A schedule starts with its first kind and that kind's first role.
 var catalog = []kind{
 	{name: "kill", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return Kill(i.target), nil
+		return KillTargets(i.target), nil
 	}},
 	{name: "stop", roles: replicaRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return i.target.Start, i.target.Stop()
 	}},
 	{name: "pause", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return Pause(i.target)
+		return PauseTarget(i.target)
 	}},
 	{name: "crash", roles: []Role{RoleTrainer}, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.target.Trainer.Crash())
+		return wrapInfallibleUndo(i.target.Trainer.Crash())
 	}},
 	{name: "pause", roles: []Role{RoleTrainer}, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.target.Trainer.Pause())
+		return wrapInfallibleUndo(i.target.Trainer.Pause())
 	}},
 	{name: "partition", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.Isolate(i.target.Name))
+		return wrapInfallibleUndo(i.Network.IsolateNode(i.target.Name))
 	}},
 	// Members still reach the replica, so it can be asked for stale reads and for acknowledgements that it must not give.
 	{name: "partition_from_peers", roles: replicaRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(slices.Concat(i.ListOutboundRules(i.target), i.ListInboundRules(i.target))...))
+		return wrapInfallibleUndo(i.Network.AddRules(slices.Concat(i.ListOutboundRules(i.target), i.ListInboundRules(i.target))...))
 	}},
 	{name: "one_way_partition_outbound", roles: serverRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(i.ListOutboundRules(i.target)...))
+		return wrapInfallibleUndo(i.Network.AddRules(i.ListOutboundRules(i.target)...))
 	}},
 	{name: "one_way_partition_inbound", roles: serverRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(i.ListInboundRules(i.target)...))
+		return wrapInfallibleUndo(i.Network.AddRules(i.ListInboundRules(i.target)...))
 	}},
 	{name: "drop_replies", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		if i.target.Node == nil {
-			return convertHeal(i.Network.AddRules(Rule{Source: i.target.Name, Effect: DropReplies}))
+			return wrapInfallibleUndo(i.Network.AddRules(Rule{Source: i.target.Name, Effect: DropReplies}))
 		}
-		return convertHeal(i.Network.AddRules(Rule{Destination: i.target.Name, Effect: DropReplies}))
+		return wrapInfallibleUndo(i.Network.AddRules(Rule{Destination: i.target.Name, Effect: DropReplies}))
 	}},
 	{name: "power_loss", roles: diskRoles, isNodeLoss: true, needsLoopDisk: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return i.CutPower(i.target)
@@ -109,30 +109,30 @@ var catalog = []kind{
 	}},
 
 	{name: "kill_leader_and_aggregator", roles: clusterRoles, inject: func(_ context.Context, i injection) (func() error, error) {
-		return Kill(append([]*Target{i.leader}, i.Aggregators[:min(1, len(i.Aggregators))]...)...), nil
+		return KillTargets(append([]*Target{i.leader}, i.Aggregators[:min(1, len(i.Aggregators))]...)...), nil
 	}},
 	{name: "kill_all_aggregators", roles: clusterRoles, inject: func(_ context.Context, i injection) (func() error, error) {
-		return Kill(i.Aggregators...), nil
+		return KillTargets(i.Aggregators...), nil
 	}},
 	{name: "kill_minority", roles: clusterRoles, inject: func(_ context.Context, i injection) (func() error, error) {
-		return Kill(i.shuffleCoordinators()[:len(i.Coordinators)/2]...), nil
+		return KillTargets(i.shuffleCoordinators()[:len(i.Coordinators)/2]...), nil
 	}},
 	{name: "kill_majority", roles: clusterRoles, mayBlockRounds: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return Kill(i.shuffleCoordinators()[:len(i.Coordinators)/2+1]...), nil
+		return KillTargets(i.shuffleCoordinators()[:len(i.Coordinators)/2+1]...), nil
 	}},
 	{name: "power_loss", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return i.CutPower(i.ListTargets()...)
 	}},
 	{name: "drop_all_replies_to_members", roles: clusterRoles, mayBlockRounds: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return convertHeal(i.Network.AddRules(Rule{Source: SimulatedMembers, Effect: DropReplies}))
+		return wrapInfallibleUndo(i.Network.AddRules(Rule{Source: SimulatedMembers, Effect: DropReplies}))
 	}},
-	{name: "empty_disk_with_lagging_peers", roles: clusterRoles, mayBlockRounds: true, inject: injectAmnesia},
+	{name: "empty_disk_with_lagging_peers", roles: clusterRoles, mayBlockRounds: true, inject: injectEmptyDiskWithLaggingPeers},
 	{name: "kill_during_recovery", roles: clusterRoles, mayBlockRounds: true, inject: injectKillDuringRecovery},
 	{name: "power_loss_during_recovery", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: injectPowerLossDuringRecovery},
 	{name: "flapping_links", roles: clusterRoles, inject: injectFlappingLinks},
 }
 
-func convertHeal(heal func()) (func() error, error) {
+func wrapInfallibleUndo(heal func()) (func() error, error) {
 	return func() error { heal(); return nil }, nil
 }
 

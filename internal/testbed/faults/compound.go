@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (
@@ -43,20 +43,20 @@ func injectOldDisk(ctx context.Context, i injection) (func() error, error) {
 
 // injectWrongClock restarts the target with its wall clock an hour off. The clock stays wrong.
 func injectWrongClock(_ context.Context, i injection) (func() error, error) {
-	prefix := wallclock.OffsetVariable + "="
+	prefix := identity.ClockOffsetVariable + "="
 	i.target.Environment = slices.DeleteFunc(i.target.Environment, func(variable string) bool { return strings.HasPrefix(variable, prefix) })
 	i.target.Environment = append(i.target.Environment, prefix+[]string{"-1h", "1h"}[i.random.IntN(2)])
-	return func() error { return nil }, Kill(i.target)()
+	return func() error { return nil }, KillTargets(i.target)()
 }
 
-// injectAmnesia is the schedule in which plain Raft loses acknowledged entries. A minority misses a round. Then the rest
+// injectEmptyDiskWithLaggingPeers is the schedule in which plain Raft loses acknowledged entries. A minority misses a round. Then the rest
 // is killed, and one of those comes back with an empty disk, which gives the lagging minority a majority of votes.
-func injectAmnesia(ctx context.Context, i injection) (func() error, error) {
+func injectEmptyDiskWithLaggingPeers(ctx context.Context, i injection) (func() error, error) {
 	coordinators := i.shuffleCoordinators()
 	current, lagging := coordinators[:len(coordinators)/2+1], coordinators[len(coordinators)/2+1:]
-	restartLagging := Kill(lagging...)
+	restartLagging := KillTargets(lagging...)
 	i.load.WaitForRound(ctx)
-	restartCurrent := Kill(current[:len(current)-1]...)
+	restartCurrent := KillTargets(current[:len(current)-1]...)
 	restartErased, err := EraseDisk(current[len(current)-1])
 	return restartCurrent, errors.Join(err, restartErased(), restartLagging())
 }
@@ -73,7 +73,7 @@ func (i injection) beginRecovery() (*Target, error) {
 // injectKillDuringRecovery kills the former leader, and in half of the cases the recovering replica too.
 func injectKillDuringRecovery(_ context.Context, i injection) (func() error, error) {
 	recovering, err := i.beginRecovery()
-	return Kill(slices.Compact([]*Target{i.leader, recovering}[:1+i.random.IntN(2)])...), err
+	return KillTargets(slices.Compact([]*Target{i.leader, recovering}[:1+i.random.IntN(2)])...), err
 }
 
 func injectPowerLossDuringRecovery(_ context.Context, i injection) (func() error, error) {

@@ -35,16 +35,16 @@ func createLoopDisk(mountPath string, size int64) (*loopDisk, error) {
 	if err := runCommand("mkfs.ext4", "-q", "-m", "0", "-b", "4096", "-E", "lazy_itable_init=1,lazy_journal_init=1", disk.imagePath); err != nil {
 		return nil, err
 	}
-	return disk, disk.mount()
+	return disk, disk.mountImage()
 }
 
-// mount turns off the periodic journal commit and the implicit flush on rename, which would hide a missing fsync.
-func (d *loopDisk) mount() error {
+// mountImage turns off the periodic journal commit and the implicit flush on rename, which would hide a missing fsync.
+func (d *loopDisk) mountImage() error {
 	return runCommand("mount", "-t", "ext4", "-o", "loop,commit=3600,noauto_da_alloc,noinit_itable", d.imagePath, d.mountPath)
 }
 
-// unmount retries, because a child that another goroutine is starting briefly holds copies of this process's open files.
-func (d *loopDisk) unmount() (err error) {
+// unmountImage retries, because a child that another goroutine is starting briefly holds copies of this process's open files.
+func (d *loopDisk) unmountImage() (err error) {
 	for range 50 {
 		if err = runCommand("umount", d.mountPath); err == nil {
 			break
@@ -63,14 +63,14 @@ func (d *loopDisk) discardUnsyncedWrites() error {
 	if err := errors.Join(shutDownFileSystem(directory), directory.Close()); err != nil {
 		return fmt.Errorf("shut down %s: %w", d.mountPath, err)
 	}
-	if err := d.unmount(); err != nil {
+	if err := d.unmountImage(); err != nil {
 		return err
 	}
-	return d.mount()
+	return d.mountImage()
 }
 
-// fill takes all free space, and all that is freed later, until the returned function is called.
-func (d *loopDisk) fill() (func() error, error) {
+// fillFreeSpace takes all free space, and all that is freed later, until the returned function is called.
+func (d *loopDisk) fillFreeSpace() (func() error, error) {
 	filler, err := os.Create(filepath.Join(d.mountPath, fillerName))
 	if err != nil {
 		return nil, err

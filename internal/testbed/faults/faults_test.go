@@ -19,7 +19,7 @@ func mountTestDisk(t *testing.T) *loopDisk {
 	t.Helper()
 	disk, err := createLoopDisk(filepath.Join(t.TempDir(), "disk"), 64<<20)
 	clustertest.SkipIfUnavailable(t, "a loop device needs root on Linux", err)
-	t.Cleanup(func() { require.NoError(t, disk.unmount()) })
+	t.Cleanup(func() { require.NoError(t, disk.unmountImage()) })
 	return disk
 }
 
@@ -39,7 +39,7 @@ func TestPowerLossDiscardsOnlyUnsyncedWrites(t *testing.T) {
 func TestFullDiskRefusesWritesUntilReleased(t *testing.T) {
 	disk := mountTestDisk(t)
 	path, content := filepath.Join(disk.mountPath, "file"), make([]byte, 64<<10)
-	release, err := disk.fill()
+	release, err := disk.fillFreeSpace()
 	require.NoError(t, err)
 	require.ErrorIs(t, durable.WriteFile(path, content), syscall.ENOSPC)
 	require.NoError(t, release())
@@ -72,7 +72,7 @@ func readByte(connection net.Conn, timeout time.Duration) error {
 func TestPartitionHoldsTrafficUntilHealed(t *testing.T) {
 	network, client, server := connectThroughNetwork(t)
 	defer network.AddRules(Rule{Source: "server", Destination: "client", Effect: HoldTraffic})()
-	heal := network.Isolate("server")
+	heal := network.IsolateNode("server")
 	_, err := client.Write([]byte{1})
 	require.NoError(t, err)
 	require.NoError(t, client.Close())

@@ -22,8 +22,8 @@ const (
 	exitGracePeriod = 500 * time.Millisecond
 )
 
-// Kill ends the targets at once with SIGKILL. The returned function starts them again.
-func Kill(targets ...*Target) (restart func() error) {
+// KillTargets ends the targets at once with SIGKILL. The returned function starts them again.
+func KillTargets(targets ...*Target) (restart func() error) {
 	for _, target := range targets {
 		_ = target.Signal(syscall.SIGKILL) // The only failure is that the process has exited.
 	}
@@ -38,8 +38,8 @@ func Kill(targets ...*Target) (restart func() error) {
 	}
 }
 
-// Reboot is Kill that also deletes the runtime directories. Unlike CutPower, it keeps unsynced writes.
-func Reboot(targets ...*Target) (restart func() error, err error) {
+// RebootTargets is KillTargets that also deletes the runtime directories. Unlike CutPower, it keeps unsynced writes.
+func RebootTargets(targets ...*Target) (restart func() error, err error) {
 	restart = killWithTrainers(targets...)
 	for _, target := range targets {
 		err = errors.Join(err, os.RemoveAll(target.RuntimeDirectory))
@@ -47,9 +47,9 @@ func Reboot(targets ...*Target) (restart func() error, err error) {
 	return restart, err
 }
 
-// killWithTrainers is Kill for a fault of the whole machine, on which an agent's trainer runs too.
+// killWithTrainers is KillTargets for a fault of the whole machine, on which an agent's trainer runs too.
 func killWithTrainers(targets ...*Target) (restart func() error) {
-	restartProcesses := Kill(targets...)
+	restartProcesses := KillTargets(targets...)
 	var restarts []func()
 	for _, target := range targets {
 		if target.Trainer != nil {
@@ -64,8 +64,8 @@ func killWithTrainers(targets ...*Target) (restart func() error) {
 	}
 }
 
-// Pause stops target with SIGSTOP until the returned function is called.
-func Pause(target *Target) (resume func() error, err error) {
+// PauseTarget stops target with SIGSTOP until the returned function is called.
+func PauseTarget(target *Target) (resume func() error, err error) {
 	return func() error { return target.Signal(syscall.SIGCONT) }, target.Signal(syscall.SIGSTOP)
 }
 
@@ -75,7 +75,7 @@ func (b *Testbed) FillDisk(target *Target) (heal func() error, err error) {
 	if b.DiskError != nil {
 		return nil, b.DiskError
 	}
-	release, err := target.disk.fill()
+	release, err := target.disk.fillFreeSpace()
 	return func() error {
 		if err := release(); err != nil {
 			return err
@@ -108,7 +108,7 @@ func EraseDisk(target *Target) (restart func() error, err error) {
 // CopyDisk restarts target and copies its data meanwhile. The returned function kills it again and puts the copy back.
 func (b *Testbed) CopyDisk(target *Target) (rollBack func() (restart func() error, err error), err error) {
 	copyPath := filepath.Join(b.directory, target.Name+"-copy")
-	restart := Kill(target)
+	restart := KillTargets(target)
 	err = errors.Join(runCommand("cp", "-a", target.DataDirectory, copyPath), restart())
 	return func() (func() error, error) {
 		restart := killWithTrainers(target)

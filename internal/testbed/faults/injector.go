@@ -16,7 +16,7 @@ const (
 	diskSizePerParameter  = 64
 )
 
-// Injector implements bench.FaultInjector. Its fields are set once bench.Start has returned.
+// Injector implements bench.FaultInjector. Its fields are set once bench.StartSession has returned.
 type Injector struct {
 	*Schedule
 	Testbed *Testbed

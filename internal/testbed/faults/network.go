@@ -67,8 +67,8 @@ func (n *Network) AddRules(rules ...Rule) (remove func()) {
 	}
 }
 
-// Isolate holds all traffic of the named process until the returned function is called.
-func (n *Network) Isolate(name string) (remove func()) {
+// IsolateNode holds all traffic of the named process until the returned function is called.
+func (n *Network) IsolateNode(name string) (remove func()) {
 	return n.AddRules(Rule{Source: name, Effect: HoldTraffic}, Rule{Destination: name, Effect: HoldTraffic})
 }
 
@@ -219,7 +219,7 @@ func (n *Network) StartProxy(dial func(ctx context.Context, network, address str
 	return "http://" + listener.Addr().String(), nil
 }
 
-func (n *Network) close() (err error) {
+func (n *Network) closeProxies() (err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, server := range n.proxies {

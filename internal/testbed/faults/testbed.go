@@ -144,11 +144,11 @@ func (b *Testbed) ListInboundRules(target *Target) (rules []Rule) {
 
 // Close kills every process, and releases the disks and the proxies.
 func (b *Testbed) Close() error {
-	err := b.Network.close()
+	err := b.Network.closeProxies()
 	for _, target := range b.ListTargets() {
 		target.Kill()
 		if target.disk != nil {
-			err = errors.Join(err, target.disk.unmount())
+			err = errors.Join(err, target.disk.unmountImage())
 		}
 	}
 	return err
@@ -183,7 +183,7 @@ func (b *Testbed) CutPower(targets ...*Target) (restore func() error, err error)
 	}
 	var reconnections []func()
 	for _, target := range targets {
-		reconnections = append(reconnections, b.Network.Isolate(target.Name))
+		reconnections = append(reconnections, b.Network.IsolateNode(target.Name))
 	}
 	restart := killWithTrainers(targets...)
 	for _, target := range targets {

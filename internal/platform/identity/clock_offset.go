@@ -1,0 +1,5 @@
+//go:build !faults
+
+package identity
+
+const clockOffset = 0

@@ -1,5 +1,0 @@
-//go:build !faults
-
-package wallclock
-
-const offset = 0
