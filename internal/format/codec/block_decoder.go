@@ -1,7 +1,9 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 )
 
@@ -16,18 +18,19 @@ type blockDecoder struct {
 	model       matrixModel
 	predictions []int16
 	symbols     []uint16
-	transposed  []int32
+	sums        []int32
+	// wideSums are the sums of the current matrix that exceed 16 bits.
+	wideSums    []localEntry
 	paddedWords []byte
 
 	// escapes and words are the unread parts; words ends with wordPaddingSize bytes of padding.
 	escapes, words []byte
-	states         laneStates
 	// hasTable marks the contexts whose part of table is not zero.
 	hasTable [contextCount]bool
-	table    *slotTable
+	*tokenDecoder
 }
 
-var blockDecoders = sync.Pool{New: func() any { return &blockDecoder{table: new(slotTable)} }}
+var blockDecoders = sync.Pool{New: func() any { return &blockDecoder{tokenDecoder: new(tokenDecoder)} }}
 
 // decodeBlock passes the length sums of block to visit in consecutive parts, which visit must not
 // retain. An error can follow calls of visit.
@@ -115,45 +118,62 @@ func (d *blockDecoder) decodeMatrix() error {
 	d.resizeBuffers(shape)
 	d.predictions, d.symbols = resizeSlice(d.predictions, shape.getPaddedWidth()), resizeSlice(d.symbols, shape.getPaddedWidth())
 	fillSlice(d.activities, d.model.initialActivity)
+	d.wideSums = d.wideSums[:0]
 	for row, scaleOffset := range d.model.scaleOffsets {
-		predictRow(d.predictions, d.values, shape.getStride(), d.model.getCoefficients(row))
-		selectContexts(d.symbols, d.predictions, d.activities, scaleOffset)
-		d.words = d.words[decodeTokens(d.symbols, d.words, &d.states, d.table):]
+		predictions := d.predictNextRow(d.predictions, d.model.getCoefficients(row))
+		selectContexts(d.symbols, predictions, d.activities, scaleOffset)
+		d.words = d.words[d.decodeTokens(d.symbols, d.words):]
 		if len(d.words) < wordPaddingSize {
 			return newMalformedError("words of a block end in row %d of a matrix", row)
 		}
-		sums, values := getRow(d.sums, shape, row), getRow(d.values, shape, row)
-		reconstructRow(sums, values, d.symbols, d.predictions)
-		_, escapeCount := addMagnitudes(d.activities, d.symbols)
-		for column := 0; escapeCount > 0; column++ {
-			if d.symbols[column]%tokenCount != escapeToken {
-				continue
+		reconstructRow(getRow(d.values, shape, row), d.symbols, predictions)
+		if _, hasEscape := addMagnitudes(d.activities, d.symbols); hasEscape {
+			if err := d.readEscapes(row); err != nil {
+				return err
 			}
-			sum, size := binary.Varint(d.escapes)
-			if size <= 0 || sum != int64(int32(sum)) {
-				return newMalformedError("escaped sum in row %d of a matrix is missing or exceeds 32 bits", row)
-			}
-			sums[column], values[column], d.escapes = int32(sum), saturateSum(int32(sum)), d.escapes[size:]
-			escapeCount--
 		}
 	}
 	return nil
 }
 
-func (d *blockDecoder) visitMatrix(start int, visit func(start int, sums []int32)) {
-	shape := d.shape
-	if !shape.isTransposed {
-		for row := range shape.depth {
-			visit(start+row*shape.width, getRow(d.sums, shape, row)[:shape.width])
+func (d *blockDecoder) readEscapes(row int) error {
+	values := getRow(d.values, d.shape, row)
+	start, step := d.shape.locateRow(row)
+	for column, symbol := range d.symbols {
+		if symbol%tokenCount != escapeToken {
+			continue
 		}
-		return
+		sum, size := binary.Varint(d.escapes)
+		if size <= 0 || sum != int64(int32(sum)) {
+			return newMalformedError("escaped sum in row %d of a matrix is missing or exceeds 32 bits", row)
+		}
+		values[column], d.escapes = saturateSum(int32(sum)), d.escapes[size:]
+		if sum != int64(values[column]) && column < d.shape.width {
+			d.wideSums = append(d.wideSums, localEntry{uint32(start + column*step), int32(sum)})
+		}
 	}
-	// A few columns at a time stay in the first-level cache until they are visited.
-	const columnStep = 64
-	for column := 0; column < shape.width; column += columnStep {
-		columnCount := min(columnStep, shape.width-column)
-		d.transposed = resizeSlice(d.transposed, columnCount*shape.depth)
-		transposeMatrix(d.transposed, shape.depth, d.sums[column:], shape.getStride(), shape.depth, columnCount)
-		visit(start+column*shape.depth, d.transposed)
+	return nil
+}
+
+// visitMatrix passes the decoded matrix to visit in flat order, one row or one tile of a transposed matrix at a time.
+func (d *blockDecoder) visitMatrix(start int, visit func(start int, sums []int32)) {
+	shape, wideSums := d.shape, d.wideSums
+	slices.SortFunc(wideSums, func(left, right localEntry) int { return cmp.Compare(left.index, right.index) })
+	for offset := 0; offset < shape.countSums(); offset += len(d.sums) {
+		if shape.isTransposed {
+			column := offset / shape.depth
+			columnCount := min(shape.getTileWidth(), shape.width-column)
+			d.sums = resizeSlice(d.sums, columnCount*shape.depth)
+			for row := range shape.depth {
+				widenRow(d.sums[row:], getRow(d.values, shape, row)[column:][:columnCount], shape.depth)
+			}
+		} else {
+			d.sums = resizeSlice(d.sums, shape.width)
+			widenRow(d.sums, getRow(d.values, shape, offset/shape.width)[:shape.width], 1)
+		}
+		for ; len(wideSums) > 0 && int(wideSums[0].index) < offset+len(d.sums); wideSums = wideSums[1:] {
+			d.sums[int(wideSums[0].index)-offset] = wideSums[0].level
+		}
+		visit(start+offset, d.sums)
 	}
 }

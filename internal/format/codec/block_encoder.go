@@ -22,7 +22,8 @@ type blockEncoder struct {
 	escapes []byte
 	words   []byte
 	counts  [contextCount * tokenCount]uint32
-	table   symbolTable
+	gram    gramMatrix
+	tokenEncoder
 }
 
 var blockEncoders = sync.Pool{New: func() any { return new(blockEncoder) }}
@@ -41,22 +42,21 @@ func appendBlock(output []byte, sums []int32, matrices []matrixShape) []byte {
 	for _, shape := range matrices {
 		count := shape.depth * shape.getPaddedWidth()
 		e.loadMatrix(shape, sums[:shape.countSums()])
-		e.modelMatrix(symbols[:count])
+		e.modelMatrix(symbols[:count], sums)
 		modelWriter.writeModel(&e.model)
 		sums, symbols = sums[shape.countSums():], symbols[count:]
 	}
 	tables := e.buildTables()
-	var states laneStates
-	fillSlice(states[:], minimumState)
+	fillSlice(e.states[:], minimumState)
 	e.words = resizeSlice(e.words, 2*symbolCount+wordPaddingSize)
-	words := e.words[encodeTokens(e.words, e.symbols, &states, &e.table):]
+	words := e.words[e.encodeTokens(e.words, e.symbols):]
 
 	sections := [][]byte{tables, modelWriter.finishBytes(), e.escapes}
 	output = slices.Grow(output, len(sections)*binary.MaxVarintLen32+len(tables)+len(sections[1])+len(e.escapes)+statesSize+len(words))
 	for _, section := range sections {
 		output = append(binary.AppendUvarint(output, uint64(len(section))), section...)
 	}
-	for _, state := range states {
+	for _, state := range e.states {
 		output = binary.LittleEndian.AppendUint32(output, state)
 	}
 	return append(output, words...)
@@ -64,43 +64,45 @@ func appendBlock(output []byte, sums []int32, matrices []matrixShape) []byte {
 
 func (e *blockEncoder) loadMatrix(shape matrixShape, sums []int32) {
 	e.resizeBuffers(shape)
-	if shape.isTransposed {
-		transposeMatrix(e.sums, shape.getStride(), sums, shape.depth, shape.width, shape.depth)
+	for column := 0; column < shape.width; column += shape.getTileWidth() {
+		for row := range shape.depth {
+			start, step := shape.locateRow(row)
+			narrowRow(getRow(e.values, shape, row)[column:min(column+shape.getTileWidth(), shape.width)], sums[start+column*step:], step)
+		}
 	}
 	for row := range shape.depth {
-		rowSums := getRow(e.sums, shape, row)
-		if !shape.isTransposed {
-			copy(rowSums, sums[row*shape.width:][:shape.width])
-		}
-		clear(rowSums[shape.width:])
-		narrowRow(getRow(e.values, shape, row), rowSums)
+		clear(getRow(e.values, shape, row)[shape.width:])
 	}
 }
 
 // modelMatrix sets e.model for the loaded matrix, fills symbols, and counts them. The first pass
 // finds the tokens, whose magnitudes give the scales; the second finds the contexts.
-func (e *blockEncoder) modelMatrix(symbols []uint16) {
+func (e *blockEncoder) modelMatrix(symbols []uint16, sums []int32) {
 	shape, width := e.shape, e.shape.getPaddedWidth()
 	e.model.matrixShape, e.model.coefficients = shape, e.model.coefficients[:0]
 	if shape.isShaped {
-		e.model.coefficients = estimateCoefficients(e.model.coefficients, &e.matrixBuffers)
+		e.gram.computeProducts(e.values, shape)
+		e.model.coefficients = estimateCoefficients(e.model.coefficients, &e.gram, shape)
 	}
 	e.predictions = resizeSlice(e.predictions, len(e.values))
+	var predictions [maximumDepth][]int16
 	var rowMagnitudes [maximumDepth]uint32
 	clear(e.activities)
 	for row := range shape.depth {
 		if row == shape.depth/2 {
 			e.firstActivities = append(e.firstActivities[:0], e.activities[:shape.width]...)
 		}
-		rowSymbols, predictions := symbols[row*width:][:width], getRow(e.predictions, shape, row)
-		predictRow(predictions, e.values, shape.getStride(), e.model.getCoefficients(row))
-		tokenizeRow(rowSymbols, getRow(e.values, shape, row), predictions)
-		var escapeCount uint32
-		rowMagnitudes[row], escapeCount = addMagnitudes(e.activities, rowSymbols)
-		for column := 0; escapeCount > 0; column++ {
-			if rowSymbols[column] == escapeToken {
-				e.escapes = binary.AppendVarint(e.escapes, int64(getRow(e.sums, shape, row)[column]))
-				escapeCount--
+		rowSymbols := symbols[row*width:][:width]
+		predictions[row] = e.predictNextRow(getRow(e.predictions, shape, row), e.model.getCoefficients(row))
+		tokenizeRow(rowSymbols, getRow(e.values, shape, row), predictions[row])
+		var hasEscape bool
+		rowMagnitudes[row], hasEscape = addMagnitudes(e.activities, rowSymbols)
+		if hasEscape {
+			start, step := shape.locateRow(row)
+			for column, symbol := range rowSymbols {
+				if symbol == escapeToken {
+					e.escapes = binary.AppendVarint(e.escapes, int64(sums[start+column*step]))
+				}
 			}
 		}
 	}
@@ -108,7 +110,7 @@ func (e *blockEncoder) modelMatrix(symbols []uint16) {
 	fillSlice(e.activities, e.model.initialActivity)
 	for row, scaleOffset := range e.model.scaleOffsets {
 		rowSymbols := symbols[row*width:][:width]
-		selectContexts(rowSymbols, getRow(e.predictions, shape, row), e.activities, scaleOffset)
+		selectContexts(rowSymbols, predictions[row], e.activities, scaleOffset)
 		addMagnitudes(e.activities, rowSymbols)
 		e.countSymbols(rowSymbols)
 	}
@@ -143,7 +145,7 @@ func (e *blockEncoder) buildTables() []byte {
 		writer.writeFrequencies(frequencies)
 		var start uint32
 		for token, frequency := range frequencies {
-			e.table[context*tokenCount+token] = newTokenRange(token, start, frequency)
+			e.table[context*tokenCount+token] = newTokenEncoding(start, max(frequency, 1))
 			start += frequency
 		}
 	}

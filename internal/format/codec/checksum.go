@@ -1,5 +1,7 @@
 package codec
 
+import "math/bits"
+
 // The linear checksum is sum(value * hash(index)) mod 2^64, where hash(index) is the product of an
 // odd hash of the stripe and an odd hash of the offset in the stripe. The product form turns the
 // checksum of dense sums into one dot product per stripe.
@@ -39,18 +41,16 @@ func (s *SumStatistics) Add(other SumStatistics) {
 	s.SquaredNorm += other.SquaredNorm
 }
 
+// measureStripe returns the dot product of sums with offsetHashes, and their squared norm, which it adds in 128 bits.
+//
+//go:noinline
 func measureStripe(sums []int32) (dotProduct uint64, squaredNorm float64) {
-	dotProduct, low, high := measureSums(sums)
-	return dotProduct, float64(high)*(1<<32) + float64(low)
-}
-
-// measureSums returns the dot product with offsetHashes, and the totals of the low and the
-// high 32 bits of the squares, which cannot overflow.
-func measureSums(sums []int32) (dotProduct, low, high uint64) {
 	hashes := offsetHashes[:len(sums)]
+	var low, high, carry uint64
 	for offset, sum := range sums {
-		square := uint64(sum) * uint64(sum)
-		dotProduct, low, high = dotProduct+uint64(sum)*hashes[offset], low+square%(1<<32), high+square>>32
+		dotProduct += uint64(sum) * hashes[offset]
+		low, carry = bits.Add64(low, uint64(sum)*uint64(sum), 0)
+		high, _ = bits.Add64(high, 0, carry)
 	}
-	return dotProduct, low, high
+	return dotProduct, float64(high)*(1<<64) + float64(low)
 }

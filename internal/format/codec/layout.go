@@ -36,6 +36,22 @@ func (s matrixShape) getPaddedWidth() int {
 // is a power of two out of each other's cache sets.
 func (s matrixShape) getStride() int { return s.getPaddedWidth() + laneCount }
 
+// locateRow returns the index of a row's first sum and the distance between its sums.
+func (s matrixShape) locateRow(row int) (start, step int) {
+	if s.isTransposed {
+		return row, s.depth
+	}
+	return row * s.width, 1
+}
+
+// getTileWidth returns how many columns to convert at a time, so that a transposition stays in the first-level cache.
+func (s matrixShape) getTileWidth() int {
+	if s.isTransposed {
+		return 4096 / s.depth
+	}
+	return s.width
+}
+
 // planMatrices covers parameterCount sums with matrices that follow tensorShapes, if there are any.
 func planMatrices(parameterCount int, tensorShapes [][]int) ([]matrixShape, error) {
 	if len(tensorShapes) == 0 {

@@ -15,15 +15,14 @@ const (
 
 // estimateCoefficients appends the least-squares predictor of each row from the earlier rows, or
 // nothing if its gain does not pay for its bits. It orthogonalizes the rows with their Gram matrix.
-func estimateCoefficients(coefficients []int16, buffers *matrixBuffers) []int16 {
-	shape := buffers.shape
+func estimateCoefficients(coefficients []int16, gram *gramMatrix, shape matrixShape) []int16 {
 	// Row r minus the weights[r] combination of the earlier rows has the squared norm residuals[r].
 	var weights [maximumDepth][maximumDepth]float64
 	var products, residuals [maximumDepth]float64
 	var gainPerColumn float64
 	for row := range shape.depth {
 		for other := range row + 1 {
-			products[other] = float64(multiplyRows(getRow(buffers.values, shape, row), getRow(buffers.values, shape, other)))
+			products[other] = float64(gram.products[row][other])
 		}
 		// The added 1 regularizes rows of zeros.
 		residuals[row] = products[row] + 1
@@ -38,7 +37,7 @@ func estimateCoefficients(coefficients []int16, buffers *matrixBuffers) []int16 
 				weights[row][earlier] -= weights[row][other] * weight
 			}
 		}
-		if !(residuals[row] > 0.5) { // The 32-bit products have overflowed.
+		if !(residuals[row] > 0.5) { // Rounding errors have exceeded the regularization.
 			return coefficients[:0]
 		}
 		gainPerColumn += math.Log2((products[row]+1)/residuals[row]) / 2

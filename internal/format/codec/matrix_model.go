@@ -102,18 +102,26 @@ func chooseCoefficientOrder(coefficients []int16) (order uint, bitCount int) {
 // matrixBuffers holds one matrix with rows of shape.getStride() elements.
 type matrixBuffers struct {
 	shape matrixShape
-	sums  []int32
 	// values are the sums, saturated to 16 bits.
 	values []int16
 	// activities has one element per column: the prior plus the magnitudes of the rows so far.
 	activities []uint16
+	// magnitudeBound bounds the absolute values of the rows from which a row has been predicted.
+	magnitudeBound int
 }
 
 func (b *matrixBuffers) resizeBuffers(shape matrixShape) {
-	b.shape = shape
-	b.sums = resizeSlice(b.sums, shape.depth*shape.getStride())
+	b.shape, b.magnitudeBound = shape, 1
 	b.values = resizeSlice(b.values, shape.depth*shape.getStride())
 	b.activities = resizeSlice(b.activities, shape.getPaddedWidth())
+}
+
+// predictNextRow must be called for the rows in order. coefficients has one element per earlier row, or none.
+func (b *matrixBuffers) predictNextRow(predictions, coefficients []int16) []int16 {
+	if len(coefficients) > 0 {
+		b.magnitudeBound = max(b.magnitudeBound, boundMagnitudes(getRow(b.values, b.shape, len(coefficients)-1)))
+	}
+	return predictRow(predictions, b.values, b.shape.getStride(), coefficients, b.magnitudeBound)
 }
 
 // getRow returns the coded columns of one row of buffer.

@@ -2,8 +2,8 @@ package codec
 
 import "math"
 
-// This file holds the row  Every row has a positive multiple of laneCount
-// elements, and 16-bit arithmetic wraps unless it is said to saturate.
+// This file holds the loops over one row. Every row has a positive multiple of laneCount elements, and 16-bit
+// arithmetic wraps unless it is said to saturate. Empty predictions stand for zeros.
 //
 // A symbol is context<<8 | token. The token is the zigzag code of the difference between a sum and
 // its prediction, or escapeToken. The context is scale<<predictionClassBits | predictionClass.
@@ -16,89 +16,173 @@ const (
 	contextCount        = scaleCount << predictionClassBits
 	// smallestScale is the mean magnitude that the encoder maps to scale 0; scales are half octaves.
 	smallestScale = 1.0 / 256
+	// logarithmCount is the number of quarter octaves of a 16-bit activity.
+	logarithmCount = 64
 )
 
 func saturateSum(sum int32) int16 {
-	return int16(min(max(sum, math.MinInt16), math.MaxInt16))
-}
-
-func narrowRow(values []int16, sums []int32) {
-	for column, sum := range sums {
-		values[column] = saturateSum(sum)
+	if sum != int32(int16(sum)) {
+		return int16(sum>>31) ^ math.MaxInt16
 	}
+	return int16(sum)
 }
 
-// multiplyRows returns the dot product mod 2^32.
-func multiplyRows(left, right []int16) (product int32) {
-	for column, value := range left {
-		product += int32(value) * int32(right[column])
+// boundMagnitudes returns at least the largest absolute value, and at most twice that.
+func boundMagnitudes(values []int16) int {
+	var union packed
+	for _, value := range viewPacked(values) {
+		union |= value ^ value.getBit(15).expandMask()
 	}
-	return product
+	return int(uint16(union|union>>16|union>>32|union>>48)) + 1
 }
 
-// predictRow combines the first len(coefficients) rows of values.
-func predictRow(predictions, values []int16, stride int, coefficients []int16) {
-	clear(predictions)
+// predictRow combines the first len(coefficients) rows of values, whose absolute values are at most magnitudeBound.
+// It returns predictions, or nil if all coefficients are zero.
+func predictRow(predictions, values []int16, stride int, coefficients []int16, magnitudeBound int) []int16 {
+	const groupSize = 4
+	var starts [maximumDepth + groupSize]int
+	var factors [maximumDepth + groupSize]packed
+	count, coefficientTotal := 0, 0
 	for row, coefficient := range coefficients {
-		if coefficient == 0 {
-			continue
+		if coefficient != 0 {
+			starts[count], factors[count] = row*stride, packed(coefficient)
+			count, coefficientTotal = count+1, coefficientTotal+int(computeMagnitude(int32(coefficient)))
 		}
-		for column, value := range values[row*stride:][:len(predictions)] {
-			predictions[column] += coefficient * value
+	}
+	if count == 0 {
+		return nil
+	}
+	clear(predictions)
+	if coefficientTotal > math.MaxInt16/magnitudeBound {
+		for index, start := range starts[:count] {
+			for column, value := range values[start:][:len(predictions)] {
+				predictions[column] += int16(factors[index]) * value
+			}
 		}
+		return predictions
+	}
+	// With its sign bits flipped, a packed word is a linear function of its elements. So whole words can be multiplied
+	// and added: the carries between elements cancel, because no prediction overflows.
+	totals, bias := viewPacked(predictions), packedSigns
+	for index := 0; index < count; index += groupSize {
+		addScaledRows(totals, viewPacked(values), (*[groupSize]int)(starts[index:]), (*[groupSize]packed)(factors[index:]))
+	}
+	for _, factor := range factors[:count] {
+		bias -= factor * packedSigns
+	}
+	for index, total := range totals {
+		totals[index] = (total + bias) ^ packedSigns
+	}
+	return predictions
+}
+
+func addScaledRows(totals, values []packed, starts *[4]int, factors *[4]packed) {
+	row0, row1 := values[starts[0]/packedLength:][:len(totals)], values[starts[1]/packedLength:][:len(totals)]
+	row2, row3 := values[starts[2]/packedLength:][:len(totals)], values[starts[3]/packedLength:][:len(totals)]
+	for index := range totals {
+		totals[index] += (row0[index]^packedSigns)*factors[0] + (row1[index]^packedSigns)*factors[1] +
+			(row2[index]^packedSigns)*factors[2] + (row3[index]^packedSigns)*factors[3]
 	}
 }
 
-// splitPrediction returns the sign (0 or -1) and the absolute value rounded to halves.
-func splitPrediction(prediction int16) (sign int16, halves uint16) {
-	sign = prediction >> 15
-	return sign, (uint16((prediction^sign)-sign) + 1<<(coefficientBits-2)) >> (coefficientBits - 1)
+// splitPredictions returns the sign bits and the absolute values rounded to halves.
+func splitPredictions(predictions packed) (signs, halves packed) {
+	signs = predictions.getBit(15)
+	rounded := (predictions ^ signs.expandMask()) + signs + packedOnes<<(coefficientBits-2)
+	return signs, rounded >> (coefficientBits - 1) & (math.MaxUint16 >> (coefficientBits - 1) * packedOnes)
 }
 
 func tokenizeRow(symbols []uint16, values, predictions []int16) {
-	for column, prediction := range predictions {
-		sign, halves := splitPrediction(prediction)
-		symbols[column] = min(encodeZigzag((values[column]^sign)-sign-int16(halves/2)), escapeToken)
+	tokens := viewPacked(symbols)
+	packedValues, packedPredictions := viewPacked(values)[:len(tokens)], viewPacked(predictions)
+	for index, difference := range packedValues {
+		if index < len(packedPredictions) {
+			signs, halves := splitPredictions(packedPredictions[index])
+			// a - b is the complement of b plus the complement of a.
+			difference = ^(^(difference ^ signs.expandMask()).addSmall(signs)).addSmall(halves &^ packedOnes >> 1)
+		}
+		code := difference<<1&^packedOnes ^ difference.getBit(15).expandMask()
+		if code&^packedBytes != 0 {
+			code = (code | (code>>8&packedBytes + packedBytes).getBit(8).expandMask()) & packedBytes
+		}
+		tokens[index] = code
 	}
 }
 
 // reconstructRow is the inverse of tokenizeRow, except for escapes.
-func reconstructRow(sums []int32, values []int16, symbols []uint16, predictions []int16) {
-	for column, prediction := range predictions {
-		sign, halves := splitPrediction(prediction)
-		value := ((decodeZigzag(symbols[column]%tokenCount) + int16(halves/2)) ^ sign) - sign
-		sums[column], values[column] = int32(value), value
+func reconstructRow(values []int16, symbols []uint16, predictions []int16) {
+	packedValues := viewPacked(values)
+	packedSymbols, packedPredictions := viewPacked(symbols)[:len(packedValues)], viewPacked(predictions)
+	for index, symbol := range packedSymbols {
+		value := symbol>>1&(0x7f*packedOnes) ^ symbol.getBit(0).expandMask()
+		if index < len(packedPredictions) {
+			signs, halves := splitPredictions(packedPredictions[index])
+			value = (value.addSmall(halves&^packedOnes>>1) ^ signs.expandMask()).addSmall(signs)
+		}
+		packedValues[index] = value
 	}
 }
+
+// activityLogarithms holds the logarithm of each activity in quarter octaves: its exponent and two fraction bits.
+var activityLogarithms = func() (logarithms [math.MaxUint16 + 1]uint8) {
+	for activity := 1; activity < len(logarithms); activity++ {
+		logarithms[activity] = uint8(math.Float32bits(float32(activity))>>21 - 127<<2)
+	}
+	return logarithms
+}()
 
 // selectContexts replaces the context of each symbol.
 func selectContexts(symbols []uint16, predictions []int16, activities []uint16, scaleOffset int16) {
-	for column, prediction := range predictions {
-		_, halves := splitPrediction(prediction)
-		// The exponent and the first two fraction bits give the logarithm in quarter octaves.
-		logarithm := int16(math.Float32bits(float32(activities[column]))>>21) - 127<<2
-		scale := uint16(min(max((logarithm+scaleOffset)>>1, 0), scaleCount-1))
-		context := scale<<predictionClassBits | min(halves, 6|halves%2)
-		symbols[column] = context<<8 | symbols[column]%tokenCount
+	var scales [math.MaxUint8 + 1]uint16
+	for logarithm := range int16(logarithmCount) {
+		scales[logarithm] = uint16(min(max((logarithm+scaleOffset)>>1, 0), scaleCount-1)) << predictionClassBits
 	}
-}
-
-// addMagnitudes adds each token's magnitude to its column's activity, with saturation, and
-// returns the sum of the magnitudes and the number of escapes.
-func addMagnitudes(activities, symbols []uint16) (total, escapeCount uint32) {
-	for column, symbol := range symbols {
-		successor := uint32(symbol%tokenCount) + 1
-		activities[column] = uint16(min(uint32(activities[column])+successor/2<<activityBits, math.MaxUint16))
-		total, escapeCount = total+successor/2, escapeCount+successor/tokenCount
-	}
-	return total, escapeCount
-}
-
-// transposeMatrix sets destination[column][row] = source[row][column] for the rows and columns of source.
-func transposeMatrix(destination []int32, destinationStride int, source []int32, sourceStride, rowCount, columnCount int) {
-	for row := range rowCount {
-		for column, value := range source[row*sourceStride:][:columnCount] {
-			destination[column*destinationStride+row] = value
+	packedSymbols := viewPacked(symbols)
+	packedPredictions, packedActivities := viewPacked(predictions), viewPacked(activities)[:len(packedSymbols)]
+	for index, activity := range packedActivities {
+		contexts := packed(scales[activityLogarithms[uint16(activity)]]) | packed(scales[activityLogarithms[uint16(activity>>16)]])<<16 |
+			packed(scales[activityLogarithms[uint16(activity>>32)]])<<32 | packed(scales[activityLogarithms[activity>>48]])<<48
+		if index < len(packedPredictions) {
+			// The prediction class is min(halves, 6 | halves%2).
+			_, halves := splitPredictions(packedPredictions[index])
+			contexts |= halves&(7*packedOnes) | 6*(halves+packedSigns-8*packedOnes).getBit(15)
 		}
+		packedSymbols[index] = contexts<<8 | packedSymbols[index]&packedBytes
+	}
+}
+
+// addMagnitudes adds each token's magnitude to its column's activity, with saturation, and returns their sum.
+func addMagnitudes(activities, symbols []uint16) (total uint32, hasEscape bool) {
+	packedSymbols := viewPacked(symbols)
+	packedActivities := viewPacked(activities)[:len(packedSymbols)]
+	var union packed
+	for index, symbol := range packedSymbols {
+		doubled := (symbol&packedBytes + packedOnes) &^ packedOnes
+		activity := packedActivities[index]
+		sum := activity + doubled<<(activityBits-1)
+		if signs := activity & packedSigns; signs != 0 {
+			sum -= signs
+			sum |= signs | (sum & signs).getBit(15).expandMask()
+		}
+		packedActivities[index], union, total = sum, union|doubled, total+doubled.sumElements()
+	}
+	return total / 2, union.getBit(8) != 0
+}
+
+// narrowRow saturates every step-th element of sums.
+func narrowRow(values []int16, sums []int32, step int) {
+	index := 0
+	for column := range values {
+		values[column] = saturateSum(sums[index])
+		index += step
+	}
+}
+
+// widenRow stores values in every step-th element of sums.
+func widenRow(sums []int32, values []int16, step int) {
+	index := 0
+	for _, value := range values {
+		sums[index] = int32(value)
+		index += step
 	}
 }

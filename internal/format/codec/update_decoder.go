@@ -1,17 +1,16 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Update is a payload whose frame and tables are valid. Its segments are validated when they are
 // decoded. An Update refers to the payload's bytes and is safe for concurrent use.
 type Update struct {
 	partitioning *Partitioning
 	frame        updateFrame
-	tables       [updateContextCount]decodingTables
-}
-
-type decodingTables struct {
-	gaps, magnitudes [stateCount]decodingState
+	tables       decodingTables
 }
 
 // ParseUpdate prepares payload for decoding.
@@ -22,7 +21,8 @@ func ParseUpdate(p *Partitioning, payload []byte) (*Update, error) {
 	}
 	update := &Update{partitioning: p, frame: frame}
 	reader := bitReader{input: frame.tables}
-	for context := range update.tables {
+	update.tables.fillConstants()
+	for context := range updateContextCount {
 		gapFrequencies, err := reader.readFrequencies(gapClassCount, stateBits)
 		if err != nil {
 			return nil, err
@@ -31,8 +31,8 @@ func ParseUpdate(p *Partitioning, payload []byte) (*Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		buildDecodingTable(&update.tables[context].gaps, gapFrequencies)
-		buildDecodingTable(&update.tables[context].magnitudes, magnitudeFrequencies)
+		update.tables.gaps.buildContext(context, gapFrequencies)
+		update.tables.magnitudes.buildContext(context, magnitudeFrequencies)
 	}
 	if !reader.isAtEnd() {
 		return nil, newMalformedError("frequency tables of the update take %d bits but have %d bytes", reader.position, len(frame.tables))
@@ -52,16 +52,16 @@ func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
 	return summary, nil
 }
 
+//go:noinline
 func (s *Summary) addEntries(entries []localEntry, stripeHashes []uint64) {
-	maximumLevel, squaredNorm, checksum := uint32(s.MaximumLevel), s.SquaredNorm, s.Checksum
-	for _, entry := range entries {
-		if magnitude := computeMagnitude(entry.level); magnitude > maximumLevel {
-			maximumLevel = magnitude
-		}
-		squaredNorm += uint64(entry.level * entry.level)
-		checksum += uint64(entry.level) * offsetHashes[entry.index%StripeLength] * stripeHashes[entry.index>>stripeBits]
+	var maximumSquare, squaredNorm, checksum uint64
+	for position := range entries {
+		index, level := entries[position].index, uint64(entries[position].level)
+		checksum += level * stripeHashes[index>>stripeBits] * offsetHashes[index%StripeLength]
+		maximumSquare, squaredNorm = max(maximumSquare, level*level), squaredNorm+level*level
 	}
-	*s = Summary{s.EntryCount + len(entries), int32(maximumLevel), squaredNorm, checksum}
+	maximumLevel := max(s.MaximumLevel, int32(math.Sqrt(float64(maximumSquare))))
+	*s = Summary{s.EntryCount + len(entries), maximumLevel, s.SquaredNorm + squaredNorm, s.Checksum + checksum}
 }
 
 // DecodeUpdate returns the entries of payload.
@@ -146,7 +146,7 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int) ([]localEn
 	entries := d.buffer[:count]
 	result := decodeEntries(entries, &update.tables, update.frame.body[start+size:end+updatePaddingSize])
 	switch {
-	case (result.bitCount+7)/8 != uint64(end-start-size) || result.states != 0:
+	case (result.bitCount+7)/8 != uint64(end-start-size) || result.states != [2]uint32{}:
 		return nil, newMalformedError("%d entries of partition %d do not end with its %d bytes", count, partition, end-start)
 	case result.endIndex > uint64(length):
 		return nil, newMalformedError("partition %d has index %d, beyond its length %d", partition, result.endIndex-1, length)
@@ -164,42 +164,45 @@ type segmentResult struct {
 	endIndex uint64
 	// magnitudeUnion is the bitwise OR of the absolute levels.
 	magnitudeUnion uint64
-	// states is the bitwise OR of the final states, which a valid segment leaves at 0.
-	states uint64
+	// states are the final states, which a valid segment leaves at 0.
+	states [2]uint32
 }
 
 // decodeEntries fills entries, which is not empty, from input, which includes
 // updatePaddingSize bytes after the segment.
-func decodeEntries(entries []localEntry, tables *[updateContextCount]decodingTables, input []byte) segmentResult {
-	window := binary.LittleEndian.Uint64(input)
-	gapState, magnitudeState := window%stateCount, window>>stateBits%stateCount
-	result := segmentResult{bitCount: 2 * stateBits}
-	history := uint32(initialHistory)
+func decodeEntries(entries []localEntry, tables *decodingTables, input []byte) (result segmentResult) {
+	first := binary.LittleEndian.Uint32(input)
+	gapState, magnitudeState := first%stateCount, first>>stateBits%stateCount
+	bitCount, history := uint(2*stateBits), uint8(initialHistory)
+	_ = tables.contextStarts[0] // Moves the nil check out of the loop.
 	for position := range entries {
-		offset := result.bitCount / 8
-		if offset+8 > uint64(len(input)) {
+		offset := int(bitCount / 8)
+		if offset+8 > len(input) {
 			return segmentResult{bitCount: 8 * uint64(len(input))}
 		}
 		// An entry has at most 1 + (9 + 15) + (9 + 13) bits, and the window at least 57.
-		window = binary.LittleEndian.Uint64(input[offset:]) >> (result.bitCount % 8)
-		table := &tables[selectUpdateContext(history)]
-		gap, magnitude := table.gaps[gapState], table.magnitudes[magnitudeState]
-		var gapValue, magnitudeValue uint64
-		gapState, gapValue = gap.decodeValue(window >> 1)
-		magnitudeState, magnitudeValue = magnitude.decodeValue(window >> 1 >> (gap.bitCount % 64))
-		history = advanceHistory(history, uint32(gap.classAndBase>>stateBits))
-		result.bitCount += uint64(1 + gap.bitCount + magnitude.bitCount)
-		result.endIndex += gapValue + 1
-		result.magnitudeUnion |= magnitudeValue + 1
-		sign := -int32(window & 1)
-		entries[position] = localEntry{uint32(result.endIndex - 1), (int32(magnitudeValue+1) ^ sign) - sign}
-	}
-	result.states = gapState | magnitudeState
-	return result
-}
+		window := binary.LittleEndian.Uint64(input[offset:offset+8:len(input)]) >> (bitCount % 8)
+		contextStart := uint32(tables.contextStarts[history])
+		gapState, magnitudeState = (contextStart+gapState)%decodingTableLength, (contextStart+magnitudeState)%decodingTableLength
+		// The sign waits in memory. The compiler moves no load before a store, so the stores also limit the live registers.
+		entries[position].level = -int32(window & 1)
+		window >>= 1
 
-func (s decodingState) decodeValue(window uint64) (nextState, value uint64) {
-	nextState = (uint64(s.classAndBase) + window&(1<<(s.stateBitCount%64)-1)) % stateCount
-	extraBits := window & (1<<(s.bitCount%64) - 1) >> (s.stateBitCount % 64)
-	return nextState, uint64(classBases[s.classAndBase>>stateBits%64]) + extraBits
+		class := tables.gaps.classes[gapState]
+		history += class - history>>2
+		result.endIndex += uint64(tables.classSuccessors[class] + uint32(window)>>(tables.gaps.stateBitCounts[gapState]%32)&tables.classMasks[class])
+		gapBitCount := uint(tables.gaps.bitCounts[gapState])
+		gapState = uint32(tables.gaps.stateBases[gapState]) + uint32(window)&uint32(tables.gaps.stateMasks[gapState])
+		window, bitCount = window>>(gapBitCount%64), bitCount+gapBitCount+1
+		entries[position].index = uint32(result.endIndex - 1)
+
+		class = tables.magnitudes.classes[magnitudeState]
+		magnitude := tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
+		result.magnitudeUnion |= uint64(magnitude)
+		entries[position].level = (int32(magnitude) ^ entries[position].level) - entries[position].level
+		bitCount += uint(tables.magnitudes.bitCounts[magnitudeState])
+		magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState]) + uint32(window)&uint32(tables.magnitudes.stateMasks[magnitudeState])
+	}
+	result.bitCount, result.states = uint64(bitCount), [2]uint32{gapState, magnitudeState}
+	return result
 }

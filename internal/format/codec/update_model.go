@@ -34,26 +34,38 @@ func selectUpdateContext(history uint32) uint32 {
 	return min(history>>3, updateContextCount-1)
 }
 
-// classBases holds the smallest value of each class.
-var classBases = func() (bases [64]uint32) {
-	for class := range uint32(len(bases)) {
-		extraBitCount := countExtraBits(class)
-		bases[class] = (class - 2*extraBitCount) << extraBitCount
-	}
-	return bases
-}()
-
 func countExtraBits(class uint32) uint32 {
 	return max(class/2, 1) - 1
 }
 
-// decodingState is one state of a tANS decoding table.
-type decodingState struct {
-	// bitCount is stateBitCount plus the number of extra bits.
-	bitCount      uint8
-	stateBitCount uint8
-	// classAndBase is class<<stateBits | base; base plus the next stateBitCount bits is the next state.
-	classAndBase uint16
+const decodingTableLength = updateContextCount * stateCount
+
+// decodingTable holds the tANS states of all contexts, indexed by context<<stateBits | state. The decoder is limited
+// by its instruction count, and with an array per field each field costs one instruction.
+type decodingTable struct {
+	// The state base plus the next state bits, which the state mask selects, is the next state.
+	stateBases, stateMasks [decodingTableLength]uint16
+	// bitCounts includes the extra bits, which follow the state bits.
+	stateBitCounts, bitCounts, classes [decodingTableLength]uint8
+}
+
+// decodingTables holds everything that decodeEntries looks up, behind one pointer.
+type decodingTables struct {
+	gaps, magnitudes decodingTable
+	// A value plus 1 is its class's successor plus the extra bits, which its class's mask selects.
+	classSuccessors, classMasks [1 << 8]uint32
+	// contextStarts is indexed by the history.
+	contextStarts [1 << 8]uint16
+}
+
+func (t *decodingTables) fillConstants() {
+	for class := range uint32(gapClassCount) {
+		extraBitCount := countExtraBits(class)
+		t.classSuccessors[class], t.classMasks[class] = (class-2*extraBitCount)<<extraBitCount+1, 1<<extraBitCount-1
+	}
+	for history := range t.contextStarts {
+		t.contextStarts[history] = uint16(selectUpdateContext(uint32(history)) << stateBits)
+	}
 }
 
 // spreadClasses returns the class of every state. The step is odd, so it visits each state once.
@@ -69,18 +81,16 @@ func spreadClasses(frequencies []uint32) (classes [stateCount]uint8) {
 	return classes
 }
 
-func buildDecodingTable(table *[stateCount]decodingState, frequencies []uint32) {
+func (t *decodingTable) buildContext(context int, frequencies []uint32) {
 	var ranks [gapClassCount]uint32
 	copy(ranks[:], frequencies)
 	for state, class := range spreadClasses(frequencies) {
-		rank := ranks[class]
+		index, rank := context*stateCount+state, ranks[class]
 		ranks[class]++
 		stateBitCount := uint8(stateBits + 1 - bits.Len32(rank))
-		table[state] = decodingState{
-			bitCount:      stateBitCount + uint8(countExtraBits(uint32(class))),
-			stateBitCount: stateBitCount,
-			classAndBase:  uint16(class)<<stateBits | uint16(rank<<stateBitCount-stateCount),
-		}
+		t.stateBases[index], t.stateMasks[index] = uint16(rank<<stateBitCount-stateCount), 1<<stateBitCount-1
+		t.stateBitCounts[index], t.bitCounts[index] = stateBitCount, stateBitCount+uint8(countExtraBits(uint32(class)))
+		t.classes[index] = class
 	}
 }
 

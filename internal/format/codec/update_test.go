@@ -223,7 +223,8 @@ func TestUpdateSizeIsNearTheEntropy(t *testing.T) {
 }
 
 func BenchmarkUpdate(b *testing.B) {
-	p, entries := newPartitioning(b, referenceWorkload.ParameterCount), referenceWorkload.GenerateEntries(1)
+	workload := codectest.Workload{ParameterCount: 40_000_000, Density: 0.04, MeanExcess: 0.2} // 100 times smaller than float32
+	p, entries := newPartitioning(b, workload.ParameterCount), workload.GenerateEntries(1)
 	payload := encodeUpdate(b, p, entries)
 	for _, operation := range []struct {
 		name string
