@@ -8,6 +8,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -137,4 +140,69 @@ func TestSubmitUpdateAcceptsOnlyTheClustersReceiptForTheSameBytes(t *testing.T) 
 			}
 		})
 	}
+}
+
+// A download that fills the link delays the heartbeats of a poll beyond the stall timeout.
+func TestPollDoesNotTimeOutDuringADownload(t *testing.T) {
+	t.Parallel()
+	content, manifest := createDelta()
+	downloaded := make(chan struct{})
+	coordinators := startReplicas(t, 1, func(_ int64, writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == protocol.RouteView.FormatPath() {
+			<-downloaded
+			_, _ = writer.Write([]byte(`{"tag":"new"}`))
+			return
+		}
+		defer close(downloaded)
+		for part := range slices.Chunk(content, len(content)/30) {
+			_, _ = writer.Write(part)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	reader, err := coordinators.OpenDelta(t.Context(), manifest)
+	require.NoError(t, err)
+	go func() { _, _ = io.Copy(io.Discard, reader) }()
+	_, err = coordinators.GetView(t.Context(), "old")
+	require.NoError(t, err)
+}
+
+func TestCoordinateMapDownloadContinuesAndVerifiesItsFile(t *testing.T) {
+	content, manifest := createDelta()
+	ranges, path := make(chan string, 10), filepath.Join(t.TempDir(), "map")
+	coordinators := startReplicas(t, 0, func(_ int64, writer http.ResponseWriter, request *http.Request) {
+		ranges <- request.Header.Get("Range")
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+	})
+	downloadMap := func() error {
+		return coordinators.DownloadCoordinateMap(t.Context(), protocol.RunID{}, manifest.Delta, path, func(int64) {})
+	}
+	for _, scenario := range []struct {
+		stored         []byte
+		expectedRanges []string
+	}{
+		{nil, []string{""}},
+		{content[:1000], []string{"bytes=1000-"}},
+		{content, nil},
+		{make([]byte, len(content)), []string{""}},
+		{make([]byte, 1000), []string{"bytes=1000-", ""}},
+	} {
+		require.NoError(t, os.WriteFile(path, scenario.stored, 0o600))
+		if len(scenario.expectedRanges) == 2 {
+			require.ErrorContains(t, downloadMap(), "wrong content")
+		}
+		require.NoError(t, downloadMap())
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, content, actual)
+		require.Len(t, ranges, len(scenario.expectedRanges))
+		for _, expected := range scenario.expectedRanges {
+			require.Equal(t, expected, <-ranges)
+		}
+	}
+}
+
+func TestRouteThatEveryReplicaLacksIsNotRetriedForever(t *testing.T) {
+	coordinators := startReplicas(t, 0, func(_ int64, writer http.ResponseWriter, request *http.Request) { http.NotFound(writer, request) })
+	_, err := coordinators.OpenWeights(t.Context(), protocol.RunID{}, 0, 1)
+	require.ErrorIs(t, err, client.ErrUnknownRoute)
 }

@@ -77,7 +77,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 	message := newRequest(protocol.RouteSubmitUpdate, run)
 	message.setContent(update)
 	message.onResponse = func(header http.Header, duration time.Duration) {
-		heldSeconds, _ := strconv.ParseFloat(header.Get("Sparsemerge-Held-Seconds"), 64) // An absent header means 0.
+		heldSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeldSeconds), 64) // An absent header means 0.
 		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
 	}
 	expected := digest.Compute(update)

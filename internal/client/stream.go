@@ -14,9 +14,9 @@ import (
 const streamStallTimeout = 10 * time.Second
 
 // OpenWeights returns the response of protocol.RouteWeights. The caller verifies the weights that it assembles.
-func (c *Client) OpenWeights(ctx context.Context, run protocol.RunID, start int) (io.ReadCloser, error) {
+func (c *Client) OpenWeights(ctx context.Context, run protocol.RunID, start, end int) (io.ReadCloser, error) {
 	message := newRequest(protocol.RouteWeights, run)
-	message.path += fmt.Sprintf("?start=%d", start)
+	message.path += fmt.Sprintf("?start=%d&end=%d", start, end)
 	return c.openStream(ctx, message)
 }
 

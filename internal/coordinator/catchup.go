@@ -27,10 +27,12 @@ func parseQueryInteger(request *http.Request, name string, minimum, maximum int)
 // handleWeights streams the newest version from the weights cache, so a response holds the memory of one segment.
 func (c *coordinator) handleWeights(exchange *exchange) (any, error) {
 	var id protocol.RunID
-	var start, parameterCount int
+	var start, end int
 	if err := c.readRequestedVersion(exchange, func(run *round.Run, _ uint32) (err error) {
-		id, parameterCount = run.ID, run.ParameterCount
-		start, err = parseQueryInteger(exchange.request, "start", 0, parameterCount-1)
+		id = run.ID
+		if start, err = parseQueryInteger(exchange.request, "start", 0, run.ParameterCount-1); err == nil {
+			end, err = parseQueryInteger(exchange.request, "end", start+1, run.ParameterCount)
+		}
 		return err
 	}); err != nil {
 		return nil, err
@@ -47,7 +49,7 @@ func (c *coordinator) handleWeights(exchange *exchange) (any, error) {
 		if start += len(values); writeError == nil {
 			_, writeError = exchange.response.Write(segment)
 		}
-		if writeError != nil || start == parameterCount {
+		if writeError != nil || start >= end {
 			break
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
@@ -68,6 +69,8 @@ type testCluster struct {
 	t              testing.TB
 	run            protocol.RunID
 	parameterCount int
+	// coordinateMap is opaque to coordinators and agents.
+	coordinateMap []byte
 }
 
 func startCluster(t testing.TB) *testCluster {
@@ -88,8 +91,13 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 		FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: c.parameterCount,
 		Tensors: []protocol.Tensor{{Name: "lora_A.weight", Shape: []int{c.parameterCount}, DType: "F32"}},
 	}
+	var attachments [][]byte
+	if c.coordinateMap != nil {
+		specification.FormatVersion, attachments = 2, [][]byte{c.coordinateMap}
+		specification.CoordinateMap = protocol.BlobReference{Digest: digest.Compute(c.coordinateMap), Size: int64(len(c.coordinateMap))}
+	}
 	var err error
-	c.run, err = c.Operator.CreateRun(c.t.Context(), "test", settings, specification, generateValues(c.parameterCount, 0))
+	c.run, err = c.Operator.CreateRun(c.t.Context(), "test", settings, specification, generateValues(c.parameterCount, 0), attachments...)
 	require.NoError(c.t, err)
 }
 

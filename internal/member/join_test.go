@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"crypto/ed25519"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -157,4 +158,63 @@ func TestAgentUsesTheEnvironmentProxy(t *testing.T) {
 	status := m.waitForStatus("a request fails", func(status member.Status) bool { return status.LastError != "" })
 	require.Contains(t, status.LastError, `the certificate does not name "coordinator.invalid"`)
 	require.Equal(t, protocol.RunState(""), status.RunState)
+}
+
+func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m, other := cluster.joinMember("firm", proxy.URL), cluster.joinMember("other firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
+	leaveOutbox := func() {
+		task := m.waitForTask()
+		proxy.cut()
+		m.submitDelta(task)
+		m.agent.Kill()
+		proxy.isCut.Store(false)
+	}
+	m.startAgent()
+	leaveOutbox()
+	_, err := member.RotateKey(t.Context(), m.directory)
+	require.NoError(t, err)
+	m.startAgent()
+	m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == 1 })
+
+	// A new invitation invalidates the key at once, so this update returns to the residual.
+	leaveOutbox()
+	_, err = member.Join(t.Context(), m.directory, cluster.invite("firm", true), "")
+	require.NoError(t, err)
+	m.startAgent()
+	waitForHeartbeats(m)
+	other.startAgent()
+	other.trainRounds(1)
+	m.checkConservation()
+	require.Equal(t, 1, m.countEvents(member.EventReturned))
+	require.Zero(t, cluster.countAuditRecords(protocol.EventRefused, "firm"))
+}
+
+func TestDamagedDatabaseIsAnErrorAndNotACrash(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(2)
+	m.agent.Kill()
+	path := filepath.Join(m.directory, "state.db")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	metadataSize := 2 * os.Getpagesize()
+	for _, damaged := range [][]byte{
+		nil, content[:100], content[:metadataSize], content[:metadataSize+1000], content[:2*metadataSize],
+		slices.Concat(content[:metadataSize], make([]byte, len(content))),
+		slices.Concat(content[:metadataSize], slices.Repeat([]byte{0xff}, len(content))),
+	} {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		finding := findFinding(t, m.directory, "state")
+		require.Equal(t, member.SeverityFailure, finding.Severity, "%d bytes", len(damaged))
+		require.Contains(t, finding.Fix, "move it away")
+		_, err := member.GetStatus(t.Context(), m.directory)
+		require.ErrorContains(t, err, "state.db")
+		require.ErrorContains(t, member.RunAgent(t.Context(), member.AgentOptions{Directory: m.directory, Logger: slog.Default()}), "move it away")
+	}
 }

@@ -8,24 +8,30 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // uploadThreshold is more bytes than a handshake and a small request, and fewer than an update.
 const uploadThreshold = 4000
 
-// testProxy is an HTTP CONNECT proxy to the test's own cluster that can fail in three ways.
+const unlimitedAllowance = 1 << 60
+
+// testProxy is an HTTP CONNECT proxy to the test's own cluster.
 type testProxy struct {
 	*httptest.Server
 	// isCut refuses new connections; cut also closes the open ones.
 	isCut atomic.Bool
 	// dropsUploads closes a connection that carries an update, and dropsReceipts lets the update pass but not its response.
 	dropsUploads, dropsReceipts atomic.Bool
-	connections                 sync.Map
+	// downloadAllowance is the number of bytes after which responses wait, as on a slow link.
+	downloadAllowance atomic.Int64
+	connections       sync.Map
 }
 
 // startProxy returns a proxy that connects to the loopback port of each requested address, whatever its host.
 func startProxy(t testing.TB) *testProxy {
 	proxy := new(testProxy)
+	proxy.downloadAllowance.Store(unlimitedAllowance)
 	proxy.Server = httptest.NewServer(proxy)
 	t.Cleanup(func() {
 		proxy.cut()
@@ -67,9 +73,17 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 			if err != nil || isDropped(count) {
 				return
 			}
-			_, _ = destination.Write(buffer[:count])
+			if _, err := destination.Write(buffer[:count]); err != nil {
+				return
+			}
 		}
 	}
 	go forward(server, client, func(count int) bool { return sentBytes.Add(int64(count)) > uploadThreshold && p.dropsUploads.Load() })
-	forward(client, server, func(int) bool { return sentBytes.Load() > uploadThreshold && p.dropsReceipts.Load() })
+	forward(client, server, func(count int) bool {
+		for count > uploadThreshold && p.downloadAllowance.Load() <= 0 && !p.isCut.Load() { // Heartbeats and views pass.
+			time.Sleep(time.Millisecond)
+		}
+		p.downloadAllowance.Add(-int64(count))
+		return sentBytes.Load() > uploadThreshold && p.dropsReceipts.Load()
+	})
 }

@@ -35,7 +35,7 @@ func (a *agent) getRunTerms(run *runState, view *timedView) RunTerms {
 	if view.Round != nil {
 		privacy = view.Round.Privacy
 	}
-	if privacy.Epsilon > 0 {
+	if privacy.IsRequired() {
 		terms.Privacy = &privacy
 	}
 	return terms
@@ -53,7 +53,7 @@ func (a *agent) describeRun(previousID string) *RunDescription {
 // checkTrainerLevel refuses a trainer that would train mapped coordinates as plain LoRA, or ignore the run's privacy or objective.
 func checkTrainerLevel(view *timedView, run *runState, trainerLevel int) error {
 	requiredLevel := view.ProtocolLevel
-	if (run.ID == view.Run && !run.CoordinateMap.Digest.IsZero()) || (view.Round != nil && view.Round.Privacy.Epsilon > 0) {
+	if (run.ID == view.Run && !run.CoordinateMap.Digest.IsZero()) || (view.Round != nil && view.Round.Privacy.IsRequired()) {
 		requiredLevel = max(requiredLevel, 2) // These are signed, and the view's level is not.
 	}
 	if trainerLevel >= requiredLevel {

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -152,12 +150,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		return run, isFound, nil
 	})
 	handlePoll(routeTask, func(request *http.Request, previousID string) (any, bool, error) {
-		levelText := cmp.Or(request.Header.Get(protocol.HeaderProtocol), "1")
-		level, err := strconv.Atoi(levelText)
-		if err != nil {
-			return nil, false, protocol.Refuse(protocol.CodeMalformed, "header %s is %.40q, expected an integer", protocol.HeaderProtocol, levelText)
-		}
-		task, err := a.waitForTask(request.Context(), previousID, level)
+		task, err := a.waitForTask(request.Context(), previousID, protocol.ParseLevel(request.Header.Get(protocol.HeaderProtocol)))
 		return task, task != nil, err
 	})
 	handle(routeWithdrawal, func(request *http.Request) (any, error) {

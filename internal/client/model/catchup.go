@@ -29,7 +29,7 @@ var ErrLinkTooSlow = errors.New("versions are published faster than this link re
 // CatchUpSource also provides parts of versions and deltas.
 type CatchUpSource interface {
 	Source
-	OpenWeights(ctx context.Context, run protocol.RunID, start int) (io.ReadCloser, error)
+	OpenWeights(ctx context.Context, run protocol.RunID, start, end int) (io.ReadCloser, error)
 	OpenDeltaPrefix(ctx context.Context, run protocol.RunID, version uint32, length int) (io.ReadCloser, error)
 }
 
@@ -43,7 +43,7 @@ func (m *Model) IsChainTooLarge(next protocol.Manifest, version uint32) bool {
 // call continues; the caller deletes the file once it has stored the version. onProgress receives the count of values held.
 func (m *Model) CatchUp(ctx context.Context, source CatchUpSource, progressPath string, onProgress func(version uint32, valueCount int)) error {
 	m.Valid = false
-	held := &prefix{model: m, source: source, path: progressPath, onProgress: onProgress}
+	held := &prefix{model: m, source: source, path: progressPath, onProgress: onProgress, requestSegmentCount: 1}
 	if err := held.loadProgress(); err != nil {
 		held.length = 0 // The file is recomputable.
 	}
@@ -71,6 +71,9 @@ type prefix struct {
 
 	version uint32
 	length  int
+	// requestSegmentCount keeps a response to about a quarter of a round. Network buffers would otherwise hold so much of one
+	// version that the deltas after it leave retention before they are requested.
+	requestSegmentCount int
 	// isRecent is false while the prefix is only the one that an earlier call left.
 	isRecent bool
 }
@@ -110,7 +113,7 @@ func (p *prefix) storeProgress() error {
 
 // downloadSegments extends the prefix by one response, or fails if that has no complete segment.
 func (p *prefix) downloadSegments(ctx context.Context) error {
-	response, err := p.source.OpenWeights(ctx, p.model.Run, p.length)
+	response, err := p.source.OpenWeights(ctx, p.model.Run, p.length, min(p.length+p.requestSegmentCount*weights.SegmentLength, len(p.model.Values)))
 	if err != nil {
 		return err
 	}
@@ -118,6 +121,11 @@ func (p *prefix) downloadSegments(ctx context.Context) error {
 	var version uint32
 	if err := binary.Read(response, binary.LittleEndian, &version); err != nil {
 		return fmt.Errorf("read the version of the weights: %w", err)
+	}
+	if version == p.version {
+		p.requestSegmentCount += max(1, p.requestSegmentCount/4)
+	} else if version > p.version {
+		p.requestSegmentCount = max(1, p.requestSegmentCount/2/int(version-p.version))
 	}
 	if err := p.advanceToVersion(ctx, version); protocol.GetCode(err) == protocol.CodeGone {
 		if p.length = 0; p.isRecent {

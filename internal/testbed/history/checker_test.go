@@ -20,6 +20,7 @@ const (
 	testParameterCount = 4096
 	testMemberCount    = 5
 	testQuorumCount    = 3
+	testTarget         = time.Second
 	testDeadline       = 10 * time.Second
 )
 
@@ -31,7 +32,7 @@ type testUpdate struct {
 	entries codec.Entries
 }
 
-// testHistory plays the clients and a cluster whose replies each test chooses.
+// testHistory simulates the clients and a cluster whose replies each test chooses.
 type testHistory struct {
 	*Checker
 	t           *testing.T
@@ -39,6 +40,10 @@ type testHistory struct {
 	keys        map[uint32]ed25519.PrivateKey
 	savedRounds map[uint32]uint32
 	version     Version
+	// reader is the member that reads the views, or 0 for the operator.
+	reader uint32
+	// plan applies from the next round on.
+	plan recipe.Plan
 }
 
 func getWeight(member uint32) uint32 { return 10 * member }
@@ -47,14 +52,14 @@ func newTestHistory(t *testing.T) *testHistory {
 	t.Helper()
 	partitioning, err := codec.NewPartitioning(testParameterCount)
 	require.NoError(t, err)
-	h := &testHistory{t: t, time: time.Unix(1, 0), keys: map[uint32]ed25519.PrivateKey{}, savedRounds: map[uint32]uint32{}}
+	h := &testHistory{t: t, plan: testPlan, time: time.Unix(1, 0), keys: map[uint32]ed25519.PrivateKey{}, savedRounds: map[uint32]uint32{}}
 	config := Config{Run: protocol.RunID{1}, Partitioning: partitioning, QuorumPercent: 60, StartTime: h.time, MaximumOverrun: time.Second}
 	h.Checker = newCheckerWithClock(config, func() time.Time { return h.time })
 	for member := uint32(1); member <= testMemberCount; member++ {
 		publicKey, key, err := ed25519.GenerateKey(nil)
 		require.NoError(t, err)
 		h.keys[member] = key
-		h.RegisterMember(Member{ID: member, Weight: getWeight(member), PublicKey: publicKey})
+		h.RegisterMember(Member{ID: member, Weight: getWeight(member), PublicKey: publicKey, IsHonest: true})
 	}
 	h.version = Version{ManifestDigest: digest.Digest{1}, Values: slices.Repeat([]float32{0.25}, testParameterCount)}
 	require.NoError(t, h.CheckVersion(h.version))
@@ -65,13 +70,17 @@ func newTestHistory(t *testing.T) *testHistory {
 // readView records a view of the open round.
 func (h *testHistory) readView(remaining time.Duration) {
 	view := protocol.View{Version: h.version.Manifest.Version, Manifest: h.version.ManifestDigest, RoundOpen: true, RemainingSeconds: remaining.Seconds()}
+	view.TargetSeconds, view.Member = testTarget.Seconds(), protocol.MemberView{ID: h.reader, Weight: getWeight(h.reader)}
 	h.RecordView(h.BeginRead(), view, &protocol.Descriptor{
-		Round: view.Version + 1, RosterCount: testMemberCount, QuorumCount: testQuorumCount, Plan: testPlan, DeadlineSeconds: testDeadline.Seconds(),
+		Round: view.Version + 1, RosterCount: testMemberCount, QuorumCount: testQuorumCount, Plan: h.plan, DeadlineSeconds: testDeadline.Seconds(),
 	})
 }
 
 func (h *testHistory) sendLevel(member uint32, level int32, expectedRefusals ...protocol.Code) testUpdate {
-	entries := codec.Entries{Indices: []uint32{0, 100, testParameterCount - 1}, Levels: []int32{1, level, -2}}
+	return h.sendEntries(member, codec.Entries{Indices: []uint32{0, 100, testParameterCount - 1}, Levels: []int32{1, level, -2}}, expectedRefusals...)
+}
+
+func (h *testHistory) sendEntries(member uint32, entries codec.Entries, expectedRefusals ...protocol.Code) testUpdate {
 	payload, err := codec.EncodeUpdate(h.config.Partitioning, entries)
 	require.NoError(h.t, err)
 	header := protocol.UpdateHeader{
@@ -86,25 +95,26 @@ func (h *testHistory) sendLevel(member uint32, level int32, expectedRefusals ...
 	return testUpdate{submission, content, entries}
 }
 
-func (h *testHistory) reply(update testUpdate, outcome protocol.Outcome) testUpdate {
+func (h *testHistory) recordOutcome(update testUpdate, outcome protocol.Outcome) testUpdate {
 	h.RecordReceipt(update.Submission, protocol.Receipt{
 		Run: h.config.Run, Member: update.update.Member, Round: update.update.Round, Update: update.digest, Outcome: outcome,
 	})
 	return update
 }
 
-func (h *testHistory) send(member uint32) testUpdate { return h.sendLevel(member, 3) }
+func (h *testHistory) sendUpdate(member uint32) testUpdate { return h.sendLevel(member, 3) }
 
-func (h *testHistory) save(members ...uint32) (updates []testUpdate) {
+func (h *testHistory) saveUpdates(members ...uint32) (updates []testUpdate) {
 	for _, member := range members {
-		updates = append(updates, h.reply(h.send(member), protocol.OutcomeSaved))
+		updates = append(updates, h.recordOutcome(h.sendUpdate(member), protocol.OutcomeSaved))
 	}
 	return updates
 }
 
 // buildVersion returns the next version, whose manifest has the listed updates and whose values have the merged ones.
 func (h *testHistory) buildVersion(listed, merged []testUpdate) Version {
-	manifest := protocol.Manifest{Run: h.config.Run, Version: h.version.Manifest.Version + 1, Previous: h.version.ManifestDigest, Plan: testPlan, Scale: 1}
+	manifest := protocol.Manifest{Run: h.config.Run, Version: h.version.Manifest.Version + 1, Previous: h.version.ManifestDigest, Scale: 1}
+	manifest.Plan = h.rounds[manifest.Version].descriptor.Plan
 	for _, update := range listed {
 		member := update.update.Member
 		manifest.Updates = append(manifest.Updates, protocol.SavedUpdate{Member: member, Weight: getWeight(member), Update: update.digest})
@@ -131,7 +141,7 @@ func (h *testHistory) publishVersion(version Version) {
 	h.readView(testDeadline)
 }
 
-func (h *testHistory) publish(updates ...testUpdate) {
+func (h *testHistory) publishUpdates(updates ...testUpdate) {
 	h.publishVersion(h.buildVersion(updates, updates))
 }
 
@@ -146,18 +156,18 @@ func (h *testHistory) checkAuditRecords(records ...protocol.AuditRecord) {
 
 func TestCheckerAcceptsCorrectHistory(t *testing.T) {
 	h := newTestHistory(t)
-	unacknowledged := h.send(3)
-	saved := append(h.save(1, 2), unacknowledged)
-	late := h.reply(h.send(4), protocol.OutcomeStale)
+	unacknowledged := h.sendUpdate(3)
+	saved := append(h.saveUpdates(1, 2), unacknowledged)
+	late := h.recordOutcome(h.sendUpdate(4), protocol.OutcomeStale)
 	h.RecordRefusal(h.sendLevel(5, 1000, protocol.CodeEntryBound).Submission, protocol.Refuse(protocol.CodeEntryBound, ""))
-	h.publish(saved...)
+	h.publishUpdates(saved...)
 	for _, members := range [][]uint32{{4}, {}} {
-		saved := h.save(members...)
+		saved := h.saveUpdates(members...)
 		h.time = h.time.Add(testDeadline)
-		h.publish(saved...)
+		h.publishUpdates(saved...)
 	}
-	h.reply(unacknowledged, protocol.OutcomeSaved)
-	h.reply(late, protocol.OutcomeStale)
+	h.recordOutcome(unacknowledged, protocol.OutcomeSaved)
+	h.recordOutcome(late, protocol.OutcomeStale)
 	h.checkAuditRecords(
 		protocol.AuditRecord{Event: protocol.EventRefused, Member: 5, Code: protocol.CodeEntryBound},
 		protocol.AuditRecord{Event: protocol.EventPublished, Round: 1},
@@ -173,7 +183,24 @@ func TestCheckerAcceptsLevelsThatCancelAtZeroWeight(t *testing.T) {
 	h := newTestHistory(t)
 	clear(h.version.Values)
 	require.NoError(t, h.CheckVersion(h.version))
-	h.publish(h.sendLevel(1, 3), h.sendLevel(2, -1), h.sendLevel(3, -2))
+	h.publishUpdates(h.sendLevel(1, 3), h.sendLevel(2, -1), h.sendLevel(3, -2))
+	violations, _ := h.GetViolations()
+	require.Empty(t, violations)
+}
+
+func TestCheckerAcceptsNineMissedRoundsAndAMemberThatIsNeverOnTime(t *testing.T) {
+	h := newTestHistory(t)
+	h.reader, h.config.MinimumUpdates, h.config.WeightCapRatio = 4, 3, 1.5
+	h.readView(testDeadline)
+	for range inclusionWindow - 1 {
+		h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+	}
+	h.publishUpdates(h.saveUpdates(1, 2, 4)...)
+	for range 2 * inclusionWindow {
+		h.time = h.time.Add(2 * testTarget)
+		h.sendUpdate(4)
+		h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+	}
 	violations, _ := h.GetViolations()
 	require.Empty(t, violations)
 }
@@ -181,8 +208,8 @@ func TestCheckerAcceptsLevelsThatCancelAtZeroWeight(t *testing.T) {
 func TestCheckerReleasesCheckedRounds(t *testing.T) {
 	h := newTestHistory(t)
 	for range 100 {
-		saved := h.save(1, 2, 3)
-		h.publish(saved...)
+		saved := h.saveUpdates(1, 2, 3)
+		h.publishUpdates(saved...)
 		require.Nil(t, saved[0].update.Content)
 		require.Len(t, h.rounds, 2)
 	}
@@ -192,116 +219,151 @@ func TestCheckerReleasesCheckedRounds(t *testing.T) {
 
 func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 	for _, test := range []struct {
-		name     string
-		expected Guarantee
-		play     func(h *testHistory)
+		name          string
+		expected      Guarantee
+		recordHistory func(h *testHistory)
 	}{
-		{"update lost from the manifest", ExactlyOnce, func(h *testHistory) { h.publish(h.save(1, 2, 3, 4)[:3]...) }},
+		{"update lost from the manifest", ExactlyOnce, func(h *testHistory) { h.publishUpdates(h.saveUpdates(1, 2, 3, 4)[:3]...) }},
 		{"update lost from the sum", WeightedSum, func(h *testHistory) {
-			saved := h.save(1, 2, 3)
+			saved := h.saveUpdates(1, 2, 3)
 			h.publishVersion(h.buildVersion(saved, saved[1:]))
 		}},
 		{"lost update acknowledged after publication", ExactlyOnce, func(h *testHistory) {
-			lost := h.send(4)
-			h.publish(h.save(1, 2, 3)...)
-			h.reply(lost, protocol.OutcomeSaved)
+			lost := h.sendUpdate(4)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			h.recordOutcome(lost, protocol.OutcomeSaved)
 		}},
 		{"update doubled in the sum", WeightedSum, func(h *testHistory) {
-			saved := h.save(1, 2, 3)
+			saved := h.saveUpdates(1, 2, 3)
 			h.publishVersion(h.buildVersion(saved, append(saved[:3:3], saved[0])))
 		}},
 		{"update doubled in the manifest", ExactlyOnce, func(h *testHistory) {
-			saved := h.save(1, 2)
-			h.publish(saved[0], saved[0], saved[1])
+			saved := h.saveUpdates(1, 2)
+			h.publishUpdates(saved[0], saved[0], saved[1])
 		}},
 		{"update merged into two rounds", ExactlyOnce, func(h *testHistory) {
-			saved := h.save(1, 2, 3)
-			h.publish(saved...)
-			h.publish(append(saved[:1], h.save(4, 5)...)...)
+			saved := h.saveUpdates(1, 2, 3)
+			h.publishUpdates(saved...)
+			h.publishUpdates(append(saved[:1], h.saveUpdates(4, 5)...)...)
 		}},
 		{"stale update merged", LateUpdates, func(h *testHistory) {
-			h.publish(append(h.save(1, 2), h.reply(h.send(3), protocol.OutcomeStale))...)
+			h.publishUpdates(append(h.saveUpdates(1, 2), h.recordOutcome(h.sendUpdate(3), protocol.OutcomeStale))...)
 		}},
 		{"update sent after the close merged", LateUpdates, func(h *testHistory) {
-			saved := h.save(1, 2)
-			h.reply(h.send(3), protocol.OutcomeStale)
-			h.publish(append(saved, h.save(4)...)...)
+			saved := h.saveUpdates(1, 2)
+			h.recordOutcome(h.sendUpdate(3), protocol.OutcomeStale)
+			h.publishUpdates(append(saved, h.saveUpdates(4)...)...)
 		}},
 		{"late update in the next round's sum", WeightedSum, func(h *testHistory) {
-			saved := h.save(1, 2, 3)
-			late := h.reply(h.send(4), protocol.OutcomeStale)
-			h.publish(saved...)
-			saved = h.save(1, 2, 3)
+			saved := h.saveUpdates(1, 2, 3)
+			late := h.recordOutcome(h.sendUpdate(4), protocol.OutcomeStale)
+			h.publishUpdates(saved...)
+			saved = h.saveUpdates(1, 2, 3)
 			h.publishVersion(h.buildVersion(saved, append(saved[:3:3], late)))
 		}},
-		{"receipt changes", StableReceipts, func(h *testHistory) { h.reply(h.save(1)[0], protocol.OutcomeStale) }},
+		{"receipt changes", StableReceipts, func(h *testHistory) { h.recordOutcome(h.saveUpdates(1)[0], protocol.OutcomeStale) }},
 		{"receipt names another round", StableReceipts, func(h *testHistory) {
-			update := h.send(1)
+			update := h.sendUpdate(1)
 			h.RecordReceipt(update.Submission, protocol.Receipt{Run: h.config.Run, Member: 1, Round: 2, Update: update.digest, Outcome: protocol.OutcomeSaved})
 		}},
 		{"resend refused", StableReceipts, func(h *testHistory) {
-			h.RecordRefusal(h.save(1)[0].Submission, protocol.Refuse(protocol.CodeReplay, ""))
+			h.RecordRefusal(h.saveUpdates(1)[0].Submission, protocol.Refuse(protocol.CodeReplay, ""))
 		}},
 		{"version regresses", VersionOrder, func(h *testHistory) {
 			previous := h.version
-			h.publish(h.save(1, 2, 3)...)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
 			h.version = previous
 			h.readView(testDeadline)
 		}},
 		{"version forks", VersionOrder, func(h *testHistory) { h.RecordManifest(0, digest.Digest{2}) }},
 		{"manifest chain breaks", VersionOrder, func(h *testHistory) {
 			h.version.ManifestDigest = digest.Digest{2}
-			h.publish(h.save(1, 2, 3)...)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
 		}},
 		{"value is off by four units in the last place", WeightedSum, func(h *testHistory) {
-			saved := h.save(1, 2, 3)
+			saved := h.saveUpdates(1, 2, 3)
 			version := h.buildVersion(saved, saved)
 			version.Values[7] = math.Float32frombits(math.Float32bits(version.Values[7]) + 4)
 			h.publishVersion(version)
 		}},
 		{"full round scaled down without cause", WeightedSum, func(h *testHistory) {
-			version := h.buildVersion(h.save(1, 2, 3), nil)
+			version := h.buildVersion(h.saveUpdates(1, 2, 3), nil)
 			version.Manifest.Scale = 1e-30
 			h.publishVersion(version)
 		}},
 		{"value is NaN", WeightedSum, func(h *testHistory) {
-			saved := h.save(1, 2, 3)
+			saved := h.saveUpdates(1, 2, 3)
 			version := h.buildVersion(saved, saved)
 			version.Values[7] = float32(math.NaN())
 			h.publishVersion(version)
 		}},
 		{"round closes early", RoundClose, func(h *testHistory) {
 			h.time = h.time.Add(testDeadline - time.Second)
-			h.publish(h.save(1, 2)...)
+			h.publishUpdates(h.saveUpdates(1, 2)...)
 		}},
-		{"round stays open past its quorum", RoundClose, func(h *testHistory) { h.publish(h.save(1, 2, 3, 4)...) }},
+		{"round stays open past its quorum", RoundClose, func(h *testHistory) { h.publishUpdates(h.saveUpdates(1, 2, 3, 4)...) }},
 		{"round stays open past its deadline", RoundClose, func(h *testHistory) {
 			h.time = h.time.Add(2 * testDeadline)
-			h.publish(h.save(1, 2, 3)...)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
 		}},
 		{"round restarts", RoundClose, func(h *testHistory) {
 			h.readView(testDeadline / 2)
 			h.readView(testDeadline)
 		}},
 		{"round reopens", RoundClose, func(h *testHistory) {
-			h.reply(h.send(1), protocol.OutcomeStale)
+			h.recordOutcome(h.sendUpdate(1), protocol.OutcomeStale)
 			h.readView(testDeadline)
 		}},
 		{"invalid update acknowledged", Admission, func(h *testHistory) {
-			h.reply(h.sendLevel(1, 1000, protocol.CodeEntryBound), protocol.OutcomeSaved)
+			h.recordOutcome(h.sendLevel(1, 1000, protocol.CodeEntryBound), protocol.OutcomeSaved)
 		}},
-		{"update out of bounds merged", Admission, func(h *testHistory) { h.publish(append(h.save(1, 2), h.sendLevel(3, 1000))...) }},
+		{"update out of bounds merged", Admission, func(h *testHistory) { h.publishUpdates(append(h.saveUpdates(1, 2), h.sendLevel(3, 1000))...) }},
+		{"norm 0.05% above the bound merged", Admission, func(h *testHistory) {
+			h.plan.NormBound = 0.1 // 30 levels at weight 30
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			h.publishUpdates(append(h.saveUpdates(1, 2), h.sendEntries(3, codec.Entries{Indices: []uint32{0}, Levels: []int32{30}}))...)
+			require.Zero(h.t, h.violationCount)
+			h.publishUpdates(append(h.saveUpdates(1, 2), h.sendEntries(3, codec.Entries{Indices: []uint32{0, 1}, Levels: []int32{30, 1}}))...)
+		}},
 		{"forged update of an agent merged", Admission, func(h *testHistory) {
 			h.members[3].IsOpaque, h.keys[3] = true, h.keys[4]
-			saved := h.save(1, 2, 3)
+			saved := h.saveUpdates(1, 2, 3)
 			version := h.buildVersion(saved, saved)
 			version.ReadUpdate = func(digest.Digest) ([]byte, error) { return saved[2].content, nil }
 			h.publishVersion(version)
 		}},
 		{"rolled-back member saved", Conservation, func(h *testHistory) {
-			h.publish(h.save(1, 2, 3)...)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
 			h.savedRounds[1] = 0
-			h.publish(h.save(1, 2, 3)...)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+		}},
+		{"member left out of rounds that close before their target", Inclusion, func(h *testHistory) {
+			h.reader = 5
+			for range inclusionWindow + 1 {
+				h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			}
+		}},
+		{"member left out although it uploads on time", Inclusion, func(h *testHistory) {
+			h.reader = 5
+			for range inclusionWindow + 1 {
+				h.sendUpdate(5)
+				h.time = h.time.Add(2 * testTarget)
+				h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			}
+		}},
+		{"version with too few updates", MinimumUpdates, func(h *testHistory) {
+			h.config.MinimumUpdates = 3
+			saved := h.saveUpdates(1, 2)
+			h.time = h.time.Add(testDeadline)
+			h.publishUpdates(saved...)
+		}},
+		{"minimum reached with an empty update", MinimumUpdates, func(h *testHistory) {
+			h.config.MinimumUpdates = 3
+			h.publishUpdates(append(h.saveUpdates(1, 2), h.sendEntries(3, codec.Entries{}))...)
+		}},
+		{"weight above the cap", WeightedSum, func(h *testHistory) {
+			h.config.WeightCapRatio = 1.5
+			h.publishUpdates(h.saveUpdates(1, 2, 5)...)
 		}},
 		{"refusal not logged", AuditLog, func(h *testHistory) {
 			h.RecordRefusal(h.sendLevel(1, 1000, protocol.CodeEntryBound).Submission, protocol.Refuse(protocol.CodeEntryBound, ""))
@@ -311,7 +373,7 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newTestHistory(t)
-			test.play(h)
+			test.recordHistory(h)
 			violations, _ := h.GetViolations()
 			require.NotEmpty(t, violations)
 			require.Equal(t, test.expected, violations[0].Guarantee, violations[0].Detail)

@@ -11,11 +11,14 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 )
 
 const (
 	// float32Epsilon is twice the largest relative error of one float32 operation.
 	float32Epsilon = 0x1p-23
+	// float64Tolerance is the relative rounding error of a bound.
+	float64Tolerance = 1e-12
 	// scaleTolerance is the relative error allowed in the norm from which the leader derives the scale.
 	scaleTolerance = 1e-5
 )
@@ -168,17 +171,26 @@ func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) c
 	case !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint:
 		c.ReportViolation(WeightedSum, "%s decodes to other entries than the member encoded", subject)
 	}
-	var maximumLevel, squaredNorm float64
-	for _, level := range entries.Levels {
-		maximumLevel, squaredNorm = max(maximumLevel, math.Abs(float64(level))), squaredNorm+float64(level)*float64(level)
-	}
-	plan := manifest.Plan
-	levelLimit, squaredNormLimit := plan.GetLevelLimits(update.Weight)
-	if maximumLevel > float64(levelLimit) || squaredNorm > float64(squaredNormLimit) || len(entries.Levels) > plan.EntryLimit || len(update.content) > plan.ByteLimit {
-		c.ReportViolation(Admission, "%s has largest level %g, squared norm %g, %d entries and %d bytes; the limits are %d, %d, %d and %d", subject,
-			maximumLevel, squaredNorm, len(entries.Levels), len(update.content), levelLimit, squaredNormLimit, plan.EntryLimit, plan.ByteLimit)
+	if err := checkBounds(manifest.Plan, update.Weight, entries, len(update.content)); err != nil {
+		c.ReportViolation(Admission, "%s %v", subject, err)
 	}
 	return entries
+}
+
+// checkBounds applies the bounds that docs/protocol.md publishes, in the units of the weights and without the
+// coordinator's code. The norm has no rounding allowance; the entry bound is rounded up to the grid.
+func checkBounds(plan recipe.Plan, weight uint32, entries codec.Entries, size int) error {
+	levelValue := plan.Step / float64(weight)
+	var largest, squaredLevels float64
+	for _, level := range entries.Levels {
+		largest, squaredLevels = max(largest, math.Abs(float64(level))*levelValue), squaredLevels+float64(level)*float64(level)
+	}
+	norm, normBound := math.Sqrt(squaredLevels)*levelValue, max(plan.NormBound*math.Sqrt(max(1, float64(plan.ReferenceWeight)/float64(weight))), levelValue)
+	if norm > normBound*(1+float64Tolerance) || largest-levelValue > plan.EntryBound*(1+float64Tolerance) || len(entries.Levels) > plan.EntryLimit || size > plan.ByteLimit {
+		return fmt.Errorf("has norm %g, largest entry %g, %d entries and %d bytes; the limits are %g, %g, %d and %d",
+			norm, largest, len(entries.Levels), size, normBound, plan.EntryBound, plan.EntryLimit, plan.ByteLimit)
+	}
+	return nil
 }
 
 // checkScale verifies the rule in docs/learning.md: the scale is 1 unless the round is short of its quorum or the mean

@@ -14,6 +14,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/sparsify"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
 )
@@ -31,7 +32,7 @@ type draft struct {
 	member *member
 	view   client.View
 	header protocol.UpdateHeader
-	update syntheticUpdate
+	update sparsify.Update
 }
 
 // defect is one kind of invalid update.
@@ -45,15 +46,15 @@ type defect struct {
 var defects = []defect{
 	{[]protocol.Code{protocol.CodeBadSignature}, true, func(d draft) ([]byte, error) { return d.signAndFlipBit(protocol.UpdateOverhead - 1) }},
 	{[]protocol.Code{protocol.CodeBadSignature}, true, func(d draft) ([]byte, error) {
-		return d.signAndFlipBit(protocol.UpdateOverhead + len(d.update.payload) - 1)
+		return d.signAndFlipBit(protocol.UpdateOverhead + len(d.update.Payload) - 1)
 	}},
 	{[]protocol.Code{protocol.CodeBadSignature, protocol.CodeReplay}, true, func(d draft) ([]byte, error) { // signed with an unknown key
-		return protocol.SignUpdate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.header, d.update.payload)
+		return protocol.SignUpdate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.header, d.update.Payload)
 	}},
 	{[]protocol.Code{protocol.CodeReplay}, true, func(d draft) ([]byte, error) { // signed by another member
 		otherMember := d.member.workload.members[0]
 		d.header.Member = otherMember.id
-		return protocol.SignUpdate(otherMember.key, d.header, d.update.payload)
+		return protocol.SignUpdate(otherMember.key, d.header, d.update.Payload)
 	}},
 	{[]protocol.Code{protocol.CodeReplay}, true, func(d draft) ([]byte, error) { d.header.Run[0]++; return d.signUpdate() }},
 	{[]protocol.Code{protocol.CodeMalformed}, true, func(d draft) ([]byte, error) { d.header.Norm = float32(math.NaN()); return d.signUpdate() }},
@@ -63,11 +64,11 @@ var defects = []defect{
 		return content[:d.member.random.IntN(max(1, len(content)))], err
 	}},
 	{[]protocol.Code{protocol.CodeMalformed}, false, func(d draft) ([]byte, error) { // a truncated payload with a valid signature
-		d.update.payload = d.update.payload[:len(d.update.payload)/2]
+		d.update.Payload = d.update.Payload[:len(d.update.Payload)/2]
 		return d.signUpdate()
 	}},
 	{[]protocol.Code{protocol.CodeTooLarge}, false, func(d draft) ([]byte, error) {
-		d.update.payload = slices.Concat(d.update.payload, make([]byte, d.view.Round.Plan.ByteLimit))
+		d.update.Payload = slices.Concat(d.update.Payload, make([]byte, d.view.Round.Plan.ByteLimit))
 		return d.signUpdate()
 	}},
 	{[]protocol.Code{protocol.CodeEntryBound}, false, func(d draft) ([]byte, error) { return d.signLevels(codec.MaximumLevel, 1) }},
@@ -80,7 +81,7 @@ var defects = []defect{
 }
 
 func (d draft) signUpdate() ([]byte, error) {
-	return protocol.SignUpdate(d.member.key, d.header, d.update.payload)
+	return protocol.SignUpdate(d.member.key, d.header, d.update.Payload)
 }
 
 func (d draft) signAndFlipBit(offset int) ([]byte, error) {
@@ -97,7 +98,7 @@ func (d draft) signLevels(level int32, count int) (content []byte, err error) {
 	for index := range entries.Indices {
 		entries.Indices[index] = uint32(index)
 	}
-	if d.update.payload, err = codec.EncodeUpdate(d.member.workload.partitioning, entries); err != nil {
+	if d.update.Payload, err = codec.EncodeUpdate(d.member.workload.partitioning, entries); err != nil {
 		return nil, err
 	}
 	return d.signUpdate()

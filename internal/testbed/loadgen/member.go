@@ -18,6 +18,7 @@ import (
 	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/sparsify"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
 )
@@ -87,7 +88,7 @@ func (w *Workload) waitForView(ctx context.Context, reader *client.Client, condi
 // canContribute reports whether view shows an open round with the member in its roster.
 func canContribute(view client.View) bool { return view.RoundOpen && view.Member.Weight > 0 }
 
-func (m *member) generateUpdate(view client.View) (syntheticUpdate, protocol.UpdateHeader, error) {
+func (m *member) generateUpdate(view client.View) (sparsify.Update, protocol.UpdateHeader, error) {
 	w, descriptor := m.workload, view.Round
 	w.generatorSlots <- struct{}{}
 	defer func() { <-w.generatorSlots }()
@@ -99,7 +100,7 @@ func (m *member) generateUpdate(view client.View) (syntheticUpdate, protocol.Upd
 	}
 	return update, protocol.UpdateHeader{
 		Run: w.Run, Member: m.id, Round: descriptor.Round, PreviousRound: m.lastSavedRound, Weight: view.Member.Weight,
-		Magnitude: float32(update.magnitude), Norm: float32(update.norm), CycleSeconds: float32(cycleSeconds),
+		Magnitude: update.Magnitude, Norm: update.Norm, CycleSeconds: float32(cycleSeconds),
 	}, err
 }
 
@@ -109,9 +110,9 @@ func (m *member) prepareUpload(view client.View) (*upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := protocol.SignUpdate(m.key, header, update.payload)
+	content, err := protocol.SignUpdate(m.key, header, update.Payload)
 	return &upload{header.Round, content, history.NewSubmission(history.Update{
-		Member: m.id, Round: header.Round, Content: content, Fingerprint: history.ComputeFingerprint(update.entries),
+		Member: m.id, Round: header.Round, Content: content, Fingerprint: history.ComputeFingerprint(update.Entries),
 	})}, err
 }
 

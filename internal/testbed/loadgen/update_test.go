@@ -32,10 +32,10 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, memberCount i
 		magnitude := plan.EntryBound / settings.EntryBoundRatio * drawMagnitudeRatio(statistics.Weight, random)
 		update, err := generateUpdate(updateRequest{partitioning, shared, plan, statistics.Weight, magnitude}, random)
 		require.NoError(t, err)
-		_, err = protocol.CheckBounds(partitioning, plan, statistics.Weight, update.payload)
+		_, err = protocol.CheckBounds(partitioning, plan, statistics.Weight, update.Payload)
 		require.NoError(t, err)
-		for position, index := range update.entries.Indices {
-			sums[index] += update.entries.Levels[position]
+		for position, index := range update.Entries.Indices {
+			sums[index] += update.Entries.Levels[position]
 			entryCounts[index]++
 		}
 	}

@@ -1,0 +1,48 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+const byteLimit = 1_250_000 // 2 s at 5 Mbit/s
+
+func planSeconds(planner *Planner, targetSeconds, remainingSeconds float64, viewAge time.Duration) float64 {
+	return planner.PlanTraining(client.View{
+		View:  protocol.View{TargetSeconds: targetSeconds, RemainingSeconds: remainingSeconds},
+		Round: &protocol.Descriptor{TrainingSeconds: 60, Plan: recipe.Plan{ByteLimit: byteLimit}},
+	}, viewAge).Seconds()
+}
+
+func TestTrainingEndsWhenTheUploadMustStart(t *testing.T) {
+	var planner Planner
+	require.InDelta(t, 85-4-2, planSeconds(&planner, 85, 600, 4*time.Second), 1e-6)
+	planner.RecordUpload(byteLimit/2, 100*time.Millisecond)
+	planner.RecordHandOver(time.Second)
+	require.InDelta(t, 85-4-0.2-1, planSeconds(&planner, 85, 600, 4*time.Second), 1e-6)
+}
+
+func TestEstimateIgnoresOneOutlierAndFollowsALastingChange(t *testing.T) {
+	var planner Planner
+	for range 20 {
+		planner.RecordUpload(byteLimit, time.Second)
+	}
+	for _, expected := range []float64{1, 1, 30} {
+		planner.RecordUpload(byteLimit, 30*time.Second)
+		require.InDelta(t, expected, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
+	}
+}
+
+func TestTrainingTimeWithoutAReachableTarget(t *testing.T) {
+	var planner Planner
+	require.InDelta(t, 60, planSeconds(&planner, 0, 600, 0), 1e-6, "no target")
+	require.InDelta(t, 60, planSeconds(&planner, 5, 600, 6*time.Second), 1e-6, "target has passed")
+	require.InDelta(t, 6, planSeconds(&planner, 1, 600, 0), 1e-6, "target is too near")
+	require.InDelta(t, 34, planSeconds(&planner, 0, 40, 0), 1e-6, "deadline is near")
+}

@@ -1,0 +1,163 @@
+package member_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/member"
+)
+
+func TestRoundOneWaitsForTheTrainerTheMapAndTheVersion(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	m.startAgent()
+	m.waitForStatus("the agent connects", func(status member.Status) bool { return status.RunState == protocol.RunNone })
+	descriptions := make(chan *member.RunDescription)
+	go func() {
+		description, _ := m.trainer.GetRun(t.Context(), protocol.RunID{})
+		descriptions <- description
+	}()
+	m.waitForStatus("the trainer prepares", func(status member.Status) bool { return status.Readiness == protocol.ReadinessPreparing })
+	waitForHeartbeats(m)
+
+	cluster.coordinateMap = weights.ViewBytes(generateValues(100_000, 1))
+	proxy.downloadAllowance.Store(200_000)
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		settings.Rounds, settings.Overlap, settings.Privacy.Epsilon = 7, true, 8
+	})
+	description := <-descriptions
+	require.NotNil(t, description)
+	require.FileExists(t, description.SpecificationPath)
+	require.Equal(t, 7, description.Rounds)
+	require.EqualValues(t, 200_000, description.ContractCount)
+	require.InDelta(t, 8, description.Privacy.Epsilon, 0)
+	for _, name := range []string{"coordinate map", "version 0"} {
+		status := m.waitForStatus("the status shows "+name, func(status member.Status) bool {
+			return status.Download != nil && status.Download.Name == name && status.Download.ReceivedBytes > 0
+		})
+		require.Less(t, status.Download.ReceivedBytes, status.Download.TotalBytes)
+		proxy.downloadAllowance.Add(450_000)
+	}
+	proxy.downloadAllowance.Store(unlimitedAllowance)
+	m.waitForStatus("the downloads end", func(status member.Status) bool { return status.Download == nil })
+	waitForHeartbeats(m)
+	run, err := cluster.Operator.FindRun(t.Context(), "")
+	require.NoError(t, err)
+	require.Equal(t, protocol.RunWaiting, run.State)
+
+	task := m.waitForTask()
+	require.Equal(t, description.RunTerms, task.RunTerms)
+	require.EqualValues(t, 200_000, task.Weight)
+	require.InDelta(t, 60, task.OverlapSeconds, 0)
+	corruptFile(t, task.CoordinateMapPath)
+	m.agent.Kill()
+	m.startAgent()
+	content, err := os.ReadFile(m.waitForTask().CoordinateMapPath)
+	require.NoError(t, err)
+	require.Equal(t, cluster.coordinateMap, content)
+}
+
+// waitForHeartbeats returns once the agent's poll has received several heartbeats, so the cluster knows its readiness.
+func waitForHeartbeats(m *testMember) {
+	var previous member.Status
+	for range 4 {
+		m.waitForStatus("a heartbeat arrives", func(status member.Status) bool {
+			defer func() { previous = status }()
+			return status.BytesReceived > previous.BytesReceived && status.BytesSent == previous.BytesSent
+		})
+	}
+}
+
+func TestTrainerWithoutALevelTrainsOnlyPlainRuns(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	m.trainer.Level = 0
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(2)
+	for _, adjust := range []func(*protocol.RunSettings){
+		func(settings *protocol.RunSettings) { settings.Privacy.Epsilon = 8 },
+		func(*protocol.RunSettings) { cluster.coordinateMap = []byte("map") },
+	} {
+		cluster.controlRun(protocol.ActionStop)
+		cluster.createRun(adjust)
+		m.waitForStatus("the agent enters the run", func(status member.Status) bool { return status.Run == cluster.run })
+		_, err := m.trainer.GetTask(t.Context(), "")
+		require.Equal(t, protocol.CodeMalformed, protocol.GetCode(err))
+		require.ErrorContains(t, err, "upgrade the sparsemerge Python package")
+	}
+}
+
+func TestFastLinkTrainsForTheSlowestLinksTransferTime(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	// An update and a delta of about 25 kB each take 40 s on that link.
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.SlowestLinkMbit = 0.01 })
+	m.startAgent()
+	m.trainRounds(1)
+	m.waitForStatus("the next task is ready", func(status member.Status) bool { return status.TaskReady })
+	task := m.waitForTask()
+	require.Greater(t, task.TrainingSeconds, 80.0)
+	require.Zero(t, task.OverlapSeconds)
+	status := m.waitForStatus("the agent answers", func(member.Status) bool { return true })
+	require.False(t, status.TaskReady)
+	require.Less(t, status.TrainingSecondsRemaining, task.TrainingSeconds)
+	require.Greater(t, status.TrainingSecondsRemaining, 60.0)
+}
+
+func TestWithdrawnMemberGetsNoFurtherTask(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.joinMember("other firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent = 50 })
+	m.startAgent()
+	m.waitForTask()
+	require.NoError(t, m.trainer.WithdrawFromRun(t.Context(), member.WithdrawalRequest{Run: cluster.run, Withdrawal: protocol.Withdrawal{Reason: "budget"}}))
+	m.trainRounds(1)
+	status := m.waitForStatus("round 2 opens", func(status member.Status) bool { return status.Round == 2 && status.Version == 1 })
+	require.True(t, status.Withdrawn)
+	require.Nil(t, m.pollTask(30*pollInterval))
+}
+
+// The download outlasts the retention of every checkpoint and delta that existed at its start, and the agent is killed twice.
+func TestCatchUpOutlastsRetentionAndRestarts(t *testing.T) {
+	t.Parallel()
+	const parameterCount, bytesPerRound = 1_000_000, 200_000
+	cluster, proxy := startCluster(t), startProxy(t)
+	returning, other := cluster.joinMember("returning firm", proxy.URL), cluster.joinMember("other firm", "")
+	cluster.parameterCount = parameterCount
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, 0, 1000
+		settings.CheckpointInterval, settings.VersionRetention, settings.Learning.Compression = 2, 2, 300
+	})
+	other.startAgent()
+	other.trainRounds(3)
+	proxy.downloadAllowance.Store(0)
+	returning.startAgent()
+	for roundCount := 1; returning.waitForStatus("the agent answers", func(member.Status) bool { return true }).Version < cluster.getVersion(); roundCount++ {
+		require.LessOrEqual(t, roundCount*bytesPerRound, 5*parameterCount, "more than 1.25 times the dense size")
+		other.trainRounds(1)
+		version := other.waitForTask().Version
+		proxy.downloadAllowance.Add(bytesPerRound)
+		returning.waitForStatus("the link has carried a round's bytes", func(status member.Status) bool {
+			return proxy.downloadAllowance.Load() <= 0 || status.Version == version
+		})
+		if roundCount == 6 || roundCount == 12 {
+			returning.agent.Kill()
+			returning.startAgent()
+		}
+	}
+	returning.checkVersion(returning.waitForTask())
+	paths, err := filepath.Glob(filepath.Join(returning.directory, "tensors", "*partial*"))
+	require.NoError(t, err)
+	require.Empty(t, paths)
+}

@@ -1,0 +1,31 @@
+package loadgen_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/loadgen"
+)
+
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
+
+// Invariant: every live honest member is saved at least once in any 10 rounds, whatever the others do.
+func TestMembersAreIncludedWhileOthersUploadEarlyDelayOrReturnTogether(t *testing.T) {
+	session, err := bench.Start(t.Context(), bench.Options{
+		Config: loadgen.Config{
+			MemberCount: 30, ParameterCount: 50_000, Seed: 1, Compression: 100, TrainingSeconds: 0.5, DeadlineSeconds: 60,
+			ScheduledPercent: 20, DelayingCount: 2, CohortCount: 3,
+		},
+		CoordinatorCount: 3, AggregatorCount: 1, Directory: t.TempDir(), Binary: clustertest.GetBinary(t),
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, session.Close()) })
+	session.RunRounds(t.Context(), bench.StopCondition{RoundCount: 21})
+	report := session.FinishRun(t.Context())
+	require.Empty(t, report.Violations)
+	require.Less(t, report.LongestMissedStreak, 10)
+	require.Zero(t, report.Counts["suspended_honest_members"])
+}
