@@ -46,6 +46,12 @@ func printAgentStatus(output io.Writer, status member.Status) {
 		fmt.Fprintf(output, "Run\t%s\nVersion\t%d\n", status.Run, status.Version)
 		fmt.Fprintf(output, "Rounds\t%d saved, %d missed\n", status.SavedCount, status.MissedCount)
 	}
+	if download := status.Download; download != nil {
+		fmt.Fprintf(output, "Download\t%s: %s of %s\n", download.Name, formatBytes(download.ReceivedBytes), formatBytes(download.TotalBytes))
+	}
+	if status.Withdrawn {
+		fmt.Fprintln(output, "Roster\tthis member has withdrawn from the run")
+	}
 	if status.OutboxRound > 0 {
 		fmt.Fprintf(output, "Outbox\tthe update of round %d awaits its outcome\n", status.OutboxRound)
 	}

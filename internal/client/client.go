@@ -110,9 +110,9 @@ func (c *Client) reportFailure(address string, err error) {
 	}
 }
 
-// retry calls attempt until it succeeds or is conclusively refused. The stall timeout doubles after each stall, so that
+// retryAttempts calls attempt until it succeeds or is conclusively refused. The stall timeout doubles after each stall, so that
 // a paused replica is left quickly and a congested link still makes progress.
-func (c *Client) retry(ctx context.Context, attempt func(address string, stallTimeout time.Duration) error) error {
+func (c *Client) retryAttempts(ctx context.Context, attempt func(address string, stallTimeout time.Duration) error) error {
 	stallTimeout := initialStallTimeout
 	var lastError error
 	outdated := map[string]bool{}
@@ -153,8 +153,8 @@ func (c *Client) retry(ctx context.Context, attempt func(address string, stallTi
 
 // call sends the request with retries and passes the whole response body to decode. A decode error fails the attempt.
 func (c *Client) call(ctx context.Context, message request, decode func(content []byte) error) error {
-	return c.retry(ctx, func(address string, stallTimeout time.Duration) error {
-		body, err := c.send(ctx, address, stallTimeout, message)
+	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+		body, err := c.sendRequest(ctx, address, stallTimeout, message)
 		if err != nil {
 			return err
 		}

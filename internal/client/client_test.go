@@ -50,7 +50,7 @@ func writeRefusal(writer http.ResponseWriter, code protocol.Code) {
 	_ = json.NewEncoder(writer).Encode(protocol.Refuse(code, "refused"))
 }
 
-func TestDownloadResumesOnAnotherReplicaAfterACutAndAStall(t *testing.T) {
+func TestDownloadResumesOnAnotherReplicaAfterADisconnectionAndAStall(t *testing.T) {
 	content, manifest := createDelta()
 	requests := make(chan *http.Request, 10)
 	coordinators := startReplicas(t, 0, func(number int64, writer http.ResponseWriter, request *http.Request) {

@@ -34,15 +34,15 @@ type download struct {
 func (c *Client) openDownload(ctx context.Context, message request, expected protocol.BlobReference) (io.ReadCloser, error) {
 	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New()}
 	// Connect now, so that a refusal is reported before the caller consumes anything.
-	if err := c.retry(ctx, reader.connect); err != nil {
+	if err := c.retryAttempts(ctx, reader.openResponse); err != nil {
 		return nil, err
 	}
 	return reader, nil
 }
 
-func (d *download) connect(address string, stallTimeout time.Duration) (err error) {
+func (d *download) openResponse(address string, stallTimeout time.Duration) (err error) {
 	d.address, d.message.isDownload = address, true
-	d.body, err = d.client.send(d.ctx, address, stallTimeout, d.message)
+	d.body, err = d.client.sendRequest(d.ctx, address, stallTimeout, d.message)
 	return err
 }
 
@@ -56,8 +56,8 @@ func (d *download) Read(buffer []byte) (count int, err error) {
 		}
 	}
 	if count == 0 && d.result == nil && d.body == nil {
-		err := d.client.retry(d.ctx, func(address string, stallTimeout time.Duration) error {
-			if err := d.connect(address, stallTimeout); err != nil {
+		err := d.client.retryAttempts(d.ctx, func(address string, stallTimeout time.Duration) error {
+			if err := d.openResponse(address, stallTimeout); err != nil {
 				return err
 			}
 			if count, err = d.readBody(buffer); count > 0 {

@@ -62,7 +62,7 @@ func (c *Client) Restore(ctx context.Context, backup protocol.Backup, blobs ...S
 // postWithBlobs stages blobs on one replica and sends the command to the same replica.
 func (c *Client) postWithBlobs(ctx context.Context, command request, input any, blobs []StagedBlob) error {
 	const attemptsPerReplica = 3
-	return c.retry(ctx, func(address string, _ time.Duration) error {
+	return c.retryAttempts(ctx, func(address string, _ time.Duration) error {
 		replica := c.SelectReplica(address, attemptsPerReplica)
 		for _, staged := range blobs {
 			message := newRequest(protocol.RoutePutBlob, staged.Digest)

@@ -45,9 +45,9 @@ func (r *request) setContent(content []byte) {
 	r.content, r.contentSize = bytes.NewReader(content), int64(len(content))
 }
 
-// send makes one attempt and returns the body of a successful response. The attempt fails with errStalled once the
+// sendRequest makes one attempt and returns the body of a successful response. The attempt fails with errStalled once the
 // replica has sent neither a heartbeat nor a body byte for stallTimeout.
-func (c *Client) send(ctx context.Context, address string, stallTimeout time.Duration, message request) (io.ReadCloser, error) {
+func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout time.Duration, message request) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer, onRead := &stallTimer{timeout: stallTimeout, cancel: cancel, getDownloadTime: c.downloadTime.Load}, func() {}
 	if message.isDownload {

@@ -30,9 +30,9 @@ func (c *Client) OpenDeltaPrefix(ctx context.Context, run protocol.RunID, versio
 func (c *Client) openStream(ctx context.Context, message request) (io.ReadCloser, error) {
 	message.isDownload = true
 	result := &stream{ctx: ctx, client: c}
-	if err := c.retry(ctx, func(address string, stallTimeout time.Duration) (err error) {
+	if err := c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) (err error) {
 		result.address = address
-		result.ReadCloser, err = c.send(ctx, address, max(stallTimeout, streamStallTimeout), message)
+		result.ReadCloser, err = c.sendRequest(ctx, address, max(stallTimeout, streamStallTimeout), message)
 		return err
 	}); err != nil {
 		return nil, err

@@ -109,13 +109,13 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	if a.onStep == nil {
 		a.onStep = func(string) {}
 	}
-	if err := a.open(); err != nil {
+	if err := a.openDirectory(); err != nil {
 		return err
 	}
 	var group sync.WaitGroup
 	group.Go(func() { a.watchView(agentContext) })
 	group.Go(func() { a.followCluster(agentContext) })
-	stop(a.serve(agentContext, options.OnListen))
+	stop(a.serveTrainer(agentContext, options.OnListen))
 	group.Wait()
 	if ctx.Err() != nil {
 		return nil
@@ -123,8 +123,8 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	return context.Cause(agentContext)
 }
 
-// open loads the identity and the state, and deletes the files of interrupted steps.
-func (a *agent) open() (err error) {
+// openDirectory loads the identity and the state, and deletes the files of interrupted steps.
+func (a *agent) openDirectory() (err error) {
 	if a.config, a.key, err = loadIdentity(a.directory); err != nil {
 		return err
 	}
@@ -165,9 +165,9 @@ func (a *agent) open() (err error) {
 	return err
 }
 
-// commit makes next the durable state, then deletes the files that only the previous state refers to.
+// commitState makes next the durable state, then deletes the files that only the previous state refers to.
 // The caller holds transitionMutex.
-func (a *agent) commit(step string, next state, records ...LedgerRecord) error {
+func (a *agent) commitState(step string, next state, records ...LedgerRecord) error {
 	if a.fatalCommitError != nil {
 		return a.fatalCommitError
 	}
@@ -201,7 +201,7 @@ func (a *agent) changeState(step string, change func(next *state) []LedgerRecord
 	defer a.transitionMutex.Unlock()
 	next := *a.state.Load()
 	records := change(&next)
-	return a.commit(step, next, records...)
+	return a.commitState(step, next, records...)
 }
 
 func (a *agent) getPath(run *runState, kind fileKind, number uint64) string {

@@ -98,7 +98,7 @@ func checkProxy(proxy string) error {
 	return nil
 }
 
-func (c Config) save(directory string) error {
+func (c Config) saveConfig(directory string) error {
 	return config.WriteTOML(filepath.Join(directory, ConfigFileName), c)
 }
 

@@ -75,12 +75,12 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	proxy.dropsUploads.Store(false)
 
 	if unconfirmed != nil { // The trainer repeats its request, and the agent needs no cluster to answer it.
-		proxy.cut()
+		proxy.dropConnections()
 		m.startAgent()
 		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
 		require.NoError(t, m.trainer.SubmitDelta(t.Context(), unconfirmed, 1))
 		m.agent.Kill()
-		proxy.isCut.Store(false)
+		proxy.isDisconnected.Store(false)
 	}
 	trainUntilSaved()
 	m.checkConservation()

@@ -78,7 +78,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	} else {
 		next.Run.MissedCount++
 	}
-	if err := a.commit("delta", next, record); err != nil {
+	if err := a.commitState("delta", next, record); err != nil {
 		return err
 	}
 	if trainingEnd := a.trainingEnd.Swap(nil); trainingEnd != nil {

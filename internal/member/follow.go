@@ -74,7 +74,7 @@ func (a *agent) publishView(view client.View) error {
 		return err
 	}
 	stored.Coordinators = view.Coordinators
-	return stored.save(a.directory)
+	return stored.saveConfig(a.directory)
 }
 
 // followCluster brings the state in line with the view after each change of either.

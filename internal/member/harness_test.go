@@ -124,7 +124,7 @@ func (c *testCluster) countAuditRecords(event, memberName string) (count int) {
 	return count
 }
 
-func (c *testCluster) invite(name string, isReinvitation bool) protocol.Invitation {
+func (c *testCluster) inviteMember(name string, isReinvitation bool) protocol.Invitation {
 	invitations, err := c.Operator.InviteMembers(c.t.Context(), []operator.Invitee{{Name: name, ContractCount: 50_000 * uint32(len(name))}},
 		operator.InvitationOptions{Lifetime: time.Hour, Reinvite: isReinvitation})
 	require.NoError(c.t, err)
@@ -151,7 +151,7 @@ func (c *testCluster) joinMember(name, proxy string) *testMember {
 }
 
 func (c *testCluster) joinMemberAt(directory, name, proxy string) *testMember {
-	joined, err := member.Join(c.t.Context(), directory, c.invite(name, false), proxy)
+	joined, err := member.Join(c.t.Context(), directory, c.inviteMember(name, false), proxy)
 	require.NoError(c.t, err)
 	m := &testMember{
 		t: c.t, cluster: c, name: name, id: joined.Member, directory: directory, trainer: member.NewTrainerClient(directory),

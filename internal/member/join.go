@@ -71,7 +71,7 @@ func Join(ctx context.Context, directory string, invitation protocol.Invitation,
 			return Identity{}, err
 		}
 	}
-	if err := joined.save(directory); err != nil {
+	if err := joined.saveConfig(directory); err != nil {
 		return Identity{}, err
 	}
 	if isPending {

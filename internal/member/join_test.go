@@ -38,7 +38,7 @@ func (m *testMember) editConfig(oldText, newText string) (restore func()) {
 func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t), t.TempDir()
-	invitation := cluster.invite("firm", false)
+	invitation := cluster.inviteMember("firm", false)
 	joined, err := member.Join(t.Context(), directory, invitation, "")
 	require.NoError(t, err)
 	checkRepeat := func() {
@@ -59,7 +59,7 @@ func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 
 	_, err = member.Join(t.Context(), t.TempDir(), invitation, "")
 	require.ErrorContains(t, err, "already been used")
-	_, err = member.Join(t.Context(), directory, cluster.invite("other firm", false), "")
+	_, err = member.Join(t.Context(), directory, cluster.inviteMember("other firm", false), "")
 	require.ErrorContains(t, err, "new member directory")
 	foreign := invitation
 	foreign.ClusterKey = make([]byte, ed25519.PublicKeySize)
@@ -98,7 +98,7 @@ func TestNewKeyKeepsTheResidual(t *testing.T) {
 	m.trainRounds(1)
 	m.agent.Kill()
 
-	rejoined, err := member.Join(t.Context(), m.directory, cluster.invite("firm", true), "")
+	rejoined, err := member.Join(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
 	require.NoError(t, err)
 	require.Equal(t, m.id, rejoined.Member)
 	require.NotEqual(t, rotated.PublicKey, rejoined.PublicKey)
@@ -167,10 +167,10 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
 	leaveOutbox := func() {
 		task := m.waitForTask()
-		proxy.cut()
+		proxy.dropConnections()
 		m.submitDelta(task)
 		m.agent.Kill()
-		proxy.isCut.Store(false)
+		proxy.isDisconnected.Store(false)
 	}
 	m.startAgent()
 	leaveOutbox()
@@ -181,7 +181,7 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 
 	// A new invitation invalidates the key at once, so this update returns to the residual.
 	leaveOutbox()
-	_, err = member.Join(t.Context(), m.directory, cluster.invite("firm", true), "")
+	_, err = member.Join(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
 	require.NoError(t, err)
 	m.startAgent()
 	waitForHeartbeats(m)

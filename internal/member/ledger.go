@@ -73,7 +73,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 		if err != nil {
 			return err
 		}
-		defer reader.close()
+		defer reader.closeFile()
 		if run.getOutbox() != nil {
 			sparsify.Subtract(ledger.Outbox, 0, reader.entries, -reader.levelValue)
 		}

@@ -61,11 +61,11 @@ func TestStateLossIsReportedAndResendsNothing(t *testing.T) {
 			m.startAgent()
 			m.trainRounds(1)
 			m.restoreState(oldCopy)
-			proxy.cut()
+			proxy.dropConnections()
 			m.startAgent()
 			m.waitForStatus("the agent listens", func(member.Status) bool { return true })
 			require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 1))
-			proxy.isCut.Store(false)
+			proxy.isDisconnected.Store(false)
 		}},
 		{"empty disk", "state.db was missing", func() {
 			m.agent.Kill()

@@ -117,7 +117,7 @@ func (a *agent) recordOutcome(outbox *createdUpdate, isSaved bool, receipt *prot
 		run.Update = nil
 		run.MissedCount++
 	}
-	if err := a.commit(string(record.Event), next, record); err != nil {
+	if err := a.commitState(string(record.Event), next, record); err != nil {
 		return err
 	}
 	a.logger.Info("update resolved", "round", outbox.Round, "outcome", record.Event, "bytes", len(outbox.content))

@@ -19,8 +19,8 @@ const unlimitedAllowance = 1 << 60
 // testProxy is an HTTP CONNECT proxy to the test's own cluster.
 type testProxy struct {
 	*httptest.Server
-	// isCut refuses new connections; cut also closes the open ones.
-	isCut atomic.Bool
+	// isDisconnected refuses new connections; dropConnections also closes the open ones.
+	isDisconnected atomic.Bool
 	// dropsUploads closes a connection that carries an update, and dropsReceipts lets the update pass but not its response.
 	dropsUploads, dropsReceipts atomic.Bool
 	// downloadAllowance is the number of bytes after which responses wait, as on a slow link.
@@ -34,14 +34,14 @@ func startProxy(t testing.TB) *testProxy {
 	proxy.downloadAllowance.Store(unlimitedAllowance)
 	proxy.Server = httptest.NewServer(proxy)
 	t.Cleanup(func() {
-		proxy.cut()
+		proxy.dropConnections()
 		proxy.Close()
 	})
 	return proxy
 }
 
-func (p *testProxy) cut() {
-	p.isCut.Store(true)
+func (p *testProxy) dropConnections() {
+	p.isDisconnected.Store(true)
 	for connection := range p.connections.Range {
 		_ = connection.(net.Conn).Close()
 	}
@@ -61,7 +61,7 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	defer func() { _ = client.Close() }()
 	p.connections.Store(client, nil)
 	defer p.connections.Delete(client)
-	if p.isCut.Load() {
+	if p.isDisconnected.Load() {
 		return
 	}
 	_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
@@ -80,7 +80,7 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	}
 	go forward(server, client, func(count int) bool { return sentBytes.Add(int64(count)) > uploadThreshold && p.dropsUploads.Load() })
 	forward(client, server, func(count int) bool {
-		for count > uploadThreshold && p.downloadAllowance.Load() <= 0 && !p.isCut.Load() { // Heartbeats and views pass.
+		for count > uploadThreshold && p.downloadAllowance.Load() <= 0 && !p.isDisconnected.Load() { // Heartbeats and views pass.
 			time.Sleep(time.Millisecond)
 		}
 		p.downloadAllowance.Add(-int64(count))

@@ -71,7 +71,7 @@ func (r *residualReader) readChunk(values []float32, start int) error {
 	return err
 }
 
-func (r *residualReader) close() {
+func (r *residualReader) closeFile() {
 	if r.file != nil {
 		_ = r.file.Close()
 	}
@@ -85,7 +85,7 @@ func (a *agent) useResidual(use func(run *runState, reader *residualReader) erro
 		reader, err := openResidual(a.tensorDirectory, run)
 		if err == nil {
 			err = use(run, reader)
-			reader.close()
+			reader.closeFile()
 		}
 		if !errors.Is(err, errResidualCorrupt) {
 			return err
@@ -105,5 +105,5 @@ func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string)
 	run.StateLossCount++
 	next.IsRecreated = false
 	a.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)
-	return a.commit("loss", next, LedgerRecord{Event: EventLost, Run: run.ID, Round: clusterSavedRound, Reason: reason})
+	return a.commitState("loss", next, LedgerRecord{Event: EventLost, Run: run.ID, Round: clusterSavedRound, Reason: reason})
 }

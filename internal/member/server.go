@@ -53,8 +53,8 @@ type WithdrawalRequest struct {
 	protocol.Withdrawal
 }
 
-// serve answers the trainer until ctx ends, and then completes the requests in progress.
-func (a *agent) serve(ctx context.Context, onListen func(socketPath string)) error {
+// serveTrainer answers the trainer until ctx ends, and then completes the requests in progress.
+func (a *agent) serveTrainer(ctx context.Context, onListen func(socketPath string)) error {
 	socketPath, err := createSocketPath(a.directory)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 // state is the agent's durable state. A committed state is immutable, including what its pointers refer to.
 //
 // The residual is the file Run.Residual minus Run.Update. Only accepting a delta rewrites that file, and the same
-// commit adds the update. Returning an unsaved update to the residual therefore only drops Run.Update, which is exact.
+// commitState adds the update. Returning an unsaved update to the residual therefore only drops Run.Update, which is exact.
 // One update suffices, because the next task is issued only after the outbox is resolved.
 type state struct {
 	Run runState `json:"run"`

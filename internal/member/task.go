@@ -132,7 +132,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 	next := *a.state.Load()
 	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
 		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight}
-		if err := a.commit("task", next); err != nil {
+		if err := a.commitState("task", next); err != nil {
 			return err
 		}
 	}

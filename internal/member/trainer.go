@@ -45,38 +45,38 @@ func NewTrainerClient(directory string) *TrainerClient {
 
 // GetRun waits up to 20 seconds for a run other than previous, and returns nil if there is none.
 func (c *TrainerClient) GetRun(ctx context.Context, previous protocol.RunID) (run *RunDescription, err error) {
-	err = c.call(ctx, routeRun, "?after="+previous.String(), nil, &run)
+	err = c.sendRequest(ctx, routeRun, "?after="+previous.String(), nil, &run)
 	return run, err
 }
 
 // WithdrawFromRun returns once the cluster has recorded the withdrawal.
 func (c *TrainerClient) WithdrawFromRun(ctx context.Context, request WithdrawalRequest) error {
-	return c.call(ctx, routeWithdrawal, "", request, new(struct{}))
+	return c.sendRequest(ctx, routeWithdrawal, "", request, new(struct{}))
 }
 
 // GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
 func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *Task, err error) {
-	err = c.call(ctx, routeTask, "?after="+url.QueryEscape(previousID), nil, &task)
+	err = c.sendRequest(ctx, routeTask, "?after="+url.QueryEscape(previousID), nil, &task)
 	return task, err
 }
 
 // GetStatus returns the agent's status.
 func (c *TrainerClient) GetStatus(ctx context.Context) (status Status, err error) {
-	err = c.call(ctx, routeStatus, "?"+observerParameter, nil, &status)
+	err = c.sendRequest(ctx, routeStatus, "?"+observerParameter, nil, &status)
 	return status, err
 }
 
 // SubmitDelta hands over the file at the task's ResultPath. After an unknown outcome, call it again.
 func (c *TrainerClient) SubmitDelta(ctx context.Context, task *Task, stepCount int) error {
-	return c.call(ctx, routeDelta, "", DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: stepCount}, new(DeltaResponse))
+	return c.sendRequest(ctx, routeDelta, "", DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: stepCount}, new(DeltaResponse))
 }
 
 // SubmitEvaluation hands over the loss of a version.
 func (c *TrainerClient) SubmitEvaluation(ctx context.Context, request EvaluationRequest) error {
-	return c.call(ctx, routeEvaluation, "", request, new(struct{}))
+	return c.sendRequest(ctx, routeEvaluation, "", request, new(struct{}))
 }
 
-func (c *TrainerClient) call(ctx context.Context, route protocol.Route, query string, input, output any) error {
+func (c *TrainerClient) sendRequest(ctx context.Context, route protocol.Route, query string, input, output any) error {
 	var body bytes.Buffer
 	if input != nil {
 		if err := json.NewEncoder(&body).Encode(input); err != nil {

@@ -14,7 +14,7 @@ func TestMain(m *testing.M) { clustertest.RunTests(m) }
 
 // Invariant: every live honest member is saved at least once in any 10 rounds, whatever the others do.
 func TestMembersAreIncludedWhileOthersUploadEarlyDelayOrReturnTogether(t *testing.T) {
-	session, err := bench.Start(t.Context(), bench.Options{
+	session, err := bench.StartSession(t.Context(), bench.Options{
 		Config: loadgen.Config{
 			MemberCount: 30, ParameterCount: 50_000, Seed: 1, Compression: 100, TrainingSeconds: 0.5, DeadlineSeconds: 60,
 			ScheduledPercent: 20, DelayingCount: 2, CohortCount: 3,
