@@ -151,8 +151,8 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 	}
 }
 
-// call sends the request with retries and passes the whole response body to decode. A decode error fails the attempt.
-func (c *Client) call(ctx context.Context, message request, decode func(content []byte) error) error {
+// callRoute sends the request with retries and passes the whole response body to decode. A decode error fails the attempt.
+func (c *Client) callRoute(ctx context.Context, message request, decode func(content []byte) error) error {
 	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		body, err := c.sendRequest(ctx, address, stallTimeout, message)
 		if err != nil {
@@ -176,7 +176,7 @@ func callJSON[T any](ctx context.Context, c *Client, message request, input any)
 		}
 		message.setContent(content)
 	}
-	err = c.call(ctx, message, func(content []byte) error {
+	err = c.callRoute(ctx, message, func(content []byte) error {
 		var decoded T
 		err := json.Unmarshal(content, &decoded)
 		output = decoded
@@ -185,8 +185,16 @@ func callJSON[T any](ctx context.Context, c *Client, message request, input any)
 	return output, err
 }
 
-// post sends input to a route whose response carries no data.
-func (c *Client) post(ctx context.Context, message request, input any) error {
+// postMessage sends input to a route whose response carries no data.
+func (c *Client) postMessage(ctx context.Context, message request, input any) error {
 	_, err := callJSON[struct{}](ctx, c, message, input)
 	return err
+}
+
+func (c *Client) call(ctx context.Context, message request, decode func(content []byte) error) error {
+	return c.callRoute(ctx, message, decode)
+}
+
+func (c *Client) post(ctx context.Context, message request, input any) error {
+	return c.postMessage(ctx, message, input)
 }

@@ -21,7 +21,7 @@ func (c *Client) Enrol(ctx context.Context, token string) (protocol.Enrolment, e
 // RotateKey replaces the member's key. If an earlier attempt took effect, the retry fails with CodeUnauthenticated,
 // and the new key works.
 func (c *Client) RotateKey(ctx context.Context, rotation protocol.KeyRotation) error {
-	return c.post(ctx, newRequest(protocol.RouteRotateKey), rotation)
+	return c.postMessage(ctx, newRequest(protocol.RouteRotateKey), rotation)
 }
 
 // View is a protocol.View whose descriptor has been verified.
@@ -40,7 +40,7 @@ func (c *Client) GetView(ctx context.Context, tag string) (View, error) {
 func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Readiness) (view View, err error) {
 	message := newRequest(protocol.RouteView)
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
-	err = c.call(ctx, message, func(content []byte) error {
+	err = c.callRoute(ctx, message, func(content []byte) error {
 		view = View{}
 		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
 			return err
@@ -81,7 +81,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
 	}
 	expected := digest.Compute(update)
-	err = c.call(ctx, message, func(content []byte) (err error) {
+	err = c.callRoute(ctx, message, func(content []byte) (err error) {
 		if err = json.Unmarshal(content, &result.Signed); err != nil {
 			return err
 		}
@@ -98,15 +98,15 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 
 // WithdrawFromRun removes the member from the roster of every later round of run.
 func (c *Client) WithdrawFromRun(ctx context.Context, run protocol.RunID, withdrawal protocol.Withdrawal) error {
-	return c.post(ctx, newRequest(protocol.RouteWithdraw, run), withdrawal)
+	return c.postMessage(ctx, newRequest(protocol.RouteWithdraw, run), withdrawal)
 }
 
 // ReportEvaluation reports the member's loss for a version. The first report per version counts.
 func (c *Client) ReportEvaluation(ctx context.Context, run protocol.RunID, evaluation protocol.Evaluation) error {
-	return c.post(ctx, newRequest(protocol.RouteEvaluation, run), evaluation)
+	return c.postMessage(ctx, newRequest(protocol.RouteEvaluation, run), evaluation)
 }
 
 // ReportStateLoss records a lost or rolled-back member disk in the audit log.
 func (c *Client) ReportStateLoss(ctx context.Context, run protocol.RunID, loss protocol.StateLoss) error {
-	return c.post(ctx, newRequest(protocol.RouteStateLoss, run), loss)
+	return c.postMessage(ctx, newRequest(protocol.RouteStateLoss, run), loss)
 }

@@ -77,17 +77,17 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 
 // ControlRun pauses, resumes or stops run.
 func (c *Client) ControlRun(ctx context.Context, run protocol.RunID, action protocol.RunAction) error {
-	return c.post(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action})
+	return c.postMessage(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action})
 }
 
 // Invite registers all of the invitations, or none.
 func (c *Client) Invite(ctx context.Context, invitations []protocol.InvitationRequest) error {
-	return c.post(ctx, newCommand(protocol.RouteInvite), invitations)
+	return c.postMessage(ctx, newCommand(protocol.RouteInvite), invitations)
 }
 
 // ChangeMember revokes, suspends or reinstates a member, or sets its weight.
 func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange) error {
-	return c.post(ctx, newCommand(protocol.RouteChangeMember), change)
+	return c.postMessage(ctx, newCommand(protocol.RouteChangeMember), change)
 }
 
 // GetBackup returns the replicated state. Its blobs stay available through OpenBlob for at least the retention period.
@@ -97,7 +97,7 @@ func (c *Client) GetBackup(ctx context.Context) (protocol.Backup, error) {
 
 // ReplaceReplica replaces a voter for good.
 func (c *Client) ReplaceReplica(ctx context.Context, replacement protocol.ReplicaReplacement) error {
-	return c.post(ctx, newRequest(protocol.RouteReplaceReplica), replacement)
+	return c.postMessage(ctx, newRequest(protocol.RouteReplaceReplica), replacement)
 }
 
 // OverrideRecovery makes the recovering replica at address stop waiting for unreachable peers.

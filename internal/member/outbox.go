@@ -45,12 +45,16 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	defer cancel()
 	go a.cancelAfterPublication(uploadContext, cancel, run.ID, outbox.Round)
 
+	startTime := time.Now()
 	a.onStep("upload.before_send")
 	result, err := a.cluster.SubmitTimedUpdate(uploadContext, run.ID, outbox.content)
-	if err != nil {
-		if uploadContext.Err() != nil {
-			return ctx.Err()
+	if err != nil && uploadContext.Err() != nil {
+		if view.Round != nil {
+			a.planner.RecordInterruptedUpload(view.Round.Plan.ByteLimit, time.Since(startTime))
 		}
+		return ctx.Err()
+	}
+	if err != nil {
 		return fmt.Errorf("upload the update of round %d: %w", outbox.Round, err)
 	}
 	a.onStep("upload.after_receipt")

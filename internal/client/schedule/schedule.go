@@ -41,6 +41,14 @@ func (p *Planner) RecordUpload(byteLimit int, duration time.Duration) {
 	p.secondsPerByte.addSample(max(0, duration.Seconds()) / float64(max(1, byteLimit)))
 }
 
+// RecordInterruptedUpload records an upload that its round's publication ended after duration. A link that is too slow
+// for the estimate would otherwise never complete an upload, and so never be measured.
+func (p *Planner) RecordInterruptedUpload(byteLimit int, duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.secondsPerByte.addSample(max(p.secondsPerByte.getMedian(initialSecondsPerByte), 2*duration.Seconds()/float64(max(1, byteLimit))))
+}
+
 // GetLeadTime returns the expected time from the end of training to the end of the upload.
 func (p *Planner) GetLeadTime(byteLimit int) time.Duration {
 	p.mutex.Lock()

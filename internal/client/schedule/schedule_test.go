@@ -46,3 +46,12 @@ func TestTrainingTimeWithoutAReachableTarget(t *testing.T) {
 	require.InDelta(t, 6, planSeconds(&planner, 1, 600, 0), 1e-6, "target is too near")
 	require.InDelta(t, 34, planSeconds(&planner, 0, 40, 0), 1e-6, "deadline is near")
 }
+
+// The upload takes 20 s, and has 8 s beyond the target until its reservation expires.
+func TestSlowUploadLinkIsLearnedFromInterruptedUploads(t *testing.T) {
+	var planner Planner
+	planner.RecordInterruptedUpload(byteLimit, planner.GetLeadTime(byteLimit)+8*time.Second)
+	require.InDelta(t, 20, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
+	planner.RecordInterruptedUpload(byteLimit, time.Millisecond)
+	require.InDelta(t, 20, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
+}
