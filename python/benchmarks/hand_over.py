@@ -13,7 +13,7 @@ from pathlib import Path
 import torch
 from peft import LoraConfig, get_peft_model
 
-from sparsemerge.agent.tensor_files import read_tensor, write_tensor
+from sparsemerge.agent.tensor_files import map_tensor, write_tensor, write_tensors
 from sparsemerge.training.layout import AdapterLayout
 
 WIDTH, RANK, REPETITION_COUNT = 4096, 64, 5
@@ -37,8 +37,11 @@ def main() -> None:
         write_tensor(start_path, values)
         stages: dict[str, Callable[[], object]] = {
             "one copy": lambda: copy.copy_(values),
-            "load the start point": lambda: layout.load_values(read_tensor(start_path, values)),
-            "write the delta": lambda: write_tensor(result_path, layout.convert_to_delta(values)),
+            "load the start point": lambda: (
+                layout.load_values(map_tensor(start_path, len(values))),
+                layout.store_values(values),
+            ),
+            "write the delta": lambda: write_tensors(result_path, layout.iterate_changes(values)),
         }
         print(f"{layout.parameter_count} parameters, {torch.get_num_threads()} threads")
         for name, run_stage in stages.items():

@@ -11,3 +11,15 @@ class RevokedError(SparsemergeError):
     """The operator has revoked this member, so a restart does not help."""
 
     exit_code = 4
+
+    def __init__(
+        self, message: str = "the operator has revoked this member; ask the operator for a new invitation"
+    ) -> None:
+        super().__init__(message)
+
+
+class RunReplacedError(SparsemergeError):
+    """The operator has started another run, whose model can differ."""
+
+    def __init__(self, message: str = "the operator has replaced the run with a new one; restart the trainer") -> None:
+        super().__init__(message)

@@ -1,27 +1,51 @@
 """Runs a Hugging Face Trainer as a member."""
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from transformers import PreTrainedTokenizerBase, PrinterCallback, ProgressCallback, Trainer, TrainerCallback
+import torch
+from transformers import (
+    EarlyStoppingCallback,
+    PreTrainedTokenizerBase,
+    PrinterCallback,
+    ProgressCallback,
+    Trainer,
+    TrainerCallback,
+)
 from transformers.trainer_utils import SaveStrategy
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.member import Member
+from sparsemerge.member import Member, Round
+from sparsemerge.training.data_position import RepeatingLoader
+from sparsemerge.training.run_record import RunRecord
 
 # The run, not the Trainer, decides when training ends.
 UNLIMITED_STEP_COUNT = 2**31 - 1
 
 
+class _ExternalSchedule(torch.optim.lr_scheduler.LRScheduler):
+    """Leaves the optimizer's learning rates unchanged, and reports them for the Trainer's log."""
+
+    def get_lr(self) -> list[Any]:
+        return [group["lr"] for group in self.optimizer.param_groups]
+
+    get_last_lr = get_lr
+
+
 class _RoundCallback(TrainerCallback):
     """Advances `learning_rates`, which has one item per step of the run, and hands over a round when it ends."""
 
-    def __init__(self, learning_rates: Iterator[float]) -> None:
+    def __init__(self, trainer: Trainer, learning_rates: Iterator[float]) -> None:
+        self.trainer = trainer
         self.learning_rates = learning_rates
         self.learning_rate = next(learning_rates, None)
 
-    def on_step_begin(self, args: Any, state: Any, control: Any, **objects: Any) -> None:
+    def on_train_begin(self, args: Any, state: Any, control: Any, **objects: Any) -> None:
+        self.trainer.lr_scheduler = self.trainer.callback_handler.lr_scheduler = _ExternalSchedule(objects["optimizer"])
+
+    def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **objects: Any) -> None:
         for group in objects["optimizer"].param_groups:
             group["lr"] = self.learning_rate
 
@@ -31,7 +55,7 @@ class _RoundCallback(TrainerCallback):
             control.should_training_stop = True
 
 
-def train(trainer: Trainer, *, member_directory: str | Path) -> None:
+def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text") -> None:
     """Trains in every round of the current run, and returns with the final version in `trainer.model`.
 
     The run sets the learning rate and the number of steps. The Trainer keeps its optimizer state between rounds, and
@@ -40,25 +64,52 @@ def train(trainer: Trainer, *, member_directory: str | Path) -> None:
     Args:
         trainer: A Trainer whose model is a PEFT model with the run's base model and adapter layout.
         member_directory: The directory that `sparsemerge member join` created.
+        objective: The name of what the Trainer trains. It must be the one that the run declares.
     """
-    if trainer.args.world_size > 1:
-        raise SparsemergeError(f"trainer.args.world_size is {trainer.args.world_size}; a member runs one process")
-    if isinstance(trainer.eval_dataset, dict):
-        raise SparsemergeError("trainer.eval_dataset is a dict; pass one dataset, or None")
-    tokenizer = trainer.processing_class if isinstance(trainer.processing_class, PreTrainedTokenizerBase) else None
+    _check_trainer(trainer)
+    tokenizer = getattr(trainer.processing_class, "tokenizer", trainer.processing_class)
+    tokenizer = tokenizer if isinstance(tokenizer, PreTrainedTokenizerBase) else None
     evaluate = None if trainer.eval_dataset is None else lambda: trainer.evaluate()["eval_loss"]
     trainer.args.max_steps = UNLIMITED_STEP_COUNT
     trainer.args.save_strategy = SaveStrategy.NO
+    trainer.model_init = None  # The constructor has called it; Trainer.train would replace that model.
     if trainer.pop_callback(ProgressCallback):
         trainer.add_callback(PrinterCallback)
 
-    with Member(member_directory) as member:
-        rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate)
-        callback = _RoundCallback(item.learning_rate for item in rounds for _ in item.iterate_steps())
+    with Member(member_directory) as member, contextlib.ExitStack() as cleanup:
+        record = RunRecord.resume_run(member.directory, member.get_run().run_id)
+        rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective)
+        callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.directory))
         if callback.learning_rate is None:
             return
         trainer.add_callback(callback)
-        try:
-            trainer.train()
-        finally:
-            trainer.remove_callback(callback)
+        cleanup.callback(trainer.remove_callback, callback)
+        get_loader = trainer.get_train_dataloader
+        trainer.get_train_dataloader = lambda: RepeatingLoader(get_loader(), record)
+        cleanup.callback(setattr, trainer, "get_train_dataloader", get_loader)
+        trainer.train()
+        if callback.learning_rate is not None:
+            raise SparsemergeError(
+                f"a callback stopped the Trainer at step {trainer.state.global_step}, before the run finished, so "
+                "trainer.model is not a published version; remove the callback that sets should_training_stop"
+            )
+
+
+def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, member_directory: Path) -> Iterator[float]:
+    for current_round in rounds:
+        for _ in current_round.iterate_steps():
+            yield current_round.learning_rate
+        record.write_file(member_directory)
+
+
+def _check_trainer(trainer: Trainer) -> None:
+    if trainer.is_fsdp_enabled or trainer.is_deepspeed_enabled:
+        raise SparsemergeError("FSDP and DeepSpeed keep their own copies of the adapter; use DDP, which is the default")
+    if any(isinstance(callback, EarlyStoppingCallback) for callback in trainer.callback_handler.callbacks):
+        raise SparsemergeError("the Trainer has an EarlyStoppingCallback; remove it, because the operator ends the run")
+    if isinstance(trainer.eval_dataset, dict):
+        raise SparsemergeError("trainer.eval_dataset is a dict; pass one dataset, or None")
+    if trainer.eval_dataset is not None:
+        batch = next(iter(trainer.get_eval_dataloader()), None)
+        if batch is None or trainer.prediction_step(trainer.model, batch, prediction_loss_only=True)[0] is None:
+            raise SparsemergeError("trainer.eval_dataset yields no loss; give it rows with labels, or pass None")

@@ -1,84 +1,48 @@
 """The API for a plain PyTorch training loop."""
 
 import contextlib
-import itertools
 import json
 import logging
-import math
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-import torch
 from peft import PeftConfig, PeftModel
 from transformers import PreTrainedTokenizerBase
 
-from sparsemerge.agent.client import AgentClient, AgentUnavailableError, ObsoleteTaskError, Task
-from sparsemerge.agent.connection import AgentConnection
-from sparsemerge.agent.tensor_files import read_tensor, write_tensor
-from sparsemerge.errors import SparsemergeError
-from sparsemerge.initial_adapter import TrainerSettings
-from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
-from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.agent.client import Run, Task
+from sparsemerge.agent.progress import format_counters
+from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.training.precision import MasterWeights
+from sparsemerge.training.rounds import Round, RoundLoop
+from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.shared_agent import SharedAgent
+from sparsemerge.training.validation import check_initialization, check_model, watch_labels
+
+__all__ = ["Member", "Round"]
 
 logger = logging.getLogger(__name__)
-
-STATUS_INTERVAL_SECONDS = 1.0
-RUN_REPLACED_MESSAGE = "the operator has replaced the run with a new one; restart the trainer"
-
-
-class Round:
-    """One round of local training.
-
-    Attributes:
-        number: The round's number. Round r starts from version r - 1.
-        learning_rate: The AdamW learning rate for which the run's other settings are chosen.
-        step_count: The number of steps that iterate_steps has yielded.
-    """
-
-    def __init__(self, task: Task, client: AgentClient, start_time: float) -> None:
-        self.number = task.round
-        self.learning_rate = task.learning_rate
-        self.step_count = 0
-        self._task = task
-        self._client = client
-        self._start_time = start_time
-
-    def iterate_steps(self) -> Iterator[int]:
-        """Yields step indices, at least one, until the round's time or step budget is spent or the round closes."""
-        status_time = self._start_time
-        for index in itertools.count():
-            self.step_count += 1
-            yield index
-            now = time.monotonic()
-            if self.step_count == self._task.local_steps or now - self._start_time >= self._task.training_seconds:
-                return
-            if now - status_time >= STATUS_INTERVAL_SECONDS:
-                status_time = now
-                if self._is_closed():
-                    return
-
-    def _is_closed(self) -> bool:
-        try:
-            status = self._client.get_status()
-        except AgentUnavailableError:
-            return False
-        return status["round"] != self.number or not status["round_open"]
 
 
 class Member:
     """A member's part in the current run. Use it as a context manager.
 
-    It runs the preflight check, starts the directory's agent unless one is running, and waits through outages.
+    It runs the preflight check, starts the directory's agent unless one is running, and waits through outages. If
+    torch.distributed is initialized, its processes are one member: they run on one machine and make the same calls.
 
     Args:
         member_directory: The directory that `sparsemerge member join` created.
+
+    Attributes:
+        losses: The held-out loss of each version that the last iterate_rounds has evaluated.
     """
 
     def __init__(self, member_directory: str | Path) -> None:
-        self._connection = AgentConnection(Path(member_directory))
-        self._client = self._connection.client
+        self.directory = Path(member_directory)
+        self.losses: dict[int, float] = {}
+        self._agent = SharedAgent(self.directory)
+        self._final_task: Task | None = None
+        self._model_changes = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
         return self
@@ -87,27 +51,44 @@ class Member:
         self.close()
 
     def close(self) -> None:
-        """Stops the agent if this object started it."""
-        self._connection.close()
+        """Leaves the model an ordinary PEFT model, and stops the agent if this object started it."""
+        self._model_changes.close()
+        self._agent.close()
 
     def get_status(self) -> dict[str, Any]:
         """Returns the fields of `sparsemerge member status --json`."""
-        return self._connection.repeat_request(self._client.get_status)
+        return self._agent.get_status()
+
+    def announce_preparation(self) -> None:
+        """Starts the agent's downloads and makes a run's first round wait, as get_run does, but returns at once."""
+        self._agent.announce_preparation()
+
+    def get_run(self) -> Run:
+        """Waits for a run, and returns its `run_id`, `rounds`, `privacy` and this member's `contract_count`."""
+        return self._agent.wait_for_run()
 
     def get_adapter_config(self) -> PeftConfig:
         """Waits for a run, and returns its adapter configuration for `peft.get_peft_model`."""
-        fields = _read_specification(self._wait_for_task(None))["adapter_config"]
+        fields = _read_specification(self.get_run())["adapter_config"]
+        check_initialization(fields)
         return PeftConfig.from_peft_type(**{**fields, "inference_mode": False})
 
     def get_trainer_settings(self) -> TrainerSettings:
-        """Waits for a run, and returns the operator's `sequence_length` and `batch_size`."""
-        return TrainerSettings.from_specification(_read_specification(self._wait_for_task(None)))
+        """Waits for a run, and returns the operator's `sequence_length`, `batch_size` and `objective`."""
+        return TrainerSettings.from_specification(_read_specification(self.get_run()))
+
+    def wait_for_next_run(self) -> None:
+        """Waits until the run that iterate_rounds has finished is extended, or another one is created."""
+        assert self._final_task
+        self._agent.wait_for_next_run(self._final_task)
 
     def iterate_rounds(
         self,
         model: PeftModel,
         tokenizer: PreTrainedTokenizerBase | None = None,
         evaluate: Callable[[], float] | None = None,
+        *,
+        objective: str = "text",
     ) -> Iterator[Round]:
         """Yields each round with its start point in `model`, and hands over the change when the loop body ends.
 
@@ -118,96 +99,32 @@ class Member:
             tokenizer: If given, it is compared with the run's.
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
                 with each version. The operator receives these numbers.
+            objective: The name of what the loop trains. It must be the one that the run declares.
         """
-        task = self._wait_for_task(None)
-        run_id, layout = task.run_id, _check_model(model, tokenizer, _read_specification(task))
-        values = torch.empty(layout.parameter_count)
-        base_loss = None
-        while True:
-            if task.state == "train":
-                current_round = Round(task, self._client, time.monotonic())
-                layout.load_values(self._read_task_tensor(task, task.start_path, values))
-                yield current_round
-                write_tensor(Path(task.result_path), layout.convert_to_delta(values))
-                self._submit_delta(task, current_round.step_count)
-            # Evaluating after the hand-over overlaps it with the upload and with the wait for the quorum.
-            if evaluate or task.state == "finished":
-                layout.load_values(self._read_task_tensor(task, task.version_path, values))
-            if evaluate:
-                base_loss = _evaluate_base_model(model, evaluate) if base_loss is None else base_loss
-                self._report_evaluation(task, float(evaluate()), base_loss)
-            if task.state == "finished":
-                logger.info("the run finished at version %d; %s", task.version, _format_counters(self.get_status()))
-                return
-            task = self._wait_for_task(task)
-            if task.run_id != run_id:
-                raise SparsemergeError(RUN_REPLACED_MESSAGE)
-
-    def _wait_for_task(self, previous: Task | None) -> Task:
-        while not (task := self._connection.repeat_request(lambda: self._client.get_task(previous))):
-            status = self.get_status()
-            logger.info(
-                "waiting for a round (run: %s, member: %s) %s",
-                *(status["run_state"] or "unknown", status["member_state"] or "unknown", status["last_error"]),
+        self._model_changes.close()
+        run = self.get_run()
+        if run.privacy:
+            raise SparsemergeError("the run requires differential privacy, which this trainer does not provide")
+        specification = _read_specification(run)
+        layout = check_model(model, tokenizer, objective, specification)
+        task = self._agent.wait_for_task(None)
+        if task.run_id != run.run_id:
+            raise RunReplacedError
+        if task.coordinate_map_path:
+            raise SparsemergeError("the run has a coordinate map, which this trainer does not support")
+        with contextlib.ExitStack() as self._model_changes:
+            master_weights = MasterWeights(model)
+            self._model_changes.enter_context(master_weights.store_in_float32())
+            self._model_changes.enter_context(master_weights.cast_on_access())
+            self._model_changes.enter_context(
+                watch_labels(model, TrainerSettings.from_specification(specification).objective)
             )
-        return task
-
-    def _read_task_tensor(self, task: Task, path: str, destination: torch.Tensor) -> torch.Tensor:
-        try:
-            return read_tensor(Path(path), destination)
-        except FileNotFoundError:
-            if self.get_status()["run_id"] != task.run_id:  # The agent deletes a run's files when it leaves the run.
-                raise SparsemergeError(RUN_REPLACED_MESSAGE) from None
-            raise
-
-    def _submit_delta(self, task: Task, step_count: int) -> None:
-        try:
-            self._connection.repeat_request(lambda: self._client.submit_delta(task, step_count))
-        except ObsoleteTaskError as error:
-            logger.warning("round %d is discarded: %s", task.round, error)
-        else:
-            logger.info("round %d: trained %d steps; %s", task.round, step_count, _format_counters(self.get_status()))
-
-    def _report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
-        logger.info("version %d: held-out loss %.4f (base model: %.4f)", task.version, loss, base_loss)
-        if math.isfinite(loss + base_loss):
-            with contextlib.suppress(ObsoleteTaskError):
-                self._connection.repeat_request(lambda: self._client.report_evaluation(task, loss, base_loss))
+            rounds = RoundLoop(self._agent, task, model, layout, evaluate)
+            self.losses = rounds.losses
+            yield from rounds
+        self._final_task = rounds.task
+        logger.info("the run finished at version %d; %s", rounds.task.version, format_counters(self.get_status()))
 
 
-def _read_specification(task: Task) -> dict[str, Any]:
-    return json.loads(Path(task.specification_path).read_bytes())
-
-
-def _check_model(
-    model: PeftModel, tokenizer: PreTrainedTokenizerBase | None, specification: dict[str, Any]
-) -> AdapterLayout:
-    layout = AdapterLayout(model, specification["tensors"])
-    settings, expected_config = TrainerSettings.from_specification(specification), specification["adapter_config"]
-    base_model = expected_config["base_model_name_or_path"]
-    check_base_model(model, settings.base_model_samples, base_model)
-    if tokenizer is not None and settings.tokenizer_digest:
-        check_tokenizer(tokenizer, settings.tokenizer_digest, base_model)
-    # These scale the adapter's output without changing its shapes.
-    for name in expected_config.keys() & {"lora_alpha", "alpha_pattern", "use_rslora"}:
-        if (value := getattr(model.active_peft_config, name)) != expected_config[name]:
-            raise SparsemergeError(f"the adapter's {name} is {value}; set it to the run's {expected_config[name]}")
-    return layout
-
-
-def _evaluate_base_model(model: PeftModel, evaluate: Callable[[], float]) -> float:
-    frozen_parameters = [parameter for parameter in model.parameters() if not parameter.requires_grad]
-    with model.disable_adapter():
-        loss = float(evaluate())
-    for parameter in frozen_parameters:  # Leaving disable_adapter makes every adapter tensor trainable.
-        parameter.requires_grad_(False)
-    return loss
-
-
-def _format_counters(status: dict[str, Any]) -> str:
-    round_count = status["saved_count"] + status["missed_count"]
-    rate = f" ({status['saved_count'] / round_count:.0%})" if round_count else ""
-    return (
-        f"included in {status['saved_count']} of {round_count} rounds{rate}; "
-        f"sent {status['bytes_sent'] / 1e6:.2f} MB, received {status['bytes_received'] / 1e6:.2f} MB"
-    )
+def _read_specification(run: Run) -> dict[str, Any]:
+    return json.loads(Path(run.specification_path).read_bytes())

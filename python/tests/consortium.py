@@ -58,8 +58,8 @@ class Consortium:
             self.processes.append(subprocess.Popen(command, cwd=self.directory, env=self.environment, **options))
         return self.processes[-1]
 
-    def start_trainer(self, name: str, data_path: Path) -> subprocess.Popen:
-        return self.start_process(name, "sparsemerge-train", "--data", data_path, "--directory", name)
+    def start_trainer(self, name: str, data_path: Path, *flags: str | Path) -> subprocess.Popen:
+        return self.start_process(name, "sparsemerge-train", "--data", data_path, "--directory", name, *flags)
 
     def read_log(self, log_name: str) -> str:
         return (self.directory / f"{log_name}.log").read_text()
@@ -70,13 +70,14 @@ class Consortium:
         assert result.returncode == 0, result.stderr
         return json.loads(result.stdout)
 
-    def enroll_member(self, name: str) -> Path:
-        (invitee,) = self.run_command("member", "invite", name, "--contracts", "1000")
+    def enroll_member(self, name: str, contract_count: int = 1000) -> Path:
+        (invitee,) = self.run_command("member", "invite", name, f"--contracts={contract_count}")
         self.run_command("member", "join", invitee["invitation"], "--directory", name)
         return self.directory / name
 
     def create_run(self, adapter_directory: Path, **settings: float) -> None:
-        flags = [f"--set={key}={value}" for key, value in {"local_steps": 4, **settings}.items()]
+        settings = {"local_steps": 4, "minimum_members": 1, "minimum_updates": 1, **settings}
+        flags = [f"--set={key}={value}" for key, value in settings.items()]
         self.run_command("run", "create", "--adapter", adapter_directory, *flags)
 
     def get_run(self) -> dict:

@@ -70,6 +70,8 @@ def test_installed_commands_enroll_train_revoke_and_export(
         assert not requirement.name.endswith("-any.whl")
     scripts_directory = create_environment(tmp_path / "environment")
     subprocess.run([*PIP, "--python", scripts_directory / "python", "install", requirement], check=True)
+    binary = (scripts_directory / "sparsemerge").read_bytes()
+    assert not [text for text in (b"mkfs.ext4", b"SPARSEMERGE_CLOCK_OFFSET") if text in binary]
 
     with Consortium(tmp_path, scripts_directory) as consortium:
         names = ("alder", "basalt", "corvid")

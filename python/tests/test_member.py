@@ -3,34 +3,17 @@
 import shutil
 import time
 
+import numpy
 import pytest
 import torch
-from peft import LoraConfig, PeftModel, get_peft_model
-from tiny_models import VOCABULARY_SIZE, create_model, save_base_model
-from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM, Trainer, TrainingArguments
+from member_runs import TOKENS, compute_loss, load_export, start_run
+from peft import LoraConfig, get_peft_model
+from tiny_models import create_model, save_base_model
+from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM
 
 import sparsemerge
+from sparsemerge.agent.client import AgentClient
 from sparsemerge.training.layout import AdapterLayout
-
-TOKENS = torch.randint(VOCABULARY_SIZE, (4, 24), generator=torch.Generator().manual_seed(0))
-
-
-def start_run(consortium, model, base_directory, **settings):
-    member_directory = consortium.enroll_member("firm")
-    tokenizer = AutoTokenizer.from_pretrained(base_directory)
-    sparsemerge.save_initial_adapter(model, tokenizer, consortium.directory / "initial")
-    consortium.create_run(consortium.directory / "initial", **settings)
-    return member_directory
-
-
-def load_export(consortium, base_directory, dtype=torch.float32):
-    base_model = AutoModelForCausalLM.from_pretrained(base_directory, dtype=dtype)
-    return PeftModel.from_pretrained(base_model, consortium.export_adapter(), autocast_adapter_dtype=False)
-
-
-@torch.no_grad()
-def compute_loss(model):
-    return model.eval()(TOKENS, labels=TOKENS).loss.item()
 
 
 @pytest.mark.parametrize(
@@ -65,26 +48,6 @@ def test_plain_loop_ends_with_the_logits_of_the_export(consortium, base_director
     assert compute_loss(model) < compute_loss(initial_model)
     assert torch.equal(load_export(consortium, base_directory, dtype)(TOKENS).logits, model(TOKENS).logits)
     assert [point["version"] for point in consortium.get_run()["losses"]] == [0, 1, 2, 3]
-
-
-def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path):
-    model = create_model(base_directory)
-    initial_loss = compute_loss(model)
-    member_directory = start_run(consortium, model, base_directory, rounds=3)
-    dataset = [{"input_ids": row, "labels": row} for row in TOKENS]
-    arguments = TrainingArguments(tmp_path / "trainer", learning_rate=0, use_cpu=True)  # The run sets the rate.
-    trainer = Trainer(model, arguments, train_dataset=dataset, eval_dataset=dataset)
-
-    sparsemerge.train(trainer, member_directory=member_directory)
-
-    assert trainer.state.global_step == 3 * 4
-    assert compute_loss(model) < initial_loss
-    assert torch.equal(load_export(consortium, base_directory)(TOKENS).logits, model.eval()(TOKENS).logits)
-    assert len(consortium.get_run()["losses"]) == 4
-
-    restarted = Trainer(create_model(base_directory), arguments, train_dataset=dataset)
-    sparsemerge.train(restarted, member_directory=member_directory)
-    assert compute_loss(restarted.model) == compute_loss(model)
 
 
 def test_preflight_names_each_mismatch(consortium, base_directory, tmp_path):
@@ -142,14 +105,6 @@ def test_directory_without_a_member_names_the_join_command(tmp_path):
         sparsemerge.Member(tmp_path / "absent")
 
 
-@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float32])
-def test_rounding_of_the_start_point_is_not_a_delta(base_directory, dtype):
-    layout = AdapterLayout(create_model(base_directory, dtype))
-    start = torch.randn(layout.parameter_count)
-    layout.load_values(start)
-    assert layout.convert_to_delta(start).count_nonzero() == 0
-
-
 @pytest.mark.parametrize("options", [{"modules_to_save": ["embed_tokens"]}, {"target_modules": ["embed_tokens"]}])
 def test_tied_trainable_tensors_are_refused(options):
     config = LlamaConfig(
@@ -159,3 +114,62 @@ def test_tied_trainable_tensors_are_refused(options):
     AdapterLayout(get_peft_model(LlamaForCausalLM(config), LoraConfig(**options)))
     with pytest.raises(sparsemerge.SparsemergeError, match="ensure_weight_tying"):
         AdapterLayout(get_peft_model(LlamaForCausalLM(config), LoraConfig(**options, ensure_weight_tying=True)))
+
+
+@pytest.fixture
+def deltas(monkeypatch):
+    """The step count and the delta of each hand-over."""
+    recorded, submit_delta = [], AgentClient.submit_delta
+
+    def record_delta(client, task, step_count):
+        recorded.append((step_count, torch.from_numpy(numpy.fromfile(task.result_path, numpy.float32))))
+        submit_delta(client, task, step_count)
+
+    monkeypatch.setattr(AgentClient, "submit_delta", record_delta)
+    return recorded
+
+
+def add_per_step(member_directory, model, parameter, change, step_seconds=0.0):
+    with sparsemerge.Member(member_directory) as member:
+        for current_round in member.iterate_rounds(model, evaluate=lambda: compute_loss(model)):
+            for index in current_round.iterate_steps():
+                if index == 0:
+                    yield member.get_status()["task_id"]
+                parameter.data += change
+                time.sleep(step_seconds)
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_16_bit_adapter_reports_small_steps_and_no_rounding(consortium, base_directory, deltas, dtype):
+    options = {"modules_to_save": ["ln_f"], "target_modules": ["c_attn", "wpe"]}
+    member_directory = start_run(consortium, create_model(base_directory, **options), base_directory, rounds=2)
+    model = create_model(base_directory, dtype, **options)
+    next(parameter for name, parameter in model.named_parameters() if "lora_A" in name).requires_grad_(False)
+    parameter = model.transformer.ln_f.modules_to_save["default"].weight
+
+    list(add_per_step(member_directory, model, parameter, 2**-14))  # Neither dtype can add this to 1.
+
+    assert [delta[delta != 0].tolist() for _, delta in deltas] == [[4 * 2**-14] * 64] * 2
+    assert {parameter.dtype for parameter in model.parameters()} == {dtype}
+
+
+def test_overlap_hands_over_every_step_once(consortium, base_directory, deltas):
+    model = create_model(base_directory)
+    settings = {"rounds": 3, "local_steps": 0, "training_seconds": 1, "overlap": "true"}
+    member_directory = start_run(consortium, model, base_directory, **settings)
+    parameter = next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
+
+    task_ids = list(add_per_step(member_directory, model, parameter, 1e-4, step_seconds=0.05))
+
+    assert [bool(task_id) for task_id in task_ids] == [True, False, False], "later rounds start before their tasks"
+    assert len(deltas) == 3
+    for step_count, delta in deltas:
+        assert delta[delta != 0].tolist() == pytest.approx([step_count * 1e-4] * parameter.numel(), rel=1e-3)
+    torch.testing.assert_close(load_export(consortium, base_directory)(TOKENS).logits, model(TOKENS).logits)
+
+
+def test_steps_that_never_change_the_adapter_are_an_error(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=5)
+    with pytest.raises(sparsemerge.SparsemergeError, match="4 steps of round 2 did not change the adapter"):
+        list(add_per_step(member_directory, model, torch.zeros(1), 1.0))

@@ -1,5 +1,6 @@
 """`sparsemerge-train` as a process."""
 
+import json
 import os
 import re
 import shutil
@@ -8,14 +9,18 @@ import subprocess
 
 import huggingface_hub.utils
 import pytest
+import safetensors.torch
+import torch
 import transformers.utils
 from consortium import TIMEOUT_SECONDS, wait_until
 from recording_proxy import RecordingProxy
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from tiny_models import create_model
 from transformers import AutoTokenizer
 
 import sparsemerge
 from sparsemerge.agent.binary import stop_process
+from sparsemerge.documents.sample_contracts import generate_contracts
 
 # Logs each name lookup and connection of the Python process and its forks.
 CONNECTION_LOGGER = """
@@ -95,6 +100,81 @@ def test_no_contract_text_or_file_name_leaves_the_member(consortium, adapter_dir
         assert secret.encode() not in sent
     files = [path for path in member_directory.rglob("*") if path.is_file()]
     assert [path for path in files if path.stat().st_mode & 0o077] == []
+
+
+def check_equal_adapters(directory, expected_directory):
+    paths = (path / "adapter_model.safetensors" for path in (directory, expected_directory))
+    torch.testing.assert_close(*map(safetensors.torch.load_file, paths))
+
+
+def test_follow_joins_later_runs_and_keeps_every_result(
+    consortium, adapter_directory, base_directory, contracts_directory, tmp_path
+):
+    member_directory = consortium.enroll_member("firm")
+    local_copy = shutil.copytree(base_directory, tmp_path / "local-copy")
+    trainer = consortium.start_trainer("firm", contracts_directory, "--follow", "--base-model", local_copy)
+
+    def wait_for_log(text, count):
+        wait_until(lambda: trainer.poll() is not None or consortium.read_log("firm").count(text) >= count)
+        assert trainer.poll() is None
+
+    consortium.create_run(adapter_directory, rounds=2)
+    wait_for_log("waiting for the next run", 1)
+    first_export = consortium.export_adapter().rename(tmp_path / "first")
+    curves = EventAccumulator(str(next((member_directory / "tensorboard").iterdir()))).Reload()
+    assert [point.step for point in curves.Scalars("train/loss")] == [1, 2]
+    assert [point.step for point in curves.Scalars("held_out/loss")] == [0, 1, 2]
+
+    consortium.create_run(adapter_directory, rounds=1000, local_steps=0, training_seconds=30)
+    wait_for_log("training in", 2)
+    consortium.run_command("run", "stop")
+    consortium.create_run(adapter_directory, rounds=3)
+    wait_until(
+        lambda: (
+            trainer.poll() is not None or re.search("(?s)finished at version 3.*next run", consortium.read_log("firm"))
+        )
+    )
+
+    check_equal_adapters(member_directory / "adapter", consortium.export_adapter())
+    check_equal_adapters(next((member_directory / "adapters").glob("*-version-2")), first_export)
+    assert [path for path in (member_directory / "adapter").iterdir() if b"local-copy" in path.read_bytes()] == []
+
+
+def test_two_processes_train_chat_records_on_a_4_bit_base_as_one_member(consortium, base_directory, tmp_path):
+    (tmp_path / "data").mkdir()
+    with (tmp_path / "data" / "chats.jsonl").open("w") as file:
+        for contract in generate_contracts(200):
+            messages = [
+                {"role": "user", "content": contract.text[:90]},
+                {"role": "assistant", "content": contract.text[90:]},
+            ]
+            print(json.dumps({"messages": messages}), file=file)
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    sparsemerge.save_initial_adapter(
+        create_model(base_directory), tokenizer, tmp_path / "initial", sequence_length=64, objective="chat"
+    )
+    member_directory = consortium.enroll_member("firm")
+    consortium.create_run(tmp_path / "initial", rounds=3, local_steps=0, training_seconds=1, overlap="true")
+
+    launcher = ["torchrun", "--standalone", "--local-addr=127.0.0.1", "--nproc-per-node=2", "--no-python"]
+    flags = ["--load-in-4bit", "--gradient-checkpointing", "--gradient-accumulation-steps=2", "--device=cpu"]
+    process = consortium.start_process(
+        "firm", *launcher, "sparsemerge-train", "--data=data", "--directory=firm", *flags
+    )
+
+    assert process.wait(TIMEOUT_SECONDS) == 0
+    assert re.findall(r"round (\d): trained", consortium.read_log("firm")) == ["1", "2", "3"]
+    losses = consortium.get_run()["losses"]
+    assert losses[-1]["loss"] < losses[0]["loss"]
+    check_equal_adapters(member_directory / "adapter", consortium.export_adapter())
+
+
+def test_weight_far_above_the_readable_contracts_is_refused(consortium, adapter_directory, contracts_directory):
+    consortium.enroll_member("firm", contract_count=50_000)
+    consortium.create_run(adapter_directory)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 1
+    assert "weight is that of 50000 contracts, but it can read only 120" in consortium.read_log("firm")
+    assert consortium.get_run()["version"] == 0
 
 
 def test_hugging_face_telemetry_is_off():

@@ -10,6 +10,18 @@ from transformers import AutoModelForCausalLM, GPT2Config, GPT2LMHeadModel, PreT
 from sparsemerge.documents.sample_contracts import generate_contracts
 
 VOCABULARY_SIZE = 512
+SIZES = {
+    "vocab_size": VOCABULARY_SIZE,
+    "hidden_size": 32,
+    "intermediate_size": 64,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 1,
+}
+CHAT_TEMPLATE = (
+    "{% for message in messages %}{{ message.role }}:\n{{ message.content }}<end>{% endfor %}"
+    "{% if add_generation_prompt %}assistant:\n{% endif %}"
+)
 
 
 def save_base_model(directory: Path, seed: int = 0, vocabulary_size: int = VOCABULARY_SIZE) -> Path:
@@ -17,7 +29,9 @@ def save_base_model(directory: Path, seed: int = 0, vocabulary_size: int = VOCAB
     encoder = ByteLevelBPETokenizer()
     texts = [contract.text for contract in generate_contracts(20)]
     encoder.train_from_iterator(texts, vocabulary_size, show_progress=False, special_tokens=["<end>"])
-    PreTrainedTokenizerFast(tokenizer_object=encoder._tokenizer, eos_token="<end>").save_pretrained(directory)
+    PreTrainedTokenizerFast(
+        tokenizer_object=encoder._tokenizer, eos_token="<end>", chat_template=CHAT_TEMPLATE
+    ).save_pretrained(directory)
     torch.manual_seed(seed)
     config = GPT2Config(
         vocab_size=VOCABULARY_SIZE,

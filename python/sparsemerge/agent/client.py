@@ -1,9 +1,10 @@
 """The client of a member agent's local socket, and the agent's process. docs/agent.md describes the API."""
 
+import contextlib
 import dataclasses
 import subprocess
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, TypeVar
 
 import httpx2
 
@@ -12,6 +13,9 @@ from sparsemerge.errors import RevokedError, SparsemergeError
 
 # Exceeds the agent's 20 s long poll, and its time to commit a large delta to a slow disk.
 REQUEST_TIMEOUT_SECONDS = 300
+ANNOUNCEMENT_TIMEOUT_SECONDS = 0.2
+# Declares that the trainer honours the run's coordinate map, privacy and objective, or refuses to train.
+PROTOCOL_HEADERS = {"Sparsemerge-Protocol": "2"}
 
 
 class AgentUnavailableError(SparsemergeError):
@@ -20,6 +24,17 @@ class AgentUnavailableError(SparsemergeError):
 
 class ObsoleteTaskError(SparsemergeError):
     """The agent no longer accepts results for the task."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Run:
+    """What the agent knows of a run before its first round."""
+
+    run_id: str
+    specification_path: str
+    rounds: int = 0
+    contract_count: int = 0
+    privacy: dict[str, float] | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,6 +54,13 @@ class Task:
     training_seconds: float
     local_steps: int
     learning_rate: float
+    coordinate_map_path: str = ""
+    rounds: int = 0
+    overlap_seconds: float = 0
+    privacy: dict[str, float] | None = None
+
+
+Message = TypeVar("Message", Run, Task)
 
 
 def start_agent(member_directory: Path, log_file: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
@@ -55,13 +77,18 @@ class AgentClient:
     def __init__(self, member_directory: Path) -> None:
         self.member_directory = member_directory
 
+    def get_run(self) -> Run | None:
+        """Returns the newest run, or None if there is none within the long poll."""
+        return self._poll_message(Run, "/v1/run", "")
+
+    def announce_preparation(self) -> None:
+        """Makes a first round wait for this member, as get_run does, without waiting for the answer."""
+        with contextlib.suppress(AgentUnavailableError):
+            self._send_request("GET", "/v1/run", timeout=ANNOUNCEMENT_TIMEOUT_SECONDS)
+
     def get_task(self, previous: Task | None) -> Task | None:
         """Returns a task other than `previous`, or None if there is none within the long poll."""
-        response = self._send_request("GET", "/v1/task", params={"after": previous.id if previous else ""})
-        if response.status_code == httpx2.codes.NO_CONTENT:
-            return None
-        content = response.json()
-        return Task(**{field.name: content[field.name] for field in dataclasses.fields(Task)})
+        return self._poll_message(Task, "/v1/task", previous.id if previous else "")
 
     def get_status(self) -> dict[str, Any]:
         """Returns the agent's view of the round, and its counters."""
@@ -77,17 +104,26 @@ class AgentClient:
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
         self._send_request("POST", "/v1/evaluation", json=body)
 
+    def _poll_message(self, message_type: type[Message], path: str, previous_id: str) -> Message | None:
+        response = self._send_request("GET", path, params={"after": previous_id})
+        if response.status_code == httpx2.codes.NO_CONTENT:
+            return None
+        names = {field.name for field in dataclasses.fields(message_type)}
+        return message_type(**{name: value for name, value in response.json().items() if name in names})
+
     def _send_request(self, method: str, path: str, **options: Any) -> httpx2.Response:
         try:
             # A restarted agent can listen at another path. The socket carries plain HTTP, so no CA bundle is loaded.
             socket_path = (self.member_directory / "agent.address").read_text().strip()
             transport = httpx2.HTTPTransport(uds=socket_path, verify=False)
             with httpx2.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client:
-                response = client.request(method, f"http://agent{path}", **options)
+                response = client.request(method, f"http://agent{path}", headers=PROTOCOL_HEADERS, **options)
         except (FileNotFoundError, httpx2.TransportError) as error:
             raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
         if response.is_success:
             return response
+        if response.status_code == httpx2.codes.NOT_FOUND:
+            raise SparsemergeError(f"the agent of {self.member_directory} is of an older release; restart it")
         message = f"the agent of {self.member_directory} refused {path}: {response.json()['message']}"
         if response.is_server_error:
             raise AgentUnavailableError(message)

@@ -76,7 +76,7 @@ class AgentConnection:
             if self._process.poll() is None:
                 return
             if self._process.returncode == RevokedError.exit_code:
-                raise RevokedError("the operator has revoked this member; ask the operator for a new invitation")
+                raise RevokedError
             logger.warning("the agent exited with %d; restarting it", self._process.returncode)
             self._stop_agent()
         try:

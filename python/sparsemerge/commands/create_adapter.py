@@ -4,18 +4,23 @@ import argparse
 from pathlib import Path
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
-from sparsemerge.initial_adapter import TrainerSettings, save_initial_adapter
+from sparsemerge.initial_adapter import save_initial_adapter
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
+from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
 
 
 def create_parser() -> argparse.ArgumentParser:
     """Returns the command's parser."""
     parser = argparse.ArgumentParser(
         prog="sparsemerge-create-adapter",
-        description="Create a LoRA adapter on all linear layers of a causal language model, for `run create`.",
+        description="Create a LoRA adapter on the linear layers of a causal language model, for `run create`.",
     )
     parser.add_argument("--base-model", required=True, help="Hugging Face model name or directory")
+    parser.add_argument("--revision", help="branch, tag or commit of the model; members load the same commit (main)")
+    parser.add_argument(
+        "--objective", choices=BUILT_IN_OBJECTIVES, default="text", help="kind of records that members train on (text)"
+    )
     parser.add_argument("--output", type=Path, required=True, help="new directory")
     for flag, default, description in (
         ("--rank", 32, "LoRA rank"),
@@ -29,10 +34,17 @@ def create_parser() -> argparse.ArgumentParser:
 def create_adapter() -> None:
     """Creates the adapter that the command line describes."""
     arguments = create_parser().parse_args()
-    tokenizer = load_tokenizer(arguments.base_model)
-    model = load_model(arguments.base_model, create_lora_config(arguments.rank, "CAUSAL_LM"), dtype="auto")
+    config = create_lora_config(arguments.rank, "CAUSAL_LM")
+    config.revision = arguments.revision
+    tokenizer = load_tokenizer(arguments.base_model, config.revision)
+    model = load_model(arguments.base_model, config, dtype="auto")
     save_initial_adapter(
-        model, tokenizer, arguments.output, sequence_length=arguments.sequence_length, batch_size=arguments.batch_size
+        model,
+        tokenizer,
+        arguments.output,
+        sequence_length=arguments.sequence_length,
+        batch_size=arguments.batch_size,
+        objective=arguments.objective,
     )
     print(f"Wrote an adapter of {AdapterLayout(model).parameter_count} parameters to {arguments.output}.")
     print(f"Next: sparsemerge run create --adapter {arguments.output}")

@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable
 
 import transformers
+from tqdm.contrib.logging import logging_redirect_tqdm
 
 from sparsemerge.errors import SparsemergeError
 
@@ -18,10 +19,12 @@ def run_entry_point(function: Callable[[], None]) -> None:
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     logging.getLogger("sparsemerge").setLevel(logging.INFO)
     transformers.logging.set_verbosity_error()
-    transformers.logging.disable_progress_bar()
+    if not sys.stderr.isatty():
+        transformers.logging.disable_progress_bar()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        function()
+        with logging_redirect_tqdm():
+            function()
     except (SparsemergeError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(getattr(error, "exit_code", SparsemergeError.exit_code))

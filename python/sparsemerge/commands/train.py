@@ -2,20 +2,17 @@
 
 import argparse
 import contextlib
-import itertools
+import gc
 import logging
 import os
 from pathlib import Path
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
+from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
 from sparsemerge.documents.corpus import Corpus
-from sparsemerge.errors import SparsemergeError
-from sparsemerge.member import Member
-from sparsemerge.training.contract_training import train_on_corpus
+from sparsemerge.errors import RunReplacedError
 
-logger = logging.getLogger(__name__)
-
-LOGGED_PROBLEM_COUNT = 20
+logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -23,49 +20,90 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="sparsemerge-train",
         description="Train on this member's contracts until the run finishes. It may be stopped and restarted freely.",
-        epilog="Exit codes: 0 run finished, 1 failure, 2 invalid command line, 4 member revoked, 130 interrupted.",
+        epilog="On several GPUs: torchrun --standalone --nproc-per-node gpu --no-python sparsemerge-train FLAGS. "
+        "Exit codes: 0 run finished, 1 failure, 2 invalid command line, 4 member revoked, 130 interrupted.",
     )
-    parser.add_argument("--data", type=Path, required=True, help="directory of .txt, .md, .docx, .pdf and .jsonl files")
+    add_scan_arguments(parser)
     parser.add_argument(
         "--directory",
         type=Path,
         default=os.environ.get("SPARSEMERGE_MEMBER_DIRECTORY") or "member",
         help="directory that `sparsemerge member join` created (default: $SPARSEMERGE_MEMBER_DIRECTORY, or member)",
     )
-    parser.add_argument("--base-model", help="local copy of the run's base model (default: download it by name)")
-    parser.add_argument("--batch-size", type=parse_positive_integer, help="sequences per step; lower it to save memory")
-    parser.add_argument("--scan-only", action="store_true", help="read the contracts, report problems and exit")
+    parser.add_argument("--follow", action="store_true", help="when a run ends, wait for the next one and join it")
+    add_model_arguments(parser)
+    parser.add_argument(
+        "--gradient-accumulation-steps",
+        type=parse_positive_integer,
+        default=1,
+        metavar="N",
+        help="batches per optimizer step (default: 1)",
+    )
     return parser
 
 
-def scan_contracts(corpus: Corpus, data_path: Path, problems_path: Path) -> None:
-    """Updates the corpus, logs the counts and writes every problem to `problems_path`."""
-    summary = corpus.scan_files(data_path)
-    with problems_path.open("w", encoding="utf-8") as file:
-        file.writelines(f"{message}\n" for message in corpus.list_problems())
-    for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT):
-        logger.warning("%s", message)
-    counts = ", ".join(f"{count} {kind}" for kind, count in summary.problem_counts.items())
-    details = f"not used: {counts} (all are named in {problems_path})" if counts else "no problems"
-    logger.info("read %d contracts; %s", summary.contract_count, details)
-    if not corpus.list_passages(is_held_out=False):
-        raise SparsemergeError(f"{data_path} has no contracts to train on; check --data and the messages above")
+def add_model_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds --batch-size and the flags that ModelOptions.from_arguments reads."""
+    parser.add_argument("--base-model", help="local copy of the run's base model (default: download it by name)")
+    parser.add_argument("--device", choices=("auto", "cuda", "cpu"), default="auto", help="(default: a GPU if usable)")
+    parser.add_argument(
+        "--precision",
+        choices=("auto", "bfloat16", "float32"),
+        default="auto",
+        help="dtype of the base model (default: bfloat16 if it is fast here and preserves the model's predictions)",
+    )
+    parser.add_argument("--load-in-4bit", action="store_true", help="quantize the base model; needs bitsandbytes")
+    parser.add_argument("--gradient-checkpointing", action="store_true", help="recompute activations to save memory")
+    parser.add_argument(
+        "--batch-size", type=parse_positive_integer, metavar="N", help="sequences per batch (default: the operator's)"
+    )
 
 
 def run_trainer() -> None:
     """Runs the trainer that the command line describes."""
     arguments = create_parser().parse_args()
     os.umask(0o077)
-    directory = arguments.directory
-    with Member(directory) as member, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
-        scan_contracts(corpus, arguments.data, directory / "data-problems.log")
-        if arguments.scan_only:
-            return
-        model = train_on_corpus(member, corpus, arguments.base_model, arguments.batch_size)
-        model.save_pretrained(directory / "adapter", save_embedding_layers=False)
-        logger.info("the final adapter is in %s", directory / "adapter")
+    if arguments.scan_only or arguments.print_text:
+        run_scan(arguments)
+    else:
+        _train_in_runs(arguments)
+
+
+def _train_in_runs(arguments: argparse.Namespace) -> None:
+    # A scan does not need PyTorch, whose import takes seconds.
+    from sparsemerge.member import Member
+    from sparsemerge.training import processes
+    from sparsemerge.training.contract_training import train_on_corpus
+    from sparsemerge.training.language_model import ModelOptions
+
+    def train_in_run(member: Member) -> None:
+        def scan_contracts() -> None:
+            resources.enter_context(open_corpus(arguments))
+
+        with contextlib.ExitStack() as resources:
+            member.announce_preparation()
+            processes.run_on_main(scan_contracts)
+            corpus = resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite")))
+            options = ModelOptions.from_arguments(arguments)
+            train_on_corpus(member, corpus, options, arguments.batch_size, arguments.gradient_accumulation_steps)
+
+    with processes.join_process_group():
+        if processes.get_rank():
+            logging.getLogger("sparsemerge").setLevel(logging.ERROR)
+        with Member(arguments.directory) as member:
+            while arguments.follow:
+                with contextlib.suppress(RunReplacedError):
+                    train_in_run(member)
+                    logger.info("waiting for the next run")
+                    member.wait_for_next_run()
+                gc.collect()  # The model has reference cycles, and the next one needs its memory.
+            train_in_run(member)
 
 
 def main() -> None:
     """The console script."""
     run_entry_point(run_trainer)
+
+
+if __name__ == "__main__":
+    main()

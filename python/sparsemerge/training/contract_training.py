@@ -1,81 +1,162 @@
 """Trains the run's causal language model on a member's corpus. This is the loop of `sparsemerge-train`."""
 
+import contextlib
+import dataclasses
 import itertools
 import logging
 import random
-from collections.abc import Iterable, Iterator
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
 
 import torch
 from peft import PeftModel
-from transformers import PreTrainedTokenizerBase
+from torch.utils.tensorboard import SummaryWriter
 
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.member import Member
-from sparsemerge.training.hardware import choose_device, choose_dtype
-from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.local_training import Batch, LocalTrainer, OptimizerState
-from sparsemerge.training.models import load_model, load_tokenizer
+from sparsemerge.training.examples import Example, ExampleEncoder
+from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
+from sparsemerge.training.processes import count_processes, get_rank, run_on_main
+from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
 
 logger = logging.getLogger(__name__)
 
 EVALUATION_TOKEN_COUNT = 4096
+# Limits one evaluation on a CPU to about a second.
+EVALUATION_OPERATIONS_PER_THREAD = 2e11
+# A member may train on a small sample of the contracts that it declared, but not on a negligible one.
+MAXIMUM_DECLARED_RATIO = 50
 
 
-def iterate_sequences(
-    passages: Iterable[str], tokenizer: PreTrainedTokenizerBase, width: int, generator: random.Random
-) -> Iterator[list[int]]:
-    """Yields one random window of `width` tokens per passage. Passages with fewer tokens are joined."""
-    tokens: list[int] = []
-    for passage in passages:
-        tokens += tokenizer(passage + "\n", add_special_tokens=False, verbose=False)["input_ids"]
-        if len(tokens) >= width:
-            start = generator.randint(0, len(tokens) - width)
-            yield tokens[start : start + width]
-            tokens = []
+def train_on_corpus(
+    member: Member, corpus: Corpus, options: ModelOptions, batch_size: int | None = None, accumulation_steps: int = 1
+) -> None:
+    """Trains until the run finishes, and saves the final version in the member's directory.
 
-
-def train_on_corpus(member: Member, corpus: Corpus, base_model: str | None, batch_size: int | None) -> PeftModel:
-    """Trains until the run finishes, and returns the model with the final version.
-
-    `base_model` and `batch_size` override the operator's.
+    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's.
     """
-    config, settings = member.get_adapter_config(), member.get_trainer_settings()
-    if config.task_type != "CAUSAL_LM":
-        raise SparsemergeError(f"the run's task_type is {config.task_type}, expected CAUSAL_LM; use sparsemerge.train")
-    base_model, batch_size = base_model or config.base_model_name_or_path, batch_size or settings.batch_size
-    device = choose_device()
-    logger.info("loading %s on %s", base_model, device)
-    tokenizer = load_tokenizer(base_model)
-    model = load_model(base_model, config, dtype=choose_dtype(device)).to(device)
-    layout = AdapterLayout(model)
-    trainer = LocalTrainer(model, layout)
-    state = OptimizerState.from_vector(torch.zeros(2 * layout.parameter_count + 1, device=device))
-
-    width, generator = settings.sequence_length + 1, random.Random()
-    training_keys = corpus.list_passages(is_held_out=False)
-    passages = map(corpus.get_passage, iter(lambda: generator.choice(training_keys), None))
-    sequences = iterate_sequences(passages, tokenizer, width, generator)
-    held_out = _sample_held_out_sequences(corpus, tokenizer, width)
+    run, config, settings = member.get_run(), member.get_adapter_config(), member.get_trainer_settings()
+    objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
+    _check_corpus(corpus, objective, run.contract_count)
+    trainer, tokenizer = load_trainer(config, dataclasses.replace(settings, batch_size=batch_size), options)
+    encoder = ExampleEncoder(tokenizer, settings.sequence_length)
+    examples = iterate_training_examples(corpus, encoder, objective)
+    held_out = sample_held_out_examples(corpus, encoder, objective, _count_evaluation_tokens(trainer))
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
 
     def evaluate() -> float:
-        adapter = layout.get_values().to(device)
-        batches = torch.tensor(held_out).split(batch_size)
-        return torch.cat([trainer.evaluate_batch(adapter, Batch(tokens)) for tokens in batches]).mean().item()
+        return trainer.evaluate(held_out[get_rank() :: count_processes()])
 
-    for current_round in member.iterate_rounds(model, tokenizer, evaluate if held_out else None):
-        adapters = layout.get_values().to(device).unsqueeze(0)
-        for _ in current_round.iterate_steps():
-            batch = Batch(torch.tensor([next(sequences) for _ in range(batch_size)]))
-            trainer.run_step(adapters, [state], batch, current_round.learning_rate)
-        layout.load_values(adapters[0])
-    return model
+    record = RunRecord.resume_run(member.directory, run.run_id)
+    with contextlib.closing(_Curves(member, run.run_id)) as curves:
+        rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate if held_out else None, objective=objective)
+        for current_round in rounds:
+            start_time, token_count, losses = time.monotonic(), 0, []
+            for _ in current_round.iterate_steps():
+                batch = list(itertools.islice(examples, batch_size * accumulation_steps))
+                losses.append(trainer.run_step(batch, current_round.learning_rate))
+                token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
+            seconds = time.monotonic() - start_time
+            record.step_count += current_round.step_count
+            record.training_seconds += seconds
+            record.write_file(member.directory)
+            curves.add_round(
+                current_round.number,
+                loss=torch.stack(losses).mean().item(),
+                learning_rate=current_round.learning_rate,
+                steps=current_round.step_count,
+                tokens_per_second=token_count / seconds,
+            )
+    record.version = member.get_status()["version"]
+    run_on_main(lambda: _save_adapter(trainer.model, settings, record, member.directory))
 
 
-def _sample_held_out_sequences(corpus: Corpus, tokenizer: PreTrainedTokenizerBase, width: int) -> list[list[int]]:
-    """Returns the same sequences after a restart, so that the losses of all versions are comparable."""
-    passages = map(corpus.get_passage, corpus.list_passages(is_held_out=True))
-    sequences = iterate_sequences(passages, tokenizer, width, random.Random(0))
-    return list(itertools.islice(sequences, max(1, EVALUATION_TOKEN_COUNT // width)))
+def iterate_training_examples(corpus: Corpus, encoder: ExampleEncoder, objective: str) -> Iterator[Example]:
+    """Yields examples of uniformly drawn passages, in another order in each process and after each restart."""
+    generator, keys = random.Random(), corpus.list_passages(is_held_out=False, objective=objective)
+    return encoder.iterate_examples(map(corpus.get_record, iter(lambda: generator.choice(keys), None)), generator)
+
+
+def sample_held_out_examples(
+    corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int
+) -> list[Example]:
+    """Returns the same examples after a restart, so that the losses of all versions are comparable."""
+    records = map(corpus.get_record, corpus.list_passages(is_held_out=True, objective=objective))
+    examples: list[Example] = []
+    for example in encoder.iterate_examples(records, random.Random(0)):
+        token_count -= len(example.input_ids) - 1
+        if examples and token_count < 0:
+            break
+        examples.append(example)
+    return examples
+
+
+def _count_evaluation_tokens(trainer: LanguageModelTrainer) -> int:
+    if trainer.device.type != "cpu":
+        return EVALUATION_TOKEN_COUNT
+    operation_count = EVALUATION_OPERATIONS_PER_THREAD * torch.get_num_threads() * count_processes()
+    return min(EVALUATION_TOKEN_COUNT, int(operation_count / (2 * trainer.model.num_parameters())))
+
+
+def _check_corpus(corpus: Corpus, objective: str, declared_count: int) -> None:
+    if objective not in BUILT_IN_OBJECTIVES:
+        raise SparsemergeError(f"the run's objective {objective!r} needs a trainer that uses the Python API")
+    if not corpus.list_passages(is_held_out=False, objective=objective):
+        raise SparsemergeError(
+            f"the run's objective is {objective!r}, but --data has no such records; it has {corpus.count_passages()}"
+        )
+    if unused := {name: count for name, count in corpus.count_passages().items() if count and name != objective}:
+        logger.warning("the run's objective is %r, so these records are not used: %s", objective, unused)
+    contract_count = corpus.count_contracts(objective)
+    if declared_count > MAXIMUM_DECLARED_RATIO * contract_count:
+        raise SparsemergeError(
+            f"this member's weight is that of {declared_count} contracts, but it can read only {contract_count}, which "
+            "would count far too much; check --data, or ask the operator to correct the member's contract count"
+        )
+
+
+class _Curves:
+    """Writes the main process's curves for TensorBoard."""
+
+    def __init__(self, member: Member, run_id: str) -> None:
+        self._member = member
+        self._writer = None if get_rank() else SummaryWriter(member.directory / "tensorboard" / run_id)
+        self._written_versions: set[int] = set()
+
+    def add_round(self, round_number: int, **values: float) -> None:
+        if self._writer:
+            for name, value in values.items():
+                self._writer.add_scalar(f"train/{name}", value, round_number)
+            for version in sorted(self._member.losses.keys() - self._written_versions):
+                self._writer.add_scalar("held_out/loss", self._member.losses[version], version)
+                self._written_versions.add(version)
+            self._writer.flush()
+
+    def close(self) -> None:
+        if self._writer:
+            self.add_round(0)
+            self._writer.close()
+
+
+def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member_directory: Path) -> None:
+    """Writes `adapter`, and moves the result of an earlier run from there to `adapters`."""
+    directory, staging_directory = member_directory / "adapter", member_directory / "adapter.new"
+    shutil.rmtree(staging_directory, ignore_errors=True)
+    model.save_pretrained(staging_directory, save_embedding_layers=False)
+    settings.write_file(staging_directory)
+    record.write_file(staging_directory)
+    if directory.exists():
+        previous = RunRecord.read_file(directory)
+        if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
+            shutil.rmtree(directory)
+        else:
+            saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
+            name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
+            (member_directory / "adapters").mkdir(exist_ok=True)
+            logger.info("the previous adapter is now in %s", directory.rename(member_directory / "adapters" / name))
+    logger.info("the final adapter is in %s", staging_directory.rename(directory))

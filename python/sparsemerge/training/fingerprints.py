@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from typing import Any
 
 import torch
 from peft import PeftModel
@@ -10,9 +11,12 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.settings import TrainerSettings
 
 SAMPLES_PER_TENSOR = 8
-FLOAT_DTYPES = (torch.float32, torch.float16, torch.bfloat16)
+FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
+# The rounding errors of bfloat16 and float16 add up if the operator loaded one and the member the other.
+RELATIVE_TOLERANCE, ABSOLUTE_TOLERANCE = 2**-7, 2**-24
 # Exercises case folding, accents, digits and whitespace, which equal vocabularies do not determine.
 PROBE_TEXT = 'This AGREEMENT (the "Licence"), dated 31 März 2024,\n\tcosts  €1,250.50 under § 7.'
 
@@ -26,22 +30,23 @@ def sample_base_model(model: PeftModel) -> dict[str, list[float]]:
     # The adapter replaces these modules, whose original values can be random (a new classification head).
     replaced = tuple(f"{name}." for name, module in modules if isinstance(module, ModulesToSaveWrapper))
     adapter_ids = {id(tensor) for tensor in AdapterLayout(model).tensors}
+    skipped = replaced + _list_quantized_modules(model)
     return {
         name: _sample_tensor(tensor).tolist()
-        for name, tensor in _get_base_tensors(model).items()
-        if not (id(tensor) in adapter_ids or name.startswith(replaced) or "lora_" in name)
+        for name, tensor in _get_base_tensors(model, remove_duplicate=True).items()
+        if not (id(tensor) in adapter_ids or name.startswith(skipped) or "lora_" in name or tensor.is_meta)
     }
 
 
 def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]], expected_name: str) -> None:
     """Raises SparsemergeError unless the base tensors equal the samples, up to rounding to a 16-bit dtype."""
-    tensors = _get_base_tensors(model)
+    tensors, quantized = _get_base_tensors(model, remove_duplicate=False), _list_quantized_modules(model)
     for name, values in expected_samples.items():
+        if name.startswith(quantized):
+            continue
         if name not in tensors:
             problem = "is absent"
-        elif tensors[name].dtype not in FLOAT_DTYPES or tensors[name].is_meta:
-            continue  # Quantized and offloaded tensors have no comparable values.
-        elif _has_samples(tensors[name], torch.tensor(values)):
+        elif tensors[name].is_meta or _has_samples(tensors[name], torch.tensor(values)):  # Offloaded tensors are meta.
             continue
         else:
             problem = "has other values"
@@ -51,23 +56,41 @@ def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]],
         )
 
 
-def compute_tokenizer_digest(tokenizer: PreTrainedTokenizerBase) -> str:
-    """Returns a SHA-256 of the vocabulary and of the encoding of PROBE_TEXT."""
+def compute_tokenizer_digest(tokenizer: PreTrainedTokenizerBase, objective: str | None) -> str:
+    """Returns a SHA-256 of the vocabulary, the encoding of PROBE_TEXT and, for that objective, the chat template."""
     content = [sorted(tokenizer.get_vocab().items()), tokenizer(PROBE_TEXT)["input_ids"]]
+    if objective == "chat":
+        content.append(tokenizer.chat_template)
     return hashlib.sha256(json.dumps(content).encode()).hexdigest()
 
 
-def check_tokenizer(tokenizer: PreTrainedTokenizerBase, expected_digest: str, expected_name: str) -> None:
-    """Raises SparsemergeError unless the tokenizer has the expected digest."""
-    if compute_tokenizer_digest(tokenizer) != expected_digest:
+def check_tokenizer(tokenizer: PreTrainedTokenizerBase, settings: TrainerSettings, expected_name: str) -> None:
+    """Raises SparsemergeError unless the tokenizer has the run's digest."""
+    if settings.tokenizer_digest not in (None, compute_tokenizer_digest(tokenizer, settings.objective)):
         raise SparsemergeError(
-            f"the tokenizer {tokenizer.name_or_path!r} differs from the run's in its vocabulary or normalization. "
-            f"Use the tokenizer of {expected_name!r}, without added tokens"
+            f"the tokenizer {tokenizer.name_or_path!r} differs from the run's in its vocabulary, normalization or chat "
+            f"template. Use the tokenizer of {expected_name!r}, without added tokens"
         )
 
 
-def _get_base_tensors(model: PeftModel) -> dict[str, torch.Tensor]:
-    return {name.replace(".base_layer.", "."): tensor for name, tensor in model.get_base_model().named_parameters()}
+def _get_base_tensors(model: Any, remove_duplicate: bool) -> dict[str, torch.Tensor]:
+    tensors = _get_base_model(model).named_parameters(remove_duplicate=remove_duplicate)
+    return {name.replace(".base_layer.", "."): tensor for name, tensor in tensors}
+
+
+def _get_base_model(model: Any) -> torch.nn.Module:
+    return model.get_base_model() if isinstance(model, PeftModel) else model
+
+
+def _list_quantized_modules(model: Any) -> tuple[str, ...]:
+    """Returns the name prefixes of the modules whose weights are packed, and so have no comparable values."""
+    base_model = _get_base_model(model)
+    return tuple(
+        name.replace(".base_layer.", ".").rpartition(".")[0] + "."
+        for name, tensor in [*base_model.named_parameters(), *base_model.named_buffers()]
+        if (isinstance(tensor, torch.nn.Parameter) or "weight" in name.rpartition(".")[2])
+        and (tensor.dtype not in FLOAT_DTYPES or type(tensor) not in (torch.nn.Parameter, torch.Tensor))
+    )
 
 
 def _sample_tensor(tensor: torch.Tensor) -> torch.Tensor:
@@ -76,5 +99,4 @@ def _sample_tensor(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def _has_samples(tensor: torch.Tensor, expected: torch.Tensor) -> bool:
-    samples = _sample_tensor(tensor)
-    return any(torch.equal(samples.to(dtype), expected.to(dtype)) for dtype in FLOAT_DTYPES)
+    return torch.allclose(_sample_tensor(tensor), expected, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)

@@ -1,8 +1,23 @@
-"""Chooses the process count, the device and the dtype."""
+"""Chooses the device, and the settings that depend on it."""
 
+import ctypes
+import logging
 import os
+import platform
+import shutil
+from pathlib import Path
 
 import torch
+
+from sparsemerge.errors import SparsemergeError
+
+logger = logging.getLogger(__name__)
+
+# Parameters of glibc's mallopt.
+M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
+# Eager attention stores a square matrix per head, which outgrows the other activations beyond this length.
+LONGEST_EAGER_SEQUENCE = 512
+NVIDIA_PCI_VENDOR = "0x10de"
 
 
 def count_cores() -> int:
@@ -10,15 +25,63 @@ def count_cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
-def choose_device() -> torch.device:
-    """Returns the first visible GPU, or the CPU."""
-    return torch.device("cuda" if torch.cuda.is_available() else "cpu")
+def choose_device(device_type: str = "auto") -> torch.device:
+    """Returns this process's GPU, or the CPU. `device_type` is "auto", "cuda" or "cpu"."""
+    if device_type == "cpu":
+        return torch.device("cpu")
+    index = int(os.environ.get("LOCAL_RANK", 0))
+    if torch.cuda.is_available() and index >= torch.cuda.device_count():
+        raise SparsemergeError(f"LOCAL_RANK is {index}, but there are {torch.cuda.device_count()} GPUs; start fewer")
+    problem = _initialize_gpu(index)
+    if problem is None:
+        return torch.device("cuda")
+    if device_type == "cuda":
+        raise SparsemergeError(f"PyTorch cannot use a GPU: {problem}")
+    if _is_gpu_expected():
+        logger.warning("PyTorch cannot use this machine's GPU, so training runs on the much slower CPU: %s", problem)
+    return torch.device("cpu")
+
+
+def supports_bfloat16(device: torch.device) -> bool:
+    """Returns whether the device multiplies bfloat16 in hardware."""
+    if device.type == "cuda":
+        return torch.cuda.is_bf16_supported(including_emulation=False)
+    return torch.cpu._is_avx512_bf16_supported()
 
 
 def choose_dtype(device: torch.device) -> torch.dtype:
     """Returns bfloat16 if the device multiplies it in hardware, and float32 otherwise."""
-    if device.type == "cuda":
-        is_native = torch.cuda.is_bf16_supported(including_emulation=False)
-    else:
-        is_native = torch.cpu._is_avx512_bf16_supported()
-    return torch.bfloat16 if is_native else torch.float32
+    return torch.bfloat16 if supports_bfloat16(device) else torch.float32
+
+
+def choose_attention(device: torch.device, sequence_length: int) -> str | None:
+    """Returns the fastest `attn_implementation`. None selects the model's default."""
+    return "eager" if device.type == "cpu" and sequence_length <= LONGEST_EAGER_SEQUENCE else None
+
+
+def configure_allocator() -> None:
+    """Makes glibc reuse freed tensors, instead of unmapping them and faulting their pages in again at every step."""
+    if platform.libc_ver()[0] == "glibc":
+        library = ctypes.CDLL(None)
+        library.mallopt(M_MMAP_MAX, 0)
+        library.mallopt(M_TRIM_THRESHOLD, 2**31 - 1)
+
+
+def _initialize_gpu(index: int) -> str | None:
+    """Returns why the GPU is unusable, or None."""
+    if not torch.backends.cuda.is_built():
+        return f"torch {torch.__version__} was built without CUDA; install a CUDA build"
+    try:
+        if index:
+            torch.cuda.set_device(index)
+        torch.ones(1, device="cuda").item()  # is_available() is also true for a GPU that this build has no kernels for.
+    except RuntimeError as error:
+        return " ".join(str(error).split())
+    return None
+
+
+def _is_gpu_expected() -> bool:
+    if "CUDA_VISIBLE_DEVICES" in os.environ:
+        return os.environ["CUDA_VISIBLE_DEVICES"] not in ("", "-1")
+    vendors = (path.read_text().strip() for path in Path("/sys/bus/pci/devices").glob("*/vendor"))
+    return bool(shutil.which("nvidia-smi")) or Path("/dev/nvidiactl").exists() or NVIDIA_PCI_VENDOR in vendors

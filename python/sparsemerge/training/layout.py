@@ -32,7 +32,10 @@ class AdapterLayout:
         _check_no_shared_memory(saved)
 
         model_names = {id(tensor): name for name, tensor in state.items()}
-        self.tensors: list[torch.Tensor] = [saved[name] for name in sorted(saved)]
+        self.names: list[str] = sorted(saved)
+        self.tensors: list[torch.Tensor] = [saved[name] for name in self.names]
+        if derived := [name for name in self.names if id(saved[name]) not in model_names]:
+            raise SparsemergeError(f"the adapter saves {derived[0]}, which is not a tensor of the model; use LoRA")
         self.model_names = [model_names[id(tensor)] for tensor in self.tensors]
         self.sizes = [tensor.numel() for tensor in self.tensors]
         self.parameter_count = sum(self.sizes)
@@ -53,16 +56,23 @@ class AdapterLayout:
         return torch.cat([tensor.detach().flatten().float().cpu() for tensor in self.tensors])
 
     @torch.no_grad()
-    def convert_to_delta(self, start: torch.Tensor) -> torch.Tensor:
-        """Overwrites `start`, which was passed to load_values, with the model's change since that call.
+    def store_values(self, values: torch.Tensor) -> None:
+        """Copies the model's adapter into a flat vector."""
+        for tensor, part in self.split_values(values):
+            part.copy_(tensor)
 
-        The change is relative to the rounded start, so that a 16-bit adapter does not report rounding as learning.
-        """
-        for tensor, part in self.split_values(start):
-            if tensor.dtype != torch.float32:
-                part.copy_(part.to(tensor.dtype))
-            torch.sub(tensor.cpu(), part, out=part)
-        return start
+    def iterate_changes(self, reference: torch.Tensor) -> Iterator[torch.Tensor]:
+        """Yields each tensor's difference from the flat vector `reference`, in float32 on the CPU."""
+        for tensor, part in self.split_values(reference):
+            yield (tensor.detach().cpu() - part).contiguous()
+
+    @torch.no_grad()
+    def rebase_changes(self, reference: torch.Tensor, start: torch.Tensor) -> None:
+        """Sets the model to `start` plus its difference from `reference`, and `reference` to the rounded `start`."""
+        for (tensor, part), (_, start_part) in zip(self.split_values(reference), self.split_values(start), strict=True):
+            rounded = start_part.to(tensor.dtype)
+            tensor.sub_(part.to(tensor)).add_(rounded.to(tensor.device))
+            part.copy_(rounded)
 
 
 def _check_no_shared_memory(tensors: dict[str, torch.Tensor]) -> None:

@@ -1,14 +1,25 @@
 """Loads base models and tokenizers."""
 
+import copy
+import importlib.util
+import logging
+import os
+import re
 import warnings
 from typing import Any
 
+import huggingface_hub.constants
+import torch
 import transformers
 from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model
+from transformers.modeling_layers import GradientCheckpointingLayer
+from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.errors import SparsemergeError
 
 MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
+# The fused kernels of state-space mixers read these layers' weights directly, which bypasses an adapter.
+FUSED_MIXER_LAYERS = ("x_proj", "dt_proj", "out_proj")
 
 
 def create_lora_config(rank: int, task_type: str) -> LoraConfig:
@@ -16,21 +27,71 @@ def create_lora_config(rank: int, task_type: str) -> LoraConfig:
     return LoraConfig(r=rank, lora_alpha=rank, target_modules="all-linear", task_type=task_type)
 
 
-def load_tokenizer(base_model: str) -> transformers.PreTrainedTokenizerBase:
+def load_tokenizer(base_model: str, revision: str | None = None) -> transformers.PreTrainedTokenizerBase:
     """Loads the tokenizer of a Hugging Face model name or directory."""
-    return _load_pretrained(transformers.AutoTokenizer, base_model)
+    return _load_pretrained(transformers.AutoTokenizer, base_model, revision=revision)
 
 
 def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel:
-    """Loads a base model with `from_pretrained(**options)`, and adds a newly initialized adapter. Dropout is off."""
-    model = _load_pretrained(getattr(transformers, MODEL_CLASS_NAMES[config.task_type]), base_model, **options)
-    model.config.use_cache = False
+    """Loads `config.revision` of a base model with `from_pretrained(**options)`, and adds a newly initialized adapter.
+
+    Dropout is off. "all-linear" selects the linear layers that text can train. If `config` names a base model,
+    `base_model` is a copy of it, and a saved adapter keeps the name in `config`.
+    """
+    _import_bitsandbytes_offline()
+    auto_class = getattr(transformers, MODEL_CLASS_NAMES[config.task_type])
+    model = _load_pretrained(auto_class, base_model, **{"revision": config.revision, **options})
+    model.config.use_cache = model.config.get_text_config().use_cache = False
+    model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
+    config = copy.deepcopy(config)
+    if config.target_modules == "all-linear":
+        config.target_modules = _select_target_modules(model)
     with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", message="fan_in_fan_out|The PEFT config's `base_model_name_or_path`")
+        warnings.filterwarnings("ignore", message="fan_in_fan_out")
         return get_peft_model(model, config).eval()
 
 
+def list_blocks(model: torch.nn.Module) -> list[torch.nn.Module]:
+    """Returns the model's outermost repeated blocks, such as its decoder layers."""
+    if isinstance(model, GradientCheckpointingLayer):
+        return [model]
+    return [block for child in model.children() for block in list_blocks(child)]
+
+
+def _select_target_modules(model: transformers.PreTrainedModel) -> str:
+    """Returns "all-linear", or a regular expression if text does not train all linear layers."""
+    # One pattern covers all blocks and experts, because a short input is not routed to every expert.
+    patterns = {
+        module: r"\.".join(r"\d+" if part.isdecimal() else re.escape(part) for part in name.split("."))
+        for name, module in model.named_modules()
+        if isinstance(module, torch.nn.Linear | Conv1D) and module is not model.get_output_embeddings()
+    }
+    selected: set[str] = set()
+    hooks = [module.register_forward_pre_hook(lambda layer, _: selected.add(patterns[layer])) for module in patterns]
+    with torch.no_grad():
+        model(input_ids=torch.ones(1, 2, dtype=torch.long, device=model.device))
+    for hook in hooks:
+        hook.remove()
+    for mixer in (module for module in model.modules() if hasattr(module, "A_log") and hasattr(module, "D")):
+        selected -= {patterns.get(getattr(mixer, name, None)) for name in FUSED_MIXER_LAYERS}
+    return "all-linear" if selected == set(patterns.values()) else "|".join(sorted(selected))
+
+
+def _import_bitsandbytes_offline() -> None:
+    """PEFT imports bitsandbytes if it is installed, and that import would download and run an optional CPU kernel."""
+    if importlib.util.find_spec("bitsandbytes"):
+        for name in ("bitsandbytes.backends.cpu.ops", "kernels"):
+            logging.getLogger(name).setLevel(logging.ERROR)
+        was_offline, huggingface_hub.constants.HF_HUB_OFFLINE = huggingface_hub.constants.HF_HUB_OFFLINE, True
+        try:
+            importlib.import_module("bitsandbytes")
+        finally:
+            huggingface_hub.constants.HF_HUB_OFFLINE = was_offline
+
+
 def _load_pretrained(auto_class: Any, base_model: str, **options: Any) -> Any:
+    # Otherwise transformers asks a service at Hugging Face to convert a model that has only .bin files.
+    os.environ["DISABLE_SAFETENSORS_CONVERSION"] = "1"
     try:
         # The operator chooses the model name, so code from the model's repository must never run at a member.
         return auto_class.from_pretrained(base_model, trust_remote_code=False, **options)

@@ -1,0 +1,95 @@
+"""Computes a frozen linear layer and its LoRA term in one autograd node.
+
+PEFT converts each layer's input to float32, stores that copy for the backward pass, and scales and adds in separate
+passes over the output. journal/trainer-throughput.md has the gain of each difference.
+"""
+
+import functools
+import platform
+from typing import Any
+
+import torch
+from peft.tuners import lora
+from transformers.pytorch_utils import Conv1D
+
+# For float32, torch.mm calls MKL, which reaches less than half of oneDNN's speed on AMD processors.
+USES_ONEDNN = torch.backends.mkldnn.is_available() and platform.machine() == "x86_64"
+
+
+def fuse_linear_layers(model: torch.nn.Module) -> list[torch.Tensor]:
+    """Replaces the forward method of the plain LoRA layers and the frozen linear layers. Parameters are unchanged.
+
+    Returns the base weights of the LoRA layers, which may be stored in a narrower dtype than the model computes in.
+    """
+    base_weights = []
+    for module in model.modules():
+        layer: Any = module
+        if _is_frozen_linear(layer):
+            layer.forward = functools.partial(_apply_linear, layer)
+        elif type(layer) is lora.Linear and _is_frozen_linear(layer.base_layer):
+            base_weights.append(layer.base_layer.weight)
+            if not layer.lora_variant and not any(layer.lora_bias.values()):
+                layer.forward = functools.partial(_apply_lora, layer)
+    return base_weights
+
+
+def _is_frozen_linear(module: torch.nn.Module) -> bool:
+    return type(module) in (torch.nn.Linear, Conv1D) and not any(item.requires_grad for item in module.parameters())
+
+
+def _apply_lora(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
+    if layer.training or layer.disable_adapters or layer.merged:
+        return lora.Linear.forward(layer, inputs)
+    (name,) = layer.active_adapters
+    factors = layer.lora_A[name].weight, layer.lora_B[name].weight, layer.scaling[name]
+    return _apply_linear(layer.base_layer, inputs, factors)
+
+
+def _apply_linear(layer: Any, inputs: torch.Tensor, factors: tuple[Any, Any, float] = (None, None, 1)) -> torch.Tensor:
+    weight = layer.weight.T if isinstance(layer, Conv1D) else layer.weight
+    outputs = _FrozenLinear.apply(inputs.reshape(-1, inputs.shape[-1]), weight, layer.bias, *factors)
+    return outputs.view(*inputs.shape[:-1], len(weight))
+
+
+def _multiply(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
+    """Returns inputs @ weight.T + addend in the dtype of `inputs`. It may overwrite `addend`."""
+    weight = weight.to(inputs.dtype)
+    if USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32 and inputs.numel():
+        if addend is None:
+            return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, None, "none", [], "")
+        return torch.ops.mkldnn._linear_pointwise.binary(inputs, addend, weight, None, "add")
+    return inputs.mm(weight.T) if addend is None else addend.addmm_(inputs, weight.T)
+
+
+class _FrozenLinear(torch.autograd.Function):
+    """inputs @ (weight + scaling * up @ down).T + bias, with gradients for `inputs`, `down` and `up`."""
+
+    @staticmethod
+    def forward(context: Any, inputs: Any, weight: Any, bias: Any, down: Any, up: Any, scaling: float) -> torch.Tensor:
+        outputs = _multiply(inputs, weight)
+        if bias is not None:
+            outputs += bias
+        if down is None:
+            context.save_for_backward(weight)
+            return outputs
+        hidden = _multiply(inputs, down)
+        if scaling != 1:
+            hidden *= scaling
+        context.scaling = scaling
+        context.save_for_backward(weight, inputs, hidden, down, up)
+        return _multiply(hidden, up, outputs)
+
+    @staticmethod
+    def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
+        weight, *lora_tensors = context.saved_tensors
+        gradient = gradient.contiguous()
+        input_gradient = _multiply(gradient, weight.T) if context.needs_input_grad[0] else None
+        if not lora_tensors:
+            return input_gradient, None, None, None, None, None
+        inputs, hidden, down, up = lora_tensors
+        hidden_gradient = _multiply(gradient, up.T)
+        if context.scaling != 1:
+            hidden_gradient *= context.scaling
+        if input_gradient is not None:
+            input_gradient = _multiply(hidden_gradient, down.T, input_gradient)
+        return input_gradient, None, None, _multiply(hidden_gradient.T, inputs.T), gradient.T.mm(hidden), None

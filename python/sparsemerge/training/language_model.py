@@ -1,0 +1,186 @@
+"""Loads a causal language model for training, and runs its training steps and evaluations. It needs no cluster."""
+
+import argparse
+import contextlib
+import dataclasses
+import functools
+import importlib.util
+import logging
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import torch
+import torch.utils.checkpoint
+from peft import PeftConfig, PeftModel
+from torch.nn.utils import parametrize
+from transformers import BitsAndBytesConfig, PreTrainedTokenizerBase
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training import processes
+from sparsemerge.training.examples import Example, collate_examples, encode_public_text
+from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator
+from sparsemerge.training.kernels import fuse_linear_layers
+from sparsemerge.training.models import list_blocks, load_model, load_tokenizer
+from sparsemerge.training.precision import choose_dtype
+from sparsemerge.training.settings import TrainerSettings
+
+logger = logging.getLogger(__name__)
+
+ADAM_BETAS = (0.8, 0.99)
+# More tokens in one pass need more memory, and do not make a core faster.
+PASS_TOKENS_PER_THREAD = 256
+# Each distinct sequence length makes the CPU libraries generate new kernels.
+LENGTH_MULTIPLE = 16
+
+
+@dataclasses.dataclass(frozen=True)
+class ModelOptions:
+    """A member's own choices of how to load the run's model. The flags of `sparsemerge-train` describe them."""
+
+    base_model: str | None = None
+    device: str = "auto"
+    precision: str = "auto"
+    load_in_4bit: bool = False
+    gradient_checkpointing: bool = False
+
+    @classmethod
+    def from_arguments(cls, arguments: argparse.Namespace) -> "ModelOptions":
+        """Returns the options of a parsed command line."""
+        return cls(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(cls)})
+
+
+class LanguageModelTrainer:
+    """Trains the model's trainable parameters with AdamW on the mean loss of the predicted tokens.
+
+    One forward pass takes at most `batch_size` examples. Under torchrun, every process makes the same calls with its
+    own examples.
+    """
+
+    def __init__(self, model: PeftModel, batch_size: int | None = None) -> None:
+        self.model = model
+        self.batch_size = batch_size
+        self.parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+        self.device = self.parameters[0].device
+        self.optimizer = torch.optim.AdamW(self.parameters, betas=ADAM_BETAS, weight_decay=0, fused=True)
+        self._position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", None)
+
+    def run_step(self, examples: Sequence[Example], learning_rate: float) -> torch.Tensor:
+        """Applies one optimizer step, and returns the loss before it."""
+        loss = self.compute_gradients(examples)
+        self.optimizer.param_groups[0]["lr"] = learning_rate
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+        return loss
+
+    def compute_gradients(self, examples: Sequence[Example]) -> torch.Tensor:
+        """Sets the gradients of the mean loss over the examples of all processes, and returns that loss."""
+        target_count = processes.sum_number(sum(example.count_targets() for example in examples))
+        loss = self.accumulate_gradients(examples, 1 / target_count)
+        processes.sum_gradients(self.parameters, loss)
+        return loss
+
+    def accumulate_gradients(self, examples: Sequence[Example], scale: float) -> torch.Tensor:
+        """Adds the gradients of `scale` times the summed loss in this process, and returns that product."""
+        passes = list(self._iterate_passes(examples))
+        total = torch.zeros((), device=self.device)
+        with _defer_parametrizations(self.model) if len(passes) > 1 else contextlib.nullcontext():
+            for inputs, targets in passes:
+                loss = self._sum_losses(inputs, targets) * scale
+                loss.backward()
+                total += loss.detach()
+        return total
+
+    @torch.no_grad()
+    def evaluate(self, examples: Sequence[Example]) -> float:
+        """Returns the mean loss over the examples of all processes."""
+        with parametrize.cached():
+            total = sum(self._sum_losses(*tensors).item() for tensors in self._iterate_passes(examples))
+        return processes.sum_number(total) / processes.sum_number(sum(item.count_targets() for item in examples))
+
+    def _iterate_passes(self, examples: Sequence[Example]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+        """Yields the inputs and targets of each forward pass. Examples of similar length share one."""
+        remaining = sorted(examples, key=lambda example: -len(example.input_ids))
+        while remaining:
+            length = len(remaining[0].input_ids) - 1
+            length = min(length + -length % LENGTH_MULTIPLE, self._position_limit or length)
+            count = self.batch_size or len(remaining)
+            if self.device.type == "cpu":
+                count = min(count, max(1, PASS_TOKENS_PER_THREAD * torch.get_num_threads() // length))
+            yield collate_examples(remaining[:count], length)
+            del remaining[:count]
+
+    def _sum_losses(self, inputs: torch.Tensor, targets: torch.Tensor) -> torch.Tensor:
+        inputs, targets = inputs.to(self.device), targets.to(self.device)
+        logits = self.model(input_ids=inputs).logits
+        return torch.nn.functional.cross_entropy(logits.flatten(0, 1).float(), targets.flatten(), reduction="sum")
+
+
+def load_trainer(
+    config: PeftConfig, settings: TrainerSettings, options: ModelOptions
+) -> tuple[LanguageModelTrainer, PreTrainedTokenizerBase]:
+    """Loads the base model and the tokenizer of `config`, and adds a newly initialized adapter."""
+    if config.task_type != "CAUSAL_LM":
+        raise SparsemergeError(f"the run's task_type is {config.task_type}, expected CAUSAL_LM; use sparsemerge.train")
+    if options.load_in_4bit and not importlib.util.find_spec("bitsandbytes"):
+        raise SparsemergeError("--load-in-4bit needs the package bitsandbytes; run `pip install bitsandbytes`")
+    base_model, device = options.base_model or config.base_model_name_or_path, choose_device(options.device)
+    logger.info("loading %s", base_model)
+    tokenizer = load_tokenizer(base_model, config.revision)
+    attention = choose_attention(device, settings.sequence_length)
+    model = load_model(base_model, config, dtype="auto", attn_implementation=attention)
+    if options.precision == "auto":
+        dtype = choose_dtype(model, encode_public_text(tokenizer, settings.sequence_length), device)
+    else:
+        dtype = getattr(torch, options.precision)
+    if options.load_in_4bit:
+        del model
+        quantization = BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_compute_dtype=dtype)
+        placement = {"dtype": dtype, "device_map": {"": device}, "quantization_config": quantization}
+        model = load_model(base_model, config, attn_implementation=attention, **placement)
+        fuse_linear_layers(model)
+    else:
+        prepare_model(model, device, dtype)
+    if options.gradient_checkpointing:
+        enable_checkpointing(model)
+    configure_allocator()
+    name = torch.cuda.get_device_name() if device.type == "cuda" else f"{torch.get_num_threads()} CPU threads"
+    logger.info("training in %s on %s", str(dtype).removeprefix("torch."), name)
+    return LanguageModelTrainer(model, settings.batch_size), tokenizer
+
+
+def prepare_model(model: PeftModel, device: torch.device, dtype: torch.dtype) -> None:
+    """Fuses the linear layers of a model that has its checkpoint's dtype, and makes it compute in `dtype`."""
+    checkpoint_dtype, fused_weights = model.get_input_embeddings().weight.dtype, fuse_linear_layers(model)
+    # Converting a 16-bit weight at each use costs a CPU a few percent of the time, and halves its memory.
+    unconverted = set(fused_weights) if device.type == "cpu" and dtype == torch.float32 else set()
+    for name, parameter in model.named_parameters():
+        if parameter.dtype == checkpoint_dtype and parameter not in unconverted and "lora_" not in name:
+            parameter.data = parameter.data.to(device, dtype)
+    model.to(device)
+
+
+def enable_checkpointing(model: PeftModel) -> None:
+    """Recomputes each block's activations in the backward pass. The switch of transformers would enable dropout."""
+    if not (blocks := list_blocks(model)):
+        raise SparsemergeError(f"{model.config.model_type} models do not support --gradient-checkpointing")
+    for block in blocks:
+        block.forward = functools.partial(torch.utils.checkpoint.checkpoint, block.forward, use_reentrant=False)
+
+
+@contextlib.contextmanager
+def _defer_parametrizations(model: torch.nn.Module) -> Iterator[None]:
+    """Evaluates and differentiates the parametrizations once for several backward passes."""
+    modules: list[Any] = [module for module in model.modules() if parametrize.is_parametrized(module)]
+    with parametrize.cached():
+        with torch.no_grad():
+            leaves = [
+                (module, name, getattr(module, name).requires_grad_())
+                for module in modules
+                for name, parametrizations in module.parametrizations.items()
+                if parametrizations.original.requires_grad
+            ]
+        yield
+    while leaves:
+        module, name, leaf = leaves.pop()
+        if leaf.grad is not None:
+            getattr(module, name).backward(leaf.grad)

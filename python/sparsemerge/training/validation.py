@@ -1,0 +1,129 @@
+"""Refuses a model that would not train the run's adapter, or whose logits would differ from the export's."""
+
+import json
+from typing import Any
+
+import torch
+from peft import PeftModel
+from peft.tuners.tuners_utils import BaseTunerLayer
+from torch.utils.hooks import RemovableHandle
+from transformers import PreTrainedTokenizerBase
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.examples import IGNORED_LABEL
+from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
+
+# These values of init_lora_weights subtract the initial adapter from the base weights.
+BASE_REWRITING_INITIALIZATIONS = ("pissa", "olora", "corda", "astra", "loftq", "lora_ga")
+# These change the adapter's output without changing its shapes.
+OUTPUT_SETTINGS = (
+    "lora_alpha",
+    "alpha_pattern",
+    "use_rslora",
+    "layer_replication",
+    "trainable_token_indices",
+    "alora_invocation_tokens",
+)
+# Padding and BOS can precede the first label of plain text.
+SPECIAL_PREFIX_TOKEN_COUNT = 2
+
+
+def check_model(
+    model: PeftModel, tokenizer: PreTrainedTokenizerBase | None, objective: str, specification: dict[str, Any]
+) -> AdapterLayout:
+    """Returns the model's layout, or raises SparsemergeError with the first difference from the run."""
+    settings, expected_config = TrainerSettings.from_specification(specification), specification["adapter_config"]
+    if settings.objective not in (None, objective):
+        raise SparsemergeError(
+            f"the run's objective is {settings.objective!r}, but this trainer's is {objective!r}; "
+            f"train what the operator declared, and pass objective={settings.objective!r}"
+        )
+    check_initialization(expected_config)
+    layout = AdapterLayout(model, specification["tensors"])
+    config = model.active_peft_config.to_dict()
+    check_initialization(config)
+    check_trainable_tensors(model, layout)
+    base_model = expected_config["base_model_name_or_path"]
+    check_base_model(model, settings.base_model_samples, base_model)
+    if tokenizer is not None:
+        check_tokenizer(tokenizer, settings, base_model)
+    for name in OUTPUT_SETTINGS:
+        value, expected = json.loads(json.dumps(config.get(name))), expected_config.get(name)
+        if (value or expected) and value != expected:
+            raise SparsemergeError(f"the adapter's {name} is {value}; set it to the run's {expected}")
+    return layout
+
+
+def check_initialization(config: dict[str, Any]) -> None:
+    """Refuses an adapter configuration whose initialization changes the base model."""
+    method = config.get("init_lora_weights")
+    if isinstance(method, str) and method.lower().startswith(BASE_REWRITING_INITIALIZATIONS):
+        raise SparsemergeError(
+            f"init_lora_weights={method!r} rewrites the base weights in each process, so the members and the export "
+            "would not share one base model; create the run's adapter with init_lora_weights=True"
+        )
+
+
+def check_trainable_tensors(model: PeftModel, layout: AdapterLayout) -> None:
+    """Refuses a model in which training changes nothing of the adapter, or something besides it."""
+    if any(layer.merged or layer.disable_adapters for layer in model.modules() if isinstance(layer, BaseTunerLayer)):
+        raise SparsemergeError(
+            "the adapter is merged or disabled, so it is not trainable; call unmerge_adapter or enable_adapter_layers"
+        )
+    if not any(tensor.requires_grad for tensor in layout.tensors):
+        raise SparsemergeError(
+            "the adapter is frozen: none of its tensors has requires_grad=True. "
+            "Load it with is_trainable=True, or create it with inference_mode=False"
+        )
+    shared, inactive_adapters = set(layout.tensors), set(model.peft_config) - set(model.active_adapters)
+    names = [
+        name
+        for name, parameter in model.named_parameters()
+        if parameter.requires_grad and parameter not in shared and inactive_adapters.isdisjoint(name.split("."))
+    ]
+    if names:
+        raise SparsemergeError(
+            f"{len(names)} trainable tensors are not part of the run's adapter, so training them would separate this "
+            f"model from the export; the first is {names[0]}. Freeze them, or have them added to modules_to_save"
+        )
+
+
+def check_running_statistics(model: PeftModel, layout: AdapterLayout) -> None:
+    """Refuses a model in training mode that updates normalization statistics outside the adapter."""
+    shared = set(layout.tensors)
+    for name, module in model.named_modules():
+        is_updated = module.training and getattr(module, "track_running_stats", False)
+        if is_updated and module.running_mean not in shared and "original_module" not in name:
+            raise SparsemergeError(
+                f"training updates {name}.running_mean, which is not part of the run's adapter; "
+                "call eval() on that module, or have it added to modules_to_save"
+            )
+
+
+def watch_labels(model: PeftModel, objective: str | None) -> RemovableHandle:
+    """Makes the first training batch that passes `labels` to a causal model raise if they contradict `objective`."""
+
+    def check_batch(module: torch.nn.Module, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> None:
+        tokens, labels = keywords.get("input_ids", arguments[0] if arguments else None), keywords.get("labels")
+        if tokens is None or labels is None or not torch.is_grad_enabled():
+            return
+        handle.remove()
+        if model.active_peft_config.task_type == "CAUSAL_LM" and objective in BUILT_IN_OBJECTIVES:
+            _check_labels(tokens, labels, objective)
+
+    handle = model.register_forward_pre_hook(check_batch, with_kwargs=True)
+    return handle
+
+
+def _check_labels(tokens: torch.Tensor, labels: torch.Tensor, objective: str | None) -> None:
+    is_prompt = (labels == IGNORED_LABEL).cummin(-1).values
+    prompt_token_count = max(len(row[mask].unique()) for row, mask in zip(tokens, is_prompt, strict=True))
+    if objective == "text" and prompt_token_count > SPECIAL_PREFIX_TOKEN_COUNT:
+        problem = "leave out a prompt; label every token, or have the operator declare 'completion' or 'chat'"
+    elif objective != "text" and prompt_token_count == 0:
+        problem = f"include the prompts; set the labels outside the responses to {IGNORED_LABEL}"
+    else:
+        return
+    raise SparsemergeError(f"the run's objective is {objective!r}, but this trainer's labels {problem}")

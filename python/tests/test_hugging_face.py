@@ -1,0 +1,126 @@
+"""`sparsemerge.train` against a real agent and a real cluster."""
+
+import pytest
+import torch
+from member_runs import TOKENS, compute_loss, load_export, start_run
+from tiny_models import create_model
+from transformers import EarlyStoppingCallback, Trainer, TrainerCallback, TrainingArguments
+
+import sparsemerge
+
+ROWS = [{"input_ids": row, "labels": row} for row in TOKENS]
+# The first token identifies the row.
+NUMBERED_ROWS = [{"input_ids": [index, 1, 2, 3], "labels": [index, 1, 2, 3]} for index in range(10)]
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __init__(self, rows):
+        self.rows = rows
+
+    def __iter__(self):
+        return iter(self.rows)
+
+
+class StopCallback(TrainerCallback):
+    def on_step_end(self, args, state, control, **objects):
+        control.should_training_stop |= state.global_step == 4
+
+
+def create_arguments(directory, **options):
+    return TrainingArguments(directory / "trainer", use_cpu=True, max_steps=1, report_to="none", **options)
+
+
+def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path):
+    model = create_model(base_directory)
+    initial_loss = compute_loss(model)
+    member_directory = start_run(consortium, model, base_directory, rounds=3)
+    arguments = create_arguments(tmp_path, learning_rate=0)  # The run sets the rate.
+    trainer = Trainer(model, arguments, train_dataset=ROWS, eval_dataset=ROWS)
+
+    sparsemerge.train(trainer, member_directory=member_directory)
+
+    assert trainer.state.global_step == 3 * 4
+    assert compute_loss(model) < initial_loss
+    assert torch.equal(load_export(consortium, base_directory)(TOKENS).logits, model.eval()(TOKENS).logits)
+    assert len(consortium.get_run()["losses"]) == 4
+
+    restarted = Trainer(create_model(base_directory), arguments, train_dataset=ROWS)
+    sparsemerge.train(restarted, member_directory=member_directory)
+    assert compute_loss(restarted.model) == compute_loss(model)
+
+
+def test_model_init_trains_and_logs_the_rate_in_use(consortium, base_directory, tmp_path):
+    initial_model = create_model(base_directory)
+    member_directory = start_run(consortium, initial_model, base_directory, rounds=3)
+    used_rates = []
+
+    class RateRecorder(TrainerCallback):
+        def on_optimizer_step(self, args, state, control, optimizer, **objects):
+            used_rates.append(optimizer.param_groups[0]["lr"])
+
+    arguments = create_arguments(tmp_path, logging_steps=1, learning_rate=7)
+    trainer = Trainer(
+        args=arguments, model_init=lambda: create_model(base_directory), train_dataset=ROWS, callbacks=[RateRecorder]
+    )
+    sparsemerge.train(trainer, member_directory=member_directory)
+
+    assert [entry["learning_rate"] for entry in trainer.state.log_history if "loss" in entry] == used_rates
+    assert len(used_rates) == 12 and max(used_rates) < 1
+    assert compute_loss(load_export(consortium, base_directory)) < compute_loss(initial_model)
+
+
+@pytest.mark.parametrize("dataset", [NUMBERED_ROWS, Stream(NUMBERED_ROWS)], ids=["list", "stream"])
+def test_restart_continues_the_epoch_and_the_data_repeats(consortium, base_directory, tmp_path, dataset):
+    member_directory = start_run(consortium, create_model(base_directory), base_directory, rounds=5)
+    row_indices = []
+
+    class RecordingTrainer(Trainer):
+        def training_step(self, model, inputs, *arguments):
+            row_indices.append(inputs["input_ids"][0, 0].item())
+            return super().training_step(model, inputs, *arguments)
+
+    def run_trainer(*callbacks):
+        arguments = create_arguments(tmp_path, per_device_train_batch_size=1)
+        trainer = RecordingTrainer(
+            create_model(base_directory), arguments, train_dataset=dataset, callbacks=[*callbacks]
+        )
+        sparsemerge.train(trainer, member_directory=member_directory)
+
+    with pytest.raises(sparsemerge.SparsemergeError, match="a callback stopped the Trainer at step 4"):
+        run_trainer(StopCallback)
+    run_trainer()
+
+    assert sorted(row_indices[:10]) == sorted(row_indices[10:]) == list(range(10))
+
+
+def test_labels_must_match_the_objective(consortium, base_directory, tmp_path):
+    member_directory = start_run(consortium, create_model(base_directory), base_directory, "completion", rounds=1)
+    masked_rows = [{"input_ids": row, "labels": row.masked_fill(torch.arange(24) < 8, -100)} for row in TOKENS]
+
+    def run_trainer(rows, **options):
+        trainer = Trainer(create_model(base_directory), create_arguments(tmp_path), train_dataset=rows)
+        sparsemerge.train(trainer, member_directory=member_directory, **options)
+
+    with pytest.raises(sparsemerge.SparsemergeError, match="objective is 'completion', but this trainer's is 'text'"):
+        run_trainer(ROWS)
+    with pytest.raises(sparsemerge.SparsemergeError, match="labels include the prompts"):
+        run_trainer(ROWS, objective="completion")
+    with pytest.raises(sparsemerge.SparsemergeError, match="train_dataset yields no batch in epoch 1"):
+        run_trainer(Stream(iter(masked_rows)), objective="completion")
+    run_trainer(masked_rows, objective="completion")
+    assert consortium.get_run()["version"] == 1
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"callbacks": [EarlyStoppingCallback()]}, "EarlyStoppingCallback"),
+        ({"eval_dataset": [{"input_ids": row} for row in TOKENS]}, "eval_dataset yields no loss"),
+        ({"eval_dataset": []}, "eval_dataset yields no loss"),
+        ({"eval_dataset": {"first": ROWS}}, "eval_dataset is a dict"),
+    ],
+)
+def test_unsupported_trainer_is_refused_before_the_agent_starts(base_directory, tmp_path, options, expected):
+    trainer = Trainer(create_model(base_directory), create_arguments(tmp_path), train_dataset=ROWS, **options)
+    with pytest.raises(sparsemerge.SparsemergeError, match=expected):
+        sparsemerge.train(trainer, member_directory=tmp_path / "absent")

@@ -1,0 +1,86 @@
+"""The training step, against the loss and the gradients of unmodified transformers and PEFT."""
+
+import copy
+
+import pytest
+import torch
+import transformers
+from member_runs import TOKENS
+from peft import LoraConfig, get_peft_model
+from tiny_models import SIZES, create_model
+from torch.nn.utils import parametrize
+
+from sparsemerge import SparsemergeError
+from sparsemerge.training import precision
+from sparsemerge.training.examples import Example
+from sparsemerge.training.hardware import choose_device
+from sparsemerge.training.language_model import LanguageModelTrainer, enable_checkpointing, prepare_model
+
+CPU = torch.device("cpu")
+DEVICE = torch.device("cuda" if torch.cuda.is_available() else "cpu")
+LENGTHS, PROMPT_LENGTHS = torch.tensor([[24], [9], [17], [24]]), torch.tensor([[0], [5], [1], [20]])
+LABELS = TOKENS.masked_fill((torch.arange(24) >= LENGTHS) | (torch.arange(24) < PROMPT_LENGTHS), -100)
+EXAMPLES = [Example(TOKENS[row, :length].tolist(), LABELS[row, :length].tolist()) for row, length in enumerate(LENGTHS)]
+
+
+def create_llama(dtype=torch.float32, **options):
+    torch.manual_seed(0)
+    base_model = transformers.AutoModelForCausalLM.from_config(transformers.LlamaConfig(**SIZES), dtype=dtype)
+    options = {"target_modules": "all-linear", "lora_alpha": 24, "init_lora_weights": False, **options}
+    return get_peft_model(base_model, LoraConfig(task_type="CAUSAL_LM", **options)).eval()
+
+
+def check_gradients(trainer, reference, tolerance=1e-4):
+    expected_loss = reference(TOKENS, labels=LABELS).loss
+    expected_loss.backward()
+    assert trainer.compute_gradients(EXAMPLES).item() == pytest.approx(expected_loss.item(), rel=tolerance / 10)
+    assert trainer.evaluate(EXAMPLES) == pytest.approx(expected_loss.item(), rel=tolerance / 10)
+    expected_parameters = [parameter for parameter in reference.parameters() if parameter.requires_grad]
+    for parameter, expected in zip(trainer.parameters, expected_parameters, strict=True):
+        assert (parameter.grad.cpu() - expected.grad).norm() < tolerance * expected.grad.norm()
+
+
+@pytest.mark.parametrize("batch_size", [1, 4])
+@pytest.mark.parametrize("options", [{}, {"use_dora": True}, {"bias": "lora_only"}, {"modules_to_save": ["lm_head"]}])
+@pytest.mark.parametrize("architecture", ["gpt2", "llama"])
+def test_fused_layers_have_the_stock_gradients(base_directory, architecture, options, batch_size):
+    is_llama = architecture == "llama"
+    reference = (
+        create_llama(**options) if is_llama else create_model(base_directory, init_lora_weights=False, **options)
+    )
+    model = copy.deepcopy(reference)
+    prepare_model(model, DEVICE, torch.float32)
+    check_gradients(LanguageModelTrainer(model, batch_size), reference)
+
+
+@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
+def test_16_bit_checkpoint_with_checkpointing_and_parametrizations_has_the_stock_gradients(dtype, tolerance):
+    reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
+    model.config.use_cache = False
+    prepare_model(model, DEVICE, dtype)
+    enable_checkpointing(model)
+    for name, module in [*reference.named_modules(), *model.named_modules()]:
+        if name.endswith("lora_A.default"):
+            parametrize.register_parametrization(module, "weight", torch.nn.LeakyReLU(0.5))
+    check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
+
+
+def test_bfloat16_is_chosen_only_if_it_preserves_the_predictions(base_directory, monkeypatch):
+    monkeypatch.setattr(precision, "supports_bfloat16", lambda device: True)
+    model = create_model(base_directory)
+    assert precision.choose_dtype(model, TOKENS, DEVICE) == torch.bfloat16
+    model.transformer.wpe.weight.data += 100  # Layer normalization removes this offset, after bfloat16 has rounded.
+    expected_logits = model(TOKENS).logits
+    assert precision.choose_dtype(model, TOKENS, DEVICE) == torch.float32
+    assert torch.equal(model(TOKENS).logits, expected_logits)
+
+
+@pytest.mark.skipif(torch.cuda.is_available(), reason="the GPU is usable")
+def test_unusable_gpu_is_reported(monkeypatch, caplog):
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "")
+    assert (choose_device(), caplog.text) == (CPU, "")
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "0")
+    assert choose_device() == CPU
+    assert "cannot use this machine's GPU" in caplog.text
+    with pytest.raises(SparsemergeError, match="cannot use a GPU"):
+        choose_device("cuda")
