@@ -38,10 +38,6 @@ func (r *refusalCounts) addRefusedUpdate(member uint32, code protocol.Code) {
 	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}})
 }
 
-func (r *refusalCounts) addStale() {
-	r.addStaleUpdate(noMember)
-}
-
 func (r *refusalCounts) addStaleUpdate(member uint32) {
 	r.addCounts(member, protocol.RefusalCounts{StaleCount: 1})
 }

@@ -16,7 +16,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (
@@ -54,7 +54,7 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	if err := durable.MakeDirectory(filepath.Join(directory, backupBlobDirectory)); err != nil {
 		return BackupSummary{}, err
 	}
-	summary := BackupSummary{Time: wallclock.Now()}
+	summary := BackupSummary{Time: identity.GetWallTime()}
 	backup, err := o.Client.GetBackup(ctx)
 	if err != nil {
 		return BackupSummary{}, err

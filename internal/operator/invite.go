@@ -6,7 +6,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 )
 
 // Invitee is a member to invite.
@@ -31,7 +31,7 @@ type Invitation struct {
 
 // InviteMembers registers an invitation for every invitee, or for none.
 func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, options InvitationOptions) ([]Invitation, error) {
-	expiry := wallclock.Now().Add(options.Lifetime).Truncate(time.Second)
+	expiry := identity.GetWallTime().Add(options.Lifetime).Truncate(time.Second)
 	invitations := make([]Invitation, len(invitees))
 	requests := make([]protocol.InvitationRequest, len(invitees))
 	for index, invitee := range invitees {

@@ -9,7 +9,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 )
 
 // Reporter produces the reports of `sparsemerge status` and of the status page. It is safe for concurrent use.
@@ -48,7 +48,7 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 			status.Replicas = append(status.Replicas, report.Replica)
 		}
 	}
-	observation := health.Observation{Status: status, HasQuorum: err == nil, Time: wallclock.Now(), OperatorCertificateExpiry: r.operator.Credentials.GetExpiry()}
+	observation := health.Observation{Status: status, HasQuorum: err == nil, Time: identity.GetWallTime(), OperatorCertificateExpiry: r.operator.Credentials.GetExpiry()}
 	for _, aggregator := range cluster.Aggregators {
 		observation.AggregatorAddresses = append(observation.AggregatorAddresses, aggregator.Address)
 	}

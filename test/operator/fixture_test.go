@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -40,6 +41,12 @@ func TestMain(m *testing.M) { clustertest.RunTests(m) }
 type shell struct {
 	t         *testing.T
 	directory string
+	// binary replaces the binary under test if it is not empty.
+	binary string
+}
+
+func (s shell) getBinary() string {
+	return cmp.Or(s.binary, clustertest.GetBinary(s.t))
 }
 
 func (s shell) getPath(elements ...string) string {
@@ -51,7 +58,7 @@ func (s shell) writeFile(name, content string) {
 }
 
 func (s shell) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(s.t.Context(), clustertest.GetBinary(s.t), arguments...)
+	command := exec.CommandContext(s.t.Context(), s.getBinary(), arguments...)
 	command.Dir, command.Env = s.directory, append(os.Environ(), "SPARSEMERGE_CLUSTER=")
 	return command
 }
@@ -87,7 +94,7 @@ func runJSON[T any](s shell, arguments ...string) (result T) {
 
 func (s shell) startProcess(name string, arguments ...string) *localcluster.Process {
 	process := &localcluster.Process{
-		Name: name, Binary: clustertest.GetBinary(s.t), Arguments: append(arguments, "--exit-with-stdin"), LogPath: s.getPath(name + ".log"),
+		Name: name, Binary: s.getBinary(), Arguments: append(arguments, "--exit-with-stdin"), LogPath: s.getPath(name + ".log"),
 		Environment: []string{"RUNTIME_DIRECTORY=" + s.getPath("runtime-"+name)},
 	}
 	require.NoError(s.t, process.Start())

@@ -68,11 +68,6 @@ func (l *Losses) finalize(limit uint32) {
 	}
 }
 
-func (l *Losses) advance(newestVersion uint32, rosterCount int) {
-	l.RosterCount = rosterCount
-	l.finalize(newestVersion - 1)
-}
-
 // advanceLosses closes the evaluation of all versions but the newest two.
 func (s *State) advanceLosses(run *Run, rosterCount int) {
 	losses := &run.Losses

@@ -1,0 +1,56 @@
+package operator_test
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+func (s shell) updateRounds(roundCount int, flags ...string) protocol.RunStatus {
+	return runJSON[protocol.RunStatus](s, append([]string{"run", "update", "--rounds", strconv.Itoa(roundCount)}, flags...)...)
+}
+
+func TestRunUpdateChangesSettingsAndExtendsAFinishedRun(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	c.expectError(2, "at least one", "run", "update")
+	c.expectError(1, `unknown key "quorum"`, "run", "update", "--set", "quorum=50")
+	c.expectError(4, "privacy", "run", "update", "--set", "privacy.epsilon=8")
+
+	run := c.updateRounds(3, "--set", "local_steps=7")
+	require.Equal(t, 100, run.Settings.QuorumPercent, "other settings stay")
+	require.Zero(t, c.waitForTask(firms[0], run).LocalSteps, "the open round keeps its settings")
+	require.Equal(t, 7, c.waitForTask(firms[0], c.trainRound(firms...)).LocalSteps)
+	require.Equal(t, protocol.RunFinished, c.trainRound(firms...).State)
+
+	c.updateRounds(4)
+	run = c.trainRound(firms...)
+	require.Equal(t, []any{protocol.RunFinished, 4}, []any{run.State, run.TrainedRoundCount})
+	require.Contains(t, c.runCommand("audit", "--event", protocol.EventRunUpdated), "rounds from 3 to 4")
+}
+
+func TestSmallConsortiumIsToldWhatToSetAndWhatThatReveals(t *testing.T) {
+	t.Parallel()
+	const disclosure = "each of two members' updates to the other"
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(2)
+	c.writeAdapter("initial")
+	created := c.runCommand("run", "create", "--adapter", "initial")
+	for _, output := range []string{created, c.runCommand("status")} {
+		require.Contains(t, output, "not private")
+		require.Contains(t, output, disclosure)
+	}
+	c.runCommand(strings.Fields(regexp.MustCompile("run update[^`]*").FindString(created))...)
+	c.trainRound(firms...)
+	require.Contains(t, c.runCommand("status", "--strict"), disclosure)
+
+	c.runCommand("run", "stop")
+	for _, output := range []string{c.runCommand("run", "create", "--adapter", "initial", "--set", "privacy.epsilon=8"), c.runCommand("status")} {
+		require.Contains(t, output, "epsilon 8 and delta 1e-07")
+	}
+}

@@ -1,0 +1,85 @@
+package operator_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/evidence"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+)
+
+// previousReleaseCommit is release 0.1.0.
+const previousReleaseCommit = "5e530a3"
+
+func buildPreviousRelease(t *testing.T) (binaryPath string) {
+	content, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--format=zip", previousReleaseCommit).Output()
+	if err != nil {
+		t.Skipf("this copy of the source has no history with commit %s: %v", previousReleaseCommit, err)
+	}
+	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	build := exec.CommandContext(t.Context(), "go", "build", "-trimpath", "-o", "previous", "./cmd/sparsemerge")
+	build.Dir = t.TempDir()
+	require.NoError(t, os.CopyFS(build.Dir, archive))
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(build.Dir, "previous")
+}
+
+func TestRunOfThePreviousReleaseFinishesAfterARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	previousBinary, cluster := buildPreviousRelease(t), clustertest.CreateCluster(t, 3, 2)
+	for _, node := range cluster.ListNodes() {
+		node.Binary = previousBinary
+	}
+	clustertest.StartNodes(t, cluster)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	previous := shell{t: t, directory: c.directory, binary: previousBinary}
+	firms := previous.inviteFirms(6)
+	c.writeAdapter("initial")
+	previous.runCommand("run", "create", "--adapter", "initial", "--set", "quorum_percent=100")
+
+	// The previous release suspends the sign flipper without a probation.
+	run := c.getRun()
+	for run.Round.Descriptor.RosterCount == len(firms) {
+		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
+		run = c.trainWithCommonDirection(firms, firms[0])
+	}
+	trainRound := func() {
+		run = c.trainWithCommonDirection(firms[len(firms)-run.Round.Descriptor.RosterCount:], nil)
+	}
+	for _, node := range cluster.ListNodes() {
+		require.NoError(t, node.Stop())
+		node.Binary = clustertest.GetBinary(t)
+		require.NoError(t, node.Start())
+		c.runCommand("cluster", "wait")
+		trainRound()
+		require.Len(t, run.LastPublication.EntryCounts, len(cluster.Aggregators), "aggregators of both releases merge")
+	}
+	for index, upgraded := range firms {
+		require.NoError(t, upgraded.agent.Stop())
+		firms[index] = c.startAgent(filepath.Base(upgraded.directory))
+		trainRound()
+	}
+	require.Equal(t, len(firms), run.LastPublication.SavedCount, "the suspension has ended")
+
+	c.updateRounds(run.TrainedRoundCount + 1)
+	trainRound()
+	require.Equal(t, protocol.RunFinished, run.State)
+	c.runCommand("export", "exported")
+	c.runCommand("evidence", "evidence", "--rounds", "100")
+	for index, status := range c.getReport().Members {
+		require.Equal(t, c.readAdapter("exported"), c.readVersion(firms[index]))
+		summary := runJSON[evidence.Summary](c.shell, "verify", "evidence", "--directory", firms[index].directory)
+		require.Equal(t, status.SavedCount, summary.SavedReceiptCount)
+		require.Zero(t, status.StateLossCount)
+	}
+	require.Empty(t, c.runCommand("audit", "--event", protocol.EventRefused))
+}
