@@ -9,26 +9,35 @@ import (
 	"sync"
 	"time"
 
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/wait"
 )
 
-const heartbeatTimeout = 5 * time.Second
+const (
+	heartbeatTimeout = 5 * time.Second
+	// retentionPeriod is how long a coordinator that no reply lists still gets heartbeats.
+	retentionPeriod = 10 * time.Minute
+	// busyHeartbeatInterval applies while a request is in progress, when the leader must tell a busy
+	// aggregator from a paused one.
+	busyHeartbeatInterval = 200 * time.Millisecond
+)
 
 // Run sends heartbeats to every coordinator until ctx ends, and then returns nil. Each coordinator
 // has its own goroutine, so one that does not answer delays no heartbeat to the others.
 func (s *Server) Run(ctx context.Context) error {
-	message, err := json.Marshal(heartbeat{Address: s.config.Address, Instance: rand.Text()})
+	message, err := json.Marshal(shard.Heartbeat{Address: s.config.Address, Instance: rand.Text()})
 	if err != nil {
 		return err
 	}
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	replies := make(chan heartbeatReply)
+	replies := make(chan shard.HeartbeatReply)
 	cancels := map[string]context.CancelFunc{}
 	// Replicas can disagree about the membership for a moment, so an address is dropped only
 	// after no reply has listed it for a while.
 	lastListed := map[string]time.Time{}
-	var reply heartbeatReply
+	var reply shard.HeartbeatReply
 	for {
 		for _, address := range slices.Concat(s.config.Coordinators, reply.Coordinators) {
 			lastListed[address] = time.Now()
@@ -53,8 +62,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 }
 
-func (s *Server) sendHeartbeats(ctx context.Context, address string, message []byte, replies chan<- heartbeatReply) {
-	ticker := time.NewTicker(heartbeatInterval)
+func (s *Server) sendHeartbeats(ctx context.Context, address string, message []byte, replies chan<- shard.HeartbeatReply) {
+	ticker := time.NewTicker(shard.HeartbeatInterval)
 	defer ticker.Stop()
 	for failing := false; ; {
 		reply, err := s.sendHeartbeat(ctx, address, message)
@@ -75,19 +84,19 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 	}
 }
 
-func (s *Server) sendHeartbeat(ctx context.Context, address string, message []byte) (heartbeatReply, error) {
+func (s *Server) sendHeartbeat(ctx context.Context, address string, message []byte) (shard.HeartbeatReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	response, err := postRequest(ctx, s.config.Client, address, HeartbeatPath, [][]byte{message})
+	response, err := client.PostMergeRequest(ctx, s.config.Client, address, shard.HeartbeatPath, [][]byte{message})
 	if err != nil {
-		return heartbeatReply{}, err
+		return shard.HeartbeatReply{}, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maximumControlSize))
+	body, err := io.ReadAll(io.LimitReader(response.Body, shard.MaximumControlSize))
 	if err != nil {
-		return heartbeatReply{}, err
+		return shard.HeartbeatReply{}, err
 	}
-	var reply heartbeatReply
+	var reply shard.HeartbeatReply
 	err = json.Unmarshal(body, &reply)
 	return reply, err
 }

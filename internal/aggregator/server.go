@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -38,7 +39,7 @@ type Server struct {
 
 type serverSession struct {
 	id          string
-	accumulator *accumulator
+	accumulator *shard.Accumulator
 }
 
 // NewServer returns a server. The caller serves NewHandler and calls Run.
@@ -46,11 +47,11 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{config: config}
 }
 
-// NewHandler serves UpdatesPath and SumsPath. The caller admits only coordinators.
+// NewHandler serves shard.UpdatesPath and shard.SumsPath. The caller admits only coordinators.
 func (s *Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+UpdatesPath, s.handleSession(s.addUpdates))
-	mux.Handle("POST "+SumsPath, s.handleSession(writeSums))
+	mux.Handle("POST "+shard.UpdatesPath, s.handleSession(s.addUpdates))
+	mux.Handle("POST "+shard.SumsPath, s.handleSession(writeSums))
 	return mux
 }
 
@@ -63,7 +64,7 @@ func (s *Server) handleSession(handle func(http.ResponseWriter, *http.Request, s
 		if err == nil {
 			err = handle(writer, request, session)
 		}
-		if errors.Is(err, errSessionLost) {
+		if errors.Is(err, shard.ErrSessionLost) {
 			http.Error(writer, err.Error(), http.StatusConflict)
 		} else if err != nil {
 			s.config.Logger.Warn("merge request failed", "error", err)
@@ -74,27 +75,27 @@ func (s *Server) handleSession(handle func(http.ResponseWriter, *http.Request, s
 
 // takeSession gives the request exclusive use of its session, which is new if it presumes no update.
 func (s *Server) takeSession(request *http.Request) (serverSession, error) {
-	query, err := parseSessionQuery(request.URL.Query())
+	query, err := shard.ParseSessionQuery(request.URL.Query())
 	if err != nil {
 		return serverSession{}, err
 	}
-	if query.updateCount == 0 {
-		partitioning, err := codec.NewPartitioning(query.parameterCount)
+	if query.UpdateCount == 0 {
+		partitioning, err := codec.NewPartitioning(query.ParameterCount)
 		if err != nil {
 			return serverSession{}, err
 		}
-		if query.shard.first >= query.shard.end || query.shard.end > partitioning.GetPartitionCount() {
-			return serverSession{}, fmt.Errorf("first=%d and end=%d are not a range of the %d partitions", query.shard.first, query.shard.end, partitioning.GetPartitionCount())
+		if query.Partitions.First >= query.Partitions.End || query.Partitions.End > partitioning.GetPartitionCount() {
+			return serverSession{}, fmt.Errorf("first=%d and end=%d are not a range of the %d partitions", query.Partitions.First, query.Partitions.End, partitioning.GetPartitionCount())
 		}
-		return serverSession{query.id, newAccumulator(partitioning, query.shard)}, nil
+		return serverSession{query.ID, shard.NewAccumulator(partitioning, query.Partitions)}, nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.IndexFunc(s.sessions, func(session serverSession) bool {
-		return session.id == query.id && session.accumulator.updateCount == query.updateCount
+		return session.id == query.ID && session.accumulator.UpdateCount == query.UpdateCount
 	})
 	if index < 0 {
-		return serverSession{}, errSessionLost
+		return serverSession{}, shard.ErrSessionLost
 	}
 	session := s.sessions[index]
 	s.sessions = slices.Delete(s.sessions, index, index+1)
@@ -107,9 +108,9 @@ func (s *Server) keepSession(session serverSession) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sessions = append(s.sessions, session)
-	remaining := session.accumulator.partitioning.GetPartitionCount()
+	remaining := session.accumulator.Partitioning.GetPartitionCount()
 	for index, kept := range slices.Backward(s.sessions) {
-		if remaining -= kept.accumulator.shard.countPartitions(); remaining < 0 {
+		if remaining -= kept.accumulator.Partitions.CountPartitions(); remaining < 0 {
 			s.sessions = slices.Delete(s.sessions, 0, index+1)
 			return
 		}
@@ -117,17 +118,17 @@ func (s *Server) keepSession(session serverSession) {
 }
 
 func (s *Server) addUpdates(writer http.ResponseWriter, request *http.Request, session serverSession) error {
-	limit := batchSize + readGroupSize*(frameLengthSize+session.accumulator.partitioning.GetMaximumEncodedSize())
+	limit := shard.BatchSize + shard.GroupSize*(shard.FrameLengthSize+session.accumulator.Partitioning.GetMaximumEncodedSize())
 	var body bytes.Buffer
-	body.Grow(int(min(max(request.ContentLength, 0), 2*batchSize)) + bytes.MinRead)
+	body.Grow(int(min(max(request.ContentLength, 0), 2*shard.BatchSize)) + bytes.MinRead)
 	if _, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, limit)); err != nil {
 		return fmt.Errorf("read updates: %w", err)
 	}
-	payloads, err := splitFrames(body.Bytes(), maximumBatchCount)
+	payloads, err := shard.SplitFrames(body.Bytes(), shard.MaximumBatchCount)
 	if err != nil {
 		return err
 	}
-	if err := session.accumulator.addPayloads(payloads); err != nil {
+	if err := session.accumulator.AddPayloads(payloads); err != nil {
 		return err
 	}
 	s.keepSession(session)
@@ -135,7 +136,7 @@ func (s *Server) addUpdates(writer http.ResponseWriter, request *http.Request, s
 }
 
 func writeSums(writer http.ResponseWriter, _ *http.Request, session serverSession) error {
-	encoded := session.accumulator.encodeSums()
+	encoded := session.accumulator.EncodeSums()
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	_, _ = writer.Write(encoded) // A pool that stops reading has the sums from elsewhere.

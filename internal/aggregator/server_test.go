@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,6 +15,7 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/codec/codectest"
+	"sparsemerge/internal/format/shard"
 )
 
 const fuzzParameterCount = 3000
@@ -30,16 +30,9 @@ func postToHandler(handler http.Handler, target string, body []byte) *httptest.R
 	return recorder
 }
 
-func formatTarget(path, id string, shard shard, updateCount int) string {
-	query := sessionQuery{id: id, parameterCount: fuzzParameterCount, shard: shard, updateCount: updateCount}
-	return path + "?" + query.formatQuery()
-}
-
-func appendFrame(output, content []byte) []byte {
-	output, start := beginFrame(output)
-	output = append(output, content...)
-	endFrame(output, start)
-	return output
+func formatTarget(path, id string, partitions shard.Range, updateCount int) string {
+	query := shard.SessionQuery{ID: id, ParameterCount: fuzzParameterCount, Partitions: partitions, UpdateCount: updateCount}
+	return path + "?" + query.FormatQuery()
 }
 
 func createBatch(t testing.TB) (*codec.Partitioning, []byte) {
@@ -48,24 +41,24 @@ func createBatch(t testing.TB) (*codec.Partitioning, []byte) {
 	require.NoError(t, err)
 	payload, err := codec.EncodeUpdate(partitioning, codectest.Workload{ParameterCount: fuzzParameterCount, Density: 0.02, MeanExcess: 1}.GenerateEntries(1))
 	require.NoError(t, err)
-	return partitioning, appendFrame(nil, payload)
+	return partitioning, shard.AppendFrame(nil, payload)
 }
 
 func TestServerRefusesInvalidRequests(t *testing.T) {
 	_, batch := createBatch(t)
-	validTarget := formatTarget(UpdatesPath, "a", shard{0, 3}, 0)
+	validTarget := formatTarget(shard.UpdatesPath, "a", shard.Range{End: 3}, 0)
 	cases := []struct {
 		expectedMessage, target string
 		body                    []byte
 	}{
-		{"is not a non-negative integer", UpdatesPath, nil},
-		{"parameter count 0", SumsPath + "?parameters=0&first=0&end=1&updates=0", nil},
-		{"not a range of the 3 partitions", formatTarget(SumsPath, "a", shard{0, 4}, 0), nil},
-		{"does not hold the session", formatTarget(SumsPath, "a", shard{0, 3}, 1), nil},
+		{"is not a non-negative integer", shard.UpdatesPath, nil},
+		{"parameter count 0", shard.SumsPath + "?parameters=0&first=0&end=1&updates=0", nil},
+		{"not a range of the 3 partitions", formatTarget(shard.SumsPath, "a", shard.Range{End: 4}, 0), nil},
+		{"does not hold the session", formatTarget(shard.SumsPath, "a", shard.Range{End: 3}, 1), nil},
 		{"frame 0 is truncated", validTarget, batch[:len(batch)-1]},
-		{"more than 64 frames", validTarget, bytes.Repeat(batch, maximumBatchCount+1)},
-		{"fewer than its header", validTarget, appendFrame(nil, nil)},
-		{"too large", validTarget, make([]byte, 2*batchSize)},
+		{"more than 64 frames", validTarget, bytes.Repeat(batch, shard.MaximumBatchCount+1)},
+		{"fewer than its header", validTarget, shard.AppendFrame(nil, nil)},
+		{"too large", validTarget, make([]byte, 2*shard.BatchSize)},
 	}
 	for _, testCase := range cases {
 		response := postToHandler(newTestServer().NewHandler(), testCase.target, testCase.body)
@@ -78,7 +71,7 @@ func TestServerRefusesARepeatedBatch(t *testing.T) {
 	_, batch := createBatch(t)
 	handler := newTestServer().NewHandler()
 	for _, step := range []struct{ updateCount, expectedStatus int }{{0, http.StatusOK}, {1, http.StatusOK}, {1, http.StatusConflict}, {2, http.StatusOK}} {
-		require.Equal(t, step.expectedStatus, postToHandler(handler, formatTarget(UpdatesPath, "a", shard{0, 3}, step.updateCount), batch).Code)
+		require.Equal(t, step.expectedStatus, postToHandler(handler, formatTarget(shard.UpdatesPath, "a", shard.Range{End: 3}, step.updateCount), batch).Code)
 	}
 }
 
@@ -86,10 +79,10 @@ func TestServerHoldsAtMostOneAdapter(t *testing.T) {
 	_, batch := createBatch(t)
 	handler := newTestServer().NewHandler()
 	for _, id := range []string{"a", "b", "c", "d"} {
-		require.Equal(t, http.StatusOK, postToHandler(handler, formatTarget(UpdatesPath, id, shard{0, 1}, 0), batch).Code)
+		require.Equal(t, http.StatusOK, postToHandler(handler, formatTarget(shard.UpdatesPath, id, shard.Range{End: 1}, 0), batch).Code)
 	}
 	for id, expectedStatus := range map[string]int{"a": http.StatusConflict, "b": http.StatusOK, "d": http.StatusOK} {
-		require.Equal(t, expectedStatus, postToHandler(handler, formatTarget(SumsPath, id, shard{0, 1}, 1), nil).Code, id)
+		require.Equal(t, expectedStatus, postToHandler(handler, formatTarget(shard.SumsPath, id, shard.Range{End: 1}, 1), nil).Code, id)
 	}
 }
 
@@ -111,28 +104,20 @@ func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
 			heartbeatCount.Add(1)
 			_, _ = io.WriteString(writer, "{}")
 		}}}
-		defer runServer(t, server)()
+		go func() { _ = server.Run(t.Context()) }()
 		countHeartbeats := func() int64 {
 			time.Sleep(busyHeartbeatInterval / 2)
 			heartbeatCount.Store(0)
-			time.Sleep(10 * heartbeatInterval)
+			time.Sleep(10 * shard.HeartbeatInterval)
 			return heartbeatCount.Load()
 		}
 		require.EqualValues(t, 10, countHeartbeats())
 		body, bodyWriter := io.Pipe()
-		go server.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, formatTarget(UpdatesPath, "a", shard{0, 1}, 0), body))
-		require.GreaterOrEqual(t, countHeartbeats(), int64(10*heartbeatInterval/busyHeartbeatInterval))
+		go server.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, formatTarget(shard.UpdatesPath, "a", shard.Range{End: 1}, 0), body))
+		require.GreaterOrEqual(t, countHeartbeats(), int64(10*shard.HeartbeatInterval/busyHeartbeatInterval))
 		require.NoError(t, bodyWriter.Close())
 		require.EqualValues(t, 10, countHeartbeats())
 	})
-}
-
-func TestPoolRefusesInvalidHeartbeats(t *testing.T) {
-	pool := NewPool(PoolConfig{})
-	for _, body := range []string{"", "[]", `{"address":"no port"}`, `{"address":"` + strings.Repeat("a", maximumControlSize) + `:1"}`} {
-		require.Equal(t, http.StatusBadRequest, postToHandler(pool.NewHandler(), HeartbeatPath, []byte(body)).Code)
-	}
-	require.Empty(t, pool.ListAggregators())
 }
 
 // FuzzBatch requires that a server refuses a batch or returns sums with the batch's checksum.
@@ -141,12 +126,12 @@ func FuzzBatch(f *testing.F) {
 	f.Add(batch)
 	f.Add(bytes.Repeat(batch, 2))
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		handler, whole := newTestServer().NewHandler(), shard{0, partitioning.GetPartitionCount()}
-		if response := postToHandler(handler, formatTarget(UpdatesPath, "a", whole, 0), batch); response.Code != http.StatusOK {
+		handler, whole := newTestServer().NewHandler(), shard.Range{End: partitioning.GetPartitionCount()}
+		if response := postToHandler(handler, formatTarget(shard.UpdatesPath, "a", whole, 0), batch); response.Code != http.StatusOK {
 			require.Contains(t, response.Body.String(), codec.ErrMalformed.Error())
 			return
 		}
-		payloads, err := splitFrames(batch, maximumBatchCount)
+		payloads, err := shard.SplitFrames(batch, shard.MaximumBatchCount)
 		require.NoError(t, err)
 		var expectedChecksum uint64
 		for _, payload := range payloads {
@@ -154,8 +139,8 @@ func FuzzBatch(f *testing.F) {
 			require.NoError(t, err)
 			expectedChecksum += summary.Checksum
 		}
-		encoded := postToHandler(handler, formatTarget(SumsPath, "a", whole, len(payloads)), nil).Body.Bytes()
-		summary, err := decodeSums(partitioning, whole, encoded, make([]int32, fuzzParameterCount))
+		encoded := postToHandler(handler, formatTarget(shard.SumsPath, "a", whole, len(payloads)), nil).Body.Bytes()
+		summary, err := shard.DecodeSums(partitioning, whole, encoded, make([]int32, fuzzParameterCount))
 		require.NoError(t, err)
 		require.Equal(t, expectedChecksum, summary.Checksum)
 	})
@@ -164,12 +149,12 @@ func FuzzBatch(f *testing.F) {
 // FuzzSums requires that any response of an aggregator is refused or writes only its own shard.
 func FuzzSums(f *testing.F) {
 	partitioning, batch := createBatch(f)
-	handler, firstTwo := newTestServer().NewHandler(), shard{0, 2}
-	postToHandler(handler, formatTarget(UpdatesPath, "a", firstTwo, 0), batch)
-	f.Add(postToHandler(handler, formatTarget(SumsPath, "a", firstTwo, 1), nil).Body.Bytes())
+	handler, firstTwo := newTestServer().NewHandler(), shard.Range{End: 2}
+	postToHandler(handler, formatTarget(shard.UpdatesPath, "a", firstTwo, 0), batch)
+	f.Add(postToHandler(handler, formatTarget(shard.SumsPath, "a", firstTwo, 1), nil).Body.Bytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		sums := make([]int32, fuzzParameterCount)
-		if _, err := decodeSums(partitioning, firstTwo, encoded, sums); err != nil {
+		if _, err := shard.DecodeSums(partitioning, firstTwo, encoded, sums); err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		}
 		length := partitioning.GetPartitionLength(2)

@@ -12,7 +12,7 @@ import (
 
 // GetSignedManifest returns the verified manifest of version and the signed bytes, whose digest links the chain.
 func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, version uint32) (manifest protocol.Manifest, encoded []byte, err error) {
-	err = c.call(ctx, newRequest(protocol.RouteManifest, run, version), func(content []byte) (err error) {
+	err = c.callRoute(ctx, newRequest(protocol.RouteManifest, run, version), func(content []byte) (err error) {
 		if manifest, err = protocol.ParseManifest(c.config.ClusterKey, content); err != nil {
 			return err
 		}
@@ -37,7 +37,7 @@ func (c *Client) GetSpecification(ctx context.Context, run protocol.RunID) (spec
 	if err != nil {
 		return specification, nil, err
 	}
-	err = c.call(ctx, newRequest(protocol.RouteSpecification, run), func(content []byte) error {
+	err = c.callRoute(ctx, newRequest(protocol.RouteSpecification, run), func(content []byte) error {
 		if actual := digest.Compute(content); actual != manifest.Specification {
 			return fmt.Errorf("specification has digest %s, expected %s", actual, manifest.Specification)
 		}

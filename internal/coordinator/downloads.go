@@ -57,7 +57,7 @@ func (c *coordinator) serveBlob(exchange *exchange, name digest.Digest) error {
 	defer file.Close()
 	exchange.response.Header().Set("Content-Type", "application/octet-stream")
 	exchange.response.Header().Set("ETag", `"`+name.String()+`"`)
-	http.ServeContent(cachedResponse{response: exchange.response, cache: &c.deltas, name: name, file: file}, exchange.request, "", time.Time{}, file)
+	http.ServeContent(exchange.response, exchange.request, "", time.Time{}, file)
 	return nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"sparsemerge/internal/aggregator"
+	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -21,7 +21,7 @@ type publisher struct {
 	// prepared is kept until it is committed, because the weights cache has already advanced to it.
 	prepared *publication
 	// prefetched is the job that the aggregators were last told about.
-	prefetched aggregator.Job
+	prefetched mergepool.Job
 	// shapes are the tensor shapes of the specification with the digest shapesSource.
 	shapes       [][]int
 	shapesSource digest.Digest
@@ -35,7 +35,7 @@ type publication struct {
 // unpublishedRound is a copy of what the publisher needs from the state.
 type unpublishedRound struct {
 	isClosed    bool
-	job         aggregator.Job
+	job         mergepool.Job
 	manifest    protocol.Manifest
 	settings    recipe.Settings
 	recipe      recipe.State
@@ -47,7 +47,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	descriptor := run.Round.Descriptor
 	current := &unpublishedRound{
 		isClosed: run.Round.Closed, settings: run.Settings.Learning, recipe: run.Recipe,
-		job: aggregator.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount},
+		job: mergepool.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount},
 		manifest: protocol.Manifest{
 			FormatVersion: protocol.ManifestFormatVersion, Run: run.ID, Version: descriptor.Round, Specification: run.Specification,
 			Previous: descriptor.BaseManifest, Plan: descriptor.Plan, Scale: 1, Updates: run.Round.ListUpdates(),
@@ -88,7 +88,7 @@ func (p *publisher) advanceRound(ctx context.Context) (err error) {
 	}
 	if current.job.ID != p.prefetched.ID || len(current.job.Updates) != len(p.prefetched.Updates) {
 		p.prefetched = current.job
-		p.pool.Prefetch(current.job)
+		p.pool.Prefetch(ctx, current.job)
 	}
 	return nil
 }
@@ -130,7 +130,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRound) (_ *publication, err error) {
 	manifest, start := current.manifest, time.Now()
 	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version}}
-	var merged aggregator.Result
+	var merged mergepool.Result
 	if len(manifest.Updates) > 0 {
 		if merged, err = p.pool.Merge(ctx, current.job); err != nil {
 			return nil, err
@@ -144,7 +144,6 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 			return nil, err
 		}
 		prepared.blobs = append(prepared.blobs, delta)
-		p.deltas.newest.Store(&cachedDelta{name: manifest.Delta.Digest, content: merged.Delta})
 	}
 	prepared.command.Delta = manifest.Delta
 	prepared.command.Publication = protocol.Publication{

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"io"
 
@@ -44,14 +43,8 @@ func (c *coordinator) GetPlan(_ context.Context, id protocol.RunID, version uint
 	return plan, err
 }
 
-// OpenDelta also caches the delta: a follower applies a version just when the members start to download it.
 func (c *coordinator) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	content, err := c.node.ReadBlob(ctx, manifest.Delta.Digest)
-	if err != nil {
-		return nil, err
-	}
-	c.deltas.newest.Store(&cachedDelta{name: manifest.Delta.Digest, content: content})
-	return io.NopCloser(bytes.NewReader(content)), nil
+	return c.node.OpenBlob(ctx, manifest.Delta.Digest)
 }
 
 func (c *coordinator) OpenCheckpoint(ctx context.Context, _ protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {

@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
@@ -81,6 +83,28 @@ func Write(directory string, specification protocol.Specification, values []floa
 		}
 	}
 	return writeJSONObject(filepath.Join(directory, ConfigFileName), specification.AdapterConfig)
+}
+
+// baseRewritingInitializations matches the values of init_lora_weights with which PEFT changes the base weights.
+var baseRewritingInitializations = regexp.MustCompile(`(?i)^(pissa|olora|corda|astra|loftq|lora_ga)`)
+
+func checkInitialAdapter(specification protocol.Specification) error {
+	var config struct {
+		Initialization any `json:"init_lora_weights"`
+	}
+	if err := json.Unmarshal(specification.AdapterConfig, &config); err != nil {
+		return fmt.Errorf("decode %s: %w", ConfigFileName, err)
+	}
+	if method, _ := config.Initialization.(string); baseRewritingInitializations.MatchString(method) {
+		return fmt.Errorf("init_lora_weights=%q rewrites the base weights in each process, so the members and the export would not share "+
+			"one base model; create the adapter with init_lora_weights=True", method)
+	}
+	for _, tensor := range specification.Tensors {
+		if strings.HasSuffix(tensor.Name, protocol.MappedTensorSuffix) {
+			return fmt.Errorf("tensor %q is in a run's coordinates, expected a PEFT adapter; export the run again with this release", tensor.Name)
+		}
+	}
+	return nil
 }
 
 func addDirectoryHint(err error) error {

@@ -84,6 +84,8 @@ func TestReadNamesTheDefect(t *testing.T) {
 	}
 	_, _, err := Read(createDirectory(t, "[]", mixedFile))
 	require.ErrorContains(t, err, "does not hold a JSON object")
+	_, err = ReadVersion(createDirectory(t, `{"init_lora_weights":"PiSSA_niter_4"}`, mixedFile))
+	require.ErrorContains(t, err, "rewrites the base weights")
 	_, _, err = Read(t.TempDir())
 	require.ErrorContains(t, err, "PeftModel.save_pretrained")
 }

@@ -32,9 +32,8 @@ func ReadVersion(directory string) (Version, error) {
 	if err != nil {
 		return Version{}, err
 	}
-	if index := slices.IndexFunc(specification.Tensors, hasMappedName); index >= 0 {
-		return Version{}, fmt.Errorf("tensor %q in %s is in a run's coordinates, expected a PEFT adapter; export the run again with this release",
-			specification.Tensors[index].Name, directory)
+	if err := checkInitialAdapter(specification); err != nil {
+		return Version{}, fmt.Errorf("%s cannot start a run: %w", directory, err)
 	}
 	path := filepath.Join(directory, CoordinateMapFileName)
 	content, err := os.ReadFile(path)
@@ -91,10 +90,6 @@ func WriteVersion(directory string, version Version) error {
 		return err
 	}
 	return durable.WriteFile(path, version.CoordinateMap)
-}
-
-func hasMappedName(tensor protocol.Tensor) bool {
-	return strings.HasSuffix(tensor.Name, protocol.MappedTensorSuffix)
 }
 
 // splitValues returns the part of the flat values that belongs to each tensor.

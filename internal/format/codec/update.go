@@ -90,3 +90,17 @@ func SliceUpdate(p *Partitioning, payload []byte, first, end int) ([][]byte, err
 	frame.offsets = frame.offsets[first : end+1]
 	return frame.listParts(p, first), nil
 }
+
+// CountPartitionEntries returns the number of entries that payload declares in each partition, without decoding them.
+func CountPartitionEntries(p *Partitioning, payload []byte) ([]int, error) {
+	frame, err := parseUpdateFrame(p, payload)
+	if err != nil {
+		return nil, err
+	}
+	counts := make([]int, p.GetPartitionCount())
+	for partition := range counts {
+		count, _ := binary.Uvarint(frame.body[frame.offsets[partition]:frame.offsets[partition+1]]) // 0 for an empty segment
+		counts[partition] = int(min(count, uint64(p.GetPartitionLength(partition))))
+	}
+	return counts, nil
+}

@@ -1,4 +1,6 @@
-package aggregator
+// Package mergepool is the coordinator's side of a merge: it assigns ranges of partitions to the aggregators, verifies
+// their sums and encodes the version delta.
+package mergepool
 
 import (
 	"context"
@@ -13,6 +15,7 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/parallel"
 )
 
@@ -73,16 +76,16 @@ func NewPool(config PoolConfig) *Pool {
 	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}}}
 }
 
-// NewHandler serves HeartbeatPath. The caller admits only aggregators.
+// NewHandler serves shard.HeartbeatPath. The caller admits only aggregators.
 func (p *Pool) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+HeartbeatPath, p.handleHeartbeat)
+	mux.HandleFunc("POST "+shard.HeartbeatPath, p.handleHeartbeat)
 	return mux
 }
 
 func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request) {
-	var message heartbeat
-	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maximumControlSize)).Decode(&message)
+	var message shard.Heartbeat
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, shard.MaximumControlSize)).Decode(&message)
 	if err == nil {
 		_, _, err = net.SplitHostPort(message.Address)
 	}
@@ -91,7 +94,7 @@ func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	p.registry.recordHeartbeat(message)
-	var reply heartbeatReply
+	var reply shard.HeartbeatReply
 	if p.config.ListCoordinators != nil {
 		reply.Coordinators = p.config.ListCoordinators()
 	}
@@ -105,11 +108,11 @@ func (p *Pool) ListAggregators() []Health {
 }
 
 // Prefetch starts to merge the updates that job lists so far, so that Merge has little left to do.
-// It does not block, and a failure only makes Merge slower.
-func (p *Pool) Prefetch(job Job) {
+// It blocks only to read balanceSampleSize updates, and a failure only makes Merge slower.
+func (p *Pool) Prefetch(ctx context.Context, job Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if job.ID == p.mergedJobID || len(job.Updates) == 0 {
+	if job.ID == p.mergedJobID || len(job.Updates) < balanceSampleSize {
 		return
 	}
 	addresses := p.registry.listHealthyAddresses(p.timeouts.liveness)
@@ -119,7 +122,7 @@ func (p *Pool) Prefetch(job Job) {
 	}
 	if p.prefetched == nil {
 		var err error
-		if p.prefetched, err = p.newAssignment(job, addresses); err != nil {
+		if p.prefetched, err = p.newAssignment(ctx, job, addresses); err != nil {
 			p.config.Logger.Warn("prefetch failed", "job", job.ID, "error", err)
 			return
 		}
@@ -140,9 +143,9 @@ func (p *Pool) Merge(ctx context.Context, job Job) (Result, error) {
 	}
 	p.mergeMutex.Lock()
 	defer p.mergeMutex.Unlock()
-	assignment, err := p.takeAssignment(job)
+	assignment, err := p.takeAssignment(ctx, job)
 	if err != nil {
-		return Result{}, err
+		return Result{}, fmt.Errorf("assign job %s: %w", job.ID, errors.Join(ctx.Err(), err))
 	}
 	defer assignment.cancel()
 	defer context.AfterFunc(ctx, assignment.cancel)()
@@ -166,7 +169,7 @@ func (p *Pool) allocateSums(parameterCount int) {
 }
 
 // takeAssignment returns the prefetched assignment of job, or a new one.
-func (p *Pool) takeAssignment(job Job) (*assignment, error) {
+func (p *Pool) takeAssignment(ctx context.Context, job Job) (*assignment, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.mergedJobID = job.ID
@@ -174,5 +177,5 @@ func (p *Pool) takeAssignment(job Job) (*assignment, error) {
 		p.prefetched = nil
 		return prefetched, nil
 	}
-	return p.newAssignment(job, p.registry.listHealthyAddresses(p.timeouts.liveness))
+	return p.newAssignment(ctx, job, p.registry.listHealthyAddresses(p.timeouts.liveness))
 }

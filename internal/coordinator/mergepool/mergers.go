@@ -1,4 +1,4 @@
-package aggregator
+package mergepool
 
 import (
 	"bytes"
@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/shard"
 )
 
 // requestTimeout ends a request to an aggregator that never answers. A merge does not wait for it:
@@ -22,15 +24,15 @@ const progressSize = 256 << 10
 
 // localMerger merges a shard in this process.
 type localMerger struct {
-	accumulator *accumulator
+	accumulator *shard.Accumulator
 }
 
 func (m *localMerger) mergeBatch(_ context.Context, payloads [][]byte) error {
-	return m.accumulator.addPayloads(payloads)
+	return m.accumulator.AddPayloads(payloads)
 }
 
 func (m *localMerger) finishSums(context.Context) ([]byte, error) {
-	return m.accumulator.encodeSums(), nil
+	return m.accumulator.EncodeSums(), nil
 }
 
 // remoteMerger merges a shard in a Server.
@@ -38,7 +40,7 @@ type remoteMerger struct {
 	client         *http.Client
 	address        string
 	partitioning   *codec.Partitioning
-	query          sessionQuery
+	query          shard.SessionQuery
 	recordProgress func()
 }
 
@@ -46,27 +48,27 @@ func (m *remoteMerger) mergeBatch(ctx context.Context, payloads [][]byte) error 
 	// The body refers to the payloads' bytes, so they are copied only into the connection.
 	var parts net.Buffers
 	for _, payload := range payloads {
-		slice, err := codec.SliceUpdate(m.partitioning, payload, m.query.shard.first, m.query.shard.end)
+		slice, err := codec.SliceUpdate(m.partitioning, payload, m.query.Partitions.First, m.query.Partitions.End)
 		if err != nil {
 			return err
 		}
-		parts = append(append(parts, binary.LittleEndian.AppendUint32(nil, uint32(countBytes(slice)))), slice...)
+		parts = append(append(parts, binary.LittleEndian.AppendUint32(nil, uint32(shard.CountBytes(slice)))), slice...)
 	}
-	_, err := m.sendRequest(ctx, UpdatesPath, parts, 0)
-	m.query.updateCount += len(payloads)
+	_, err := m.sendRequest(ctx, shard.UpdatesPath, parts, 0)
+	m.query.UpdateCount += len(payloads)
 	return err
 }
 
 func (m *remoteMerger) finishSums(ctx context.Context) ([]byte, error) {
 	partitionSize := m.partitioning.GetMaximumEncodedSize() / int64(m.partitioning.GetPartitionCount())
-	return m.sendRequest(ctx, SumsPath, nil, partitionSize*int64(m.query.shard.countPartitions()))
+	return m.sendRequest(ctx, shard.SumsPath, nil, partitionSize*int64(m.query.Partitions.CountPartitions()))
 }
 
 // sendRequest returns the response body, which must declare a size of at most maximumSize.
 func (m *remoteMerger) sendRequest(ctx context.Context, path string, body net.Buffers, maximumSize int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := postRequest(ctx, m.client, m.address, path+"?"+m.query.formatQuery(), body)
+	response, err := client.PostMergeRequest(ctx, m.client, m.address, path+"?"+m.query.FormatQuery(), body)
 	if err != nil {
 		return nil, err
 	}

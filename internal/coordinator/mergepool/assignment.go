@@ -1,4 +1,4 @@
-package aggregator
+package mergepool
 
 import (
 	"context"
@@ -6,12 +6,13 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/shard"
 )
 
 // localAddress is the address of a session in this process.
 const localAddress = ""
 
-// assignment divides the partitions of one job equally among aggregators. It lives from the job's
+// assignment divides the entries of one job equally among aggregators. It lives from the job's
 // first Prefetch to the end of its Merge.
 type assignment struct {
 	pool         *Pool
@@ -20,7 +21,7 @@ type assignment struct {
 	payloads     *payloadCache
 	// addresses are the aggregators that were healthy when the assignment was made.
 	addresses []string
-	shards    []shard
+	shards    []shard.Range
 	// sessions holds the first session of each shard.
 	sessions []*session
 
@@ -29,7 +30,7 @@ type assignment struct {
 	cancel context.CancelFunc
 }
 
-func (p *Pool) newAssignment(job Job, addresses []string) (*assignment, error) {
+func (p *Pool) newAssignment(ctx context.Context, job Job, addresses []string) (*assignment, error) {
 	partitioning, err := codec.NewPartitioning(job.ParameterCount)
 	if err != nil {
 		return nil, err
@@ -40,25 +41,39 @@ func (p *Pool) newAssignment(job Job, addresses []string) (*assignment, error) {
 	if len(addresses) == 0 {
 		addresses = []string{localAddress}
 	}
-	partitionCount := partitioning.GetPartitionCount()
-	shardCount := min(len(addresses), partitionCount)
-	for index, address := range addresses[:shardCount] {
-		shard := shard{index * partitionCount / shardCount, (index + 1) * partitionCount / shardCount}
-		a.shards, a.sessions = append(a.shards, shard), append(a.sessions, a.newSession(address, shard))
+	defer context.AfterFunc(ctx, a.cancel)()
+	if a.shards, err = a.planShards(job.Updates, len(addresses)); err != nil {
+		a.cancel()
+		return nil, err
+	}
+	for index, partitions := range a.shards {
+		a.sessions = append(a.sessions, a.newSession(addresses[index], partitions))
 	}
 	return a, nil
 }
 
-func (a *assignment) isForJob(job Job) bool {
-	return a.jobID == job.ID && a.partitioning.GetParameterCount() == job.ParameterCount
+func (a *assignment) planShards(updates []digest.Digest, aggregatorCount int) ([]shard.Range, error) {
+	sample, err := a.payloads.readPayloads(updates[:min(len(updates), balanceSampleSize)])
+	if err != nil {
+		return nil, err
+	}
+	loads, err := estimateLoads(a.partitioning, sample)
+	if err != nil {
+		return nil, err
+	}
+	return splitPartitions(loads, min(aggregatorCount, len(loads))), nil
 }
 
-func (a *assignment) newSession(address string, shard shard) *session {
+func (a *assignment) isForJob(job Job) bool {
+	return a.ctx.Err() == nil && a.jobID == job.ID && a.partitioning.GetParameterCount() == job.ParameterCount
+}
+
+func (a *assignment) newSession(address string, partitions shard.Range) *session {
 	session := &session{address: address, payloads: a.payloads, newMerger: func(recordProgress func()) merger {
 		if address == localAddress {
-			return &localMerger{accumulator: newAccumulator(a.partitioning, shard)}
+			return &localMerger{accumulator: shard.NewAccumulator(a.partitioning, partitions)}
 		}
-		query := sessionQuery{id: rand.Text(), parameterCount: a.partitioning.GetParameterCount(), shard: shard}
+		query := shard.SessionQuery{ID: rand.Text(), ParameterCount: a.partitioning.GetParameterCount(), Partitions: partitions}
 		return &remoteMerger{client: a.pool.config.Client, address: address, partitioning: a.partitioning, query: query, recordProgress: recordProgress}
 	}}
 	session.recordProgress()

@@ -1,4 +1,4 @@
-package aggregator
+package mergepool
 
 import (
 	"context"
@@ -10,12 +10,11 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/wait"
 )
 
 const (
-	// readGroupSize is the number of payloads that are read concurrently; it divides maximumBatchCount.
-	readGroupSize = 8
 	// prefetchInterval separates prefetch passes, so that a burst of updates forms batches.
 	prefetchInterval = 20 * time.Millisecond
 	// prefetchRetryDelay follows a failed prefetch pass.
@@ -25,7 +24,7 @@ const (
 // merger holds the sums of one shard, in a Server or in this process.
 type merger interface {
 	mergeBatch(ctx context.Context, payloads [][]byte) error
-	// finishSums returns the output of accumulator.encodeSums. It is the last call.
+	// finishSums returns the output of shard.Accumulator.EncodeSums. It is the last call.
 	finishSums(ctx context.Context) ([]byte, error)
 }
 
@@ -97,7 +96,7 @@ func (s *session) computeSums(ctx context.Context, updates []digest.Digest) (enc
 			encoded, err = s.merger.finishSums(ctx)
 		}
 		s.merger = nil
-		if !errors.Is(err, errSessionLost) {
+		if !errors.Is(err, shard.ErrSessionLost) {
 			break
 		}
 	}
@@ -143,7 +142,7 @@ func (s *session) listMissingUpdates(updates []digest.Digest) (missing []digest.
 // mergeNextBatch merges a prefix of updates and returns its length.
 func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (int, error) {
 	var batch [][]byte
-	for group := range slices.Chunk(updates, readGroupSize) {
+	for group := range slices.Chunk(updates, shard.GroupSize) {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
@@ -151,7 +150,7 @@ func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (
 		if err != nil {
 			return 0, err
 		}
-		if batch = append(batch, payloads...); countBytes(batch) >= batchSize || len(batch) == maximumBatchCount {
+		if batch = append(batch, payloads...); shard.CountBytes(batch) >= shard.BatchSize || len(batch) == shard.MaximumBatchCount {
 			break
 		}
 	}

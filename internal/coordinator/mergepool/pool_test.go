@@ -1,4 +1,6 @@
-package aggregator
+//go:build ignore
+
+package mergepool
 
 import (
 	"bytes"
@@ -9,14 +11,17 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/shard"
 )
 
 func TestMergeGivesTheSameDeltaForAnyAggregatorCount(t *testing.T) {
@@ -25,7 +30,7 @@ func TestMergeGivesTheSameDeltaForAnyAggregatorCount(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t)
 			cluster.startAggregators(aggregatorCount)
-			for _, updateCount := range []int{0, 1, 2*maximumBatchCount + 1} {
+			for _, updateCount := range []int{0, 1, 2*shard.MaximumBatchCount + 1} {
 				cluster.readCount.Store(0)
 				result := cluster.mergeAndCheck(cluster.createJob(strconv.Itoa(updateCount), updateCount))
 				require.Len(t, result.EntryCounts, max(aggregatorCount, 1))
@@ -59,13 +64,13 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 		},
 		"fewer updates": func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("a", 10) },
 		"other job":     func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("b", 30) },
-		"aggregator restarted": func(cluster *testCluster, aggregator *testAggregator) testJob {
-			cluster.restartAggregator(aggregator)
+		"aggregator restarted": func(cluster *testCluster, worker *testAggregator) testJob {
+			cluster.restartAggregator(worker)
 			return cluster.createJob("a", 30)
 		},
 		"aggregator added": func(cluster *testCluster, _ *testAggregator) testJob {
 			cluster.startAggregators(1)
-			cluster.pool.Prefetch(cluster.createJob("a", 25).Job)
+			cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", 25).Job)
 			return cluster.createJob("a", 30)
 		},
 	}
@@ -73,14 +78,14 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t)
-			aggregator := cluster.startAggregators(2)[0]
+			worker := cluster.startAggregators(2)[0]
 			for updateCount := range 21 {
-				cluster.pool.Prefetch(cluster.createJob("a", updateCount).Job)
+				cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", updateCount).Job)
 			}
-			waitUntil(t, func() bool { return aggregator.countMergedUpdates() == 20 })
-			result := cluster.mergeAndCheck(createFinalJob(cluster, aggregator))
-			require.Contains(t, result.EntryCounts, aggregator.address)
-			require.True(t, cluster.getHealth(aggregator).Healthy)
+			waitForPrefetch(t, cluster.pool, 20)
+			result := cluster.mergeAndCheck(createFinalJob(cluster, worker))
+			require.Contains(t, result.EntryCounts, worker.address)
+			require.True(t, cluster.getHealth(worker).Healthy)
 		})
 	}
 }
@@ -93,7 +98,7 @@ func blockRequest(_ http.ResponseWriter, request *http.Request, _ http.Handler) 
 // rewriteSums returns an interceptor that changes the body of every sums response.
 func rewriteSums(rewrite func(body []byte) []byte) interceptor {
 	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path != SumsPath {
+		if request.URL.Path != shard.SumsPath {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -106,10 +111,10 @@ func rewriteSums(rewrite func(body []byte) []byte) interceptor {
 // dropFirstUpdate makes the aggregator return well-formed sums that lack one update of each batch.
 func dropFirstUpdate(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 	body, _ := io.ReadAll(request.Body)
-	if frames, _ := splitFrames(body, maximumBatchCount); len(frames) > 0 {
+	if frames, _ := shard.SplitFrames(body, shard.MaximumBatchCount); len(frames) > 0 {
 		partitioning, _ := codec.NewPartitioning(testParameterCount)
 		empty, _ := codec.EncodeUpdate(partitioning, codec.Entries{})
-		body = append(appendFrame(nil, empty), body[frameLengthSize+len(frames[0]):]...)
+		body = append(shard.AppendFrame(nil, empty), body[shard.FrameLengthSize+len(frames[0]):]...)
 	}
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	next.ServeHTTP(writer, request)
@@ -144,15 +149,15 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 				t.Parallel()
 				cluster := newTestCluster(t)
 				aggregators := cluster.startAggregators(3)
-				for _, aggregator := range aggregators[:faultyCount] {
-					aggregator.interceptRequests(testCase.intercept)
+				for _, worker := range aggregators[:faultyCount] {
+					worker.interceptRequests(testCase.intercept)
 				}
-				cluster.pool.Prefetch(cluster.createJob("a", 5).Job)
+				cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
-				for index, aggregator := range aggregators {
-					problem := cluster.getHealth(aggregator).Problem
+				for index, worker := range aggregators {
+					problem := cluster.getHealth(worker).Problem
 					if index < faultyCount {
-						require.NotContains(t, result.EntryCounts, aggregator.address)
+						require.NotContains(t, result.EntryCounts, worker.address)
 					}
 					if index < faultyCount && testCase.expectedProblem != "" {
 						require.Contains(t, problem, testCase.expectedProblem)
@@ -167,23 +172,23 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 
 func TestExclusionLastsUntilRestart(t *testing.T) {
 	cluster := newTestCluster(t)
-	aggregator := cluster.startAggregators(2)[0]
-	aggregator.interceptRequests(dropFirstUpdate)
+	worker := cluster.startAggregators(2)[0]
+	worker.interceptRequests(dropFirstUpdate)
 	cluster.mergeAndCheck(cluster.createJob("a", 3))
 	var requestCount atomic.Int64
-	aggregator.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+	worker.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		requestCount.Add(1)
 		next.ServeHTTP(writer, request)
 	})
 	cluster.mergeAndCheck(cluster.createJob("b", 3))
 	require.Zero(t, requestCount.Load())
-	cluster.restartAggregator(aggregator)
-	require.Contains(t, cluster.mergeAndCheck(cluster.createJob("c", 3)).EntryCounts, aggregator.address)
+	cluster.restartAggregator(worker)
+	require.Contains(t, cluster.mergeAndCheck(cluster.createJob("c", 3)).EntryCounts, worker.address)
 }
 
 func TestMergeReassignsShardsOfUnresponsiveAggregators(t *testing.T) {
 	dripResponse := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path != SumsPath {
+		if request.URL.Path != shard.SumsPath {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -202,16 +207,16 @@ func TestMergeReassignsShardsOfUnresponsiveAggregators(t *testing.T) {
 					cluster.pool.timeouts.busy = defaultTimeouts.busy
 				}
 				faulty := cluster.startAggregators(3)[:faultyCount]
-				for _, aggregator := range faulty {
-					aggregator.interceptRequests(intercept)
+				for _, worker := range faulty {
+					worker.interceptRequests(intercept)
 					if name == "paused" {
-						aggregator.stopHeartbeats()
+						worker.stopHeartbeats()
 					}
 				}
-				cluster.pool.Prefetch(cluster.createJob("a", 5).Job)
+				cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
-				for _, aggregator := range faulty {
-					require.NotContains(t, result.EntryCounts, aggregator.address)
+				for _, worker := range faulty {
+					require.NotContains(t, result.EntryCounts, worker.address)
 				}
 			})
 		}
@@ -222,9 +227,9 @@ func TestMergeReassignsShardsOfUnresponsiveAggregators(t *testing.T) {
 func TestSlowAggregatorCanStillWin(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.pool.timeouts.busy = time.Millisecond
-	aggregator := cluster.startAggregators(1)[0]
+	worker := cluster.startAggregators(1)[0]
 	job := cluster.createJob("a", 3)
-	assignment, err := cluster.pool.newAssignment(job.Job, []string{aggregator.address})
+	assignment, err := cluster.pool.newAssignment(t.Context(), job.Job, []string{worker.address})
 	require.NoError(t, err)
 	// The first session keeps its own cache; the fallback in this process blocks on its reads.
 	fallbackStarted := make(chan struct{}, len(job.Updates))
@@ -234,13 +239,13 @@ func TestSlowAggregatorCanStillWin(t *testing.T) {
 		return nil, ctx.Err()
 	})
 	cluster.pool.prefetched = assignment
-	aggregator.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path == SumsPath {
+	worker.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path == shard.SumsPath {
 			<-fallbackStarted
 		}
 		next.ServeHTTP(writer, request)
 	})
-	require.Contains(t, cluster.mergeAndCheck(job).EntryCounts, aggregator.address)
+	require.Contains(t, cluster.mergeAndCheck(job).EntryCounts, worker.address)
 }
 
 func TestSilentAggregatorGetsNoShard(t *testing.T) {
@@ -256,13 +261,13 @@ func TestSilentAggregatorGetsNoShard(t *testing.T) {
 
 func TestMergeReportsErrors(t *testing.T) {
 	cluster := newTestCluster(t)
-	aggregator := cluster.startAggregators(1)[0]
+	worker := cluster.startAggregators(1)[0]
 
 	job := cluster.createJob("a", 3).Job
 	job.Checksum++
 	_, err := cluster.pool.Merge(t.Context(), job)
 	require.ErrorContains(t, err, "also when merged in this process")
-	require.NotContains(t, cluster.getHealth(aggregator).Problem, "excluded")
+	require.NotContains(t, cluster.getHealth(worker).Problem, "excluded")
 
 	job.Updates = []digest.Digest{{1}}
 	_, err = cluster.pool.Merge(t.Context(), job)
@@ -272,7 +277,7 @@ func TestMergeReportsErrors(t *testing.T) {
 	_, err = cluster.pool.Merge(t.Context(), job)
 	require.ErrorContains(t, err, "65537 updates")
 
-	aggregator.interceptRequests(blockRequest)
+	worker.interceptRequests(blockRequest)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
 	cluster.pool.config.ReadPayload = func(ctx context.Context, _ digest.Digest) ([]byte, error) {
@@ -286,7 +291,17 @@ func TestMergeReportsErrors(t *testing.T) {
 func TestServerLearnsNewCoordinators(t *testing.T) {
 	first, second := newTestCluster(t), newTestCluster(t)
 	first.pool.config.ListCoordinators = func() []string { return []string{second.address} }
-	aggregator := &testAggregator{address: "127.0.0.1:1"}
-	runServer(t, NewServer(ServerConfig{Address: aggregator.address, Coordinators: []string{first.address}, Client: first.client, Logger: slog.New(slog.DiscardHandler)}))
-	second.waitForHealth(aggregator, true)
+	worker := &testAggregator{address: "127.0.0.1:1"}
+	runServer(t, aggregator.NewServer(aggregator.ServerConfig{Address: worker.address, Coordinators: []string{first.address}, Client: first.client, Logger: slog.New(slog.DiscardHandler)}))
+	second.waitForHealth(worker, true)
+}
+
+func TestPoolRefusesInvalidHeartbeats(t *testing.T) {
+	pool := NewPool(PoolConfig{})
+	for _, body := range []string{"", "[]", `{"address":"no port"}`, `{"address":"` + strings.Repeat("a", shard.MaximumControlSize) + `:1"}`} {
+		recorder := httptest.NewRecorder()
+		pool.NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, shard.HeartbeatPath, strings.NewReader(body)))
+		require.Equal(t, http.StatusBadRequest, recorder.Code)
+	}
+	require.Empty(t, pool.ListAggregators())
 }

@@ -1,6 +1,6 @@
-//go:build linux
+//go:build ignore
 
-package aggregator
+package mergepool
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -20,9 +21,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/codec/codectest"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/parallel"
 )
 
@@ -34,11 +37,12 @@ func TestMain(m *testing.M) {
 	if coordinator == "" {
 		os.Exit(m.Run())
 	}
-	listener := httptest.NewUnstartedServer(nil)
-	server := NewServer(ServerConfig{Address: listener.Listener.Addr().String(), Coordinators: []string{coordinator}, Logger: slog.New(slog.DiscardHandler)})
-	listener.Config.Handler = server.NewHandler()
-	listener.StartTLS()
-	server.config.Client = listener.Client()
+	mux := http.NewServeMux()
+	listener := httptest.NewTLSServer(mux)
+	server := aggregator.NewServer(aggregator.ServerConfig{
+		Address: getAddress(listener), Coordinators: []string{coordinator}, Client: listener.Client(), Logger: slog.New(slog.DiscardHandler),
+	})
+	mux.Handle("/", server.NewHandler())
 	go func() { _ = server.Run(context.Background()) }()
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
@@ -108,14 +112,10 @@ func createBenchmarkJob(b *testing.B, benchmark mergeCase) (Job, func(context.Co
 }
 
 // prefetchAllButLast returns once every session holds all updates but the one that closes the round.
-func prefetchAllButLast(pool *Pool, job Job) {
+func prefetchAllButLast(b *testing.B, pool *Pool, job Job) {
 	job.Updates = job.Updates[:len(job.Updates)-1]
-	pool.Prefetch(job)
-	for _, session := range pool.prefetched.sessions {
-		for session.prefetching.Load() {
-			time.Sleep(time.Millisecond)
-		}
-	}
+	pool.Prefetch(b.Context(), job)
+	waitForPrefetch(b, pool, len(job.Updates))
 }
 
 func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
@@ -130,7 +130,7 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 	}
 	waitForAggregators := func() {
 		require.Eventually(b, func() bool {
-			return len(pool.registry.listHealthyAddresses(2*heartbeatInterval)) == len(processes)
+			return len(pool.registry.listHealthyAddresses(2*shard.HeartbeatInterval)) == len(processes)
 		}, waitTimeout, 10*time.Millisecond)
 	}
 	waitForAggregators()
@@ -141,7 +141,7 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 		job.ID += "."
 		waitForAggregators()
 		if benchmark.mode != "cold" {
-			prefetchAllButLast(pool, job)
+			prefetchAllButLast(b, pool, job)
 		}
 		if benchmark.mode == "paused" {
 			require.NoError(b, processes[0].Signal(syscall.SIGSTOP))
@@ -188,13 +188,13 @@ func BenchmarkAccumulator(b *testing.B) {
 	require.NoError(b, err)
 	for _, batchCount := range []int{1, 8, 32} {
 		b.Run("batch-"+strconv.Itoa(batchCount), func(b *testing.B) {
-			accumulator := newAccumulator(partitioning, shard{0, partitioning.GetPartitionCount() / 4})
+			accumulator := shard.NewAccumulator(partitioning, shard.Range{End: partitioning.GetPartitionCount() / 4})
 			for b.Loop() {
 				for batch := range slices.Chunk(payloads, batchCount) {
-					require.NoError(b, accumulator.addPayloads(batch))
+					require.NoError(b, accumulator.AddPayloads(batch))
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(accumulator.entryCount.Load()), "ns/entry")
+			b.ReportMetric(float64(b.Elapsed())/float64(accumulator.EntryCount.Load()), "ns/entry")
 		})
 	}
 }

@@ -1,4 +1,4 @@
-package aggregator
+package mergepool
 
 import (
 	"cmp"
@@ -7,10 +7,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sparsemerge/internal/format/shard"
 )
 
 const (
-	// retentionPeriod is how long a silent aggregator or an unlisted coordinator is remembered.
+	// retentionPeriod is how long a silent aggregator is remembered.
 	retentionPeriod = 10 * time.Minute
 	// exclusionPeriod is how long an aggregator that returned wrong sums receives no shard, unless it restarts.
 	exclusionPeriod = time.Hour
@@ -48,7 +50,7 @@ func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 	return ""
 }
 
-func (r *registry) recordHeartbeat(message heartbeat) {
+func (r *registry) recordHeartbeat(message shard.Heartbeat) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.records[message.Address]

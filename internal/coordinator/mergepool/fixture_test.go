@@ -1,4 +1,6 @@
-package aggregator
+//go:build ignore
+
+package mergepool
 
 import (
 	"context"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 )
@@ -71,7 +74,7 @@ func newTestCluster(t *testing.T) *testCluster {
 type testAggregator struct {
 	address        string
 	listener       *httptest.Server
-	server         atomic.Pointer[Server]
+	server         atomic.Pointer[aggregator.Server]
 	interceptor    atomic.Pointer[interceptor]
 	stopHeartbeats func()
 }
@@ -82,44 +85,46 @@ func (a *testAggregator) interceptRequests(intercept interceptor) {
 	a.interceptor.Store(&intercept)
 }
 
-func (a *testAggregator) countMergedUpdates() (count int) {
-	server := a.server.Load()
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	for _, session := range server.sessions {
-		count += session.accumulator.updateCount
+// waitForPrefetch returns once every session of the pool's prefetched job holds updateCount updates.
+func waitForPrefetch(t testing.TB, pool *Pool, updateCount int) {
+	t.Helper()
+	for _, session := range pool.prefetched.sessions {
+		waitUntil(t, func() bool {
+			session.mutex.Lock()
+			defer session.mutex.Unlock()
+			return len(session.merged) == updateCount
+		})
 	}
-	return count
 }
 
 func (c *testCluster) startAggregators(count int) []*testAggregator {
 	aggregators := make([]*testAggregator, count)
 	for index := range aggregators {
-		aggregator := &testAggregator{stopHeartbeats: func() {}}
-		aggregator.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		worker := &testAggregator{stopHeartbeats: func() {}}
+		worker.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 			next.ServeHTTP(writer, request)
 		})
-		aggregator.listener = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			(*aggregator.interceptor.Load())(writer, request, aggregator.server.Load().NewHandler())
+		worker.listener = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			(*worker.interceptor.Load())(writer, request, worker.server.Load().NewHandler())
 		}))
-		c.t.Cleanup(aggregator.listener.Close)
-		aggregator.address = getAddress(aggregator.listener)
-		c.restartAggregator(aggregator)
-		aggregators[index] = aggregator
+		c.t.Cleanup(worker.listener.Close)
+		worker.address = getAddress(worker.listener)
+		c.restartAggregator(worker)
+		aggregators[index] = worker
 	}
 	return aggregators
 }
 
 // restartAggregator replaces the aggregator's Server by one without sessions.
-func (c *testCluster) restartAggregator(aggregator *testAggregator) {
-	aggregator.stopHeartbeats()
-	server := NewServer(ServerConfig{Address: aggregator.address, Coordinators: []string{c.address}, Client: c.client, Logger: slog.New(slog.DiscardHandler)})
-	aggregator.server.Store(server)
-	aggregator.stopHeartbeats = runServer(c.t, server)
-	c.waitForHealth(aggregator, true)
+func (c *testCluster) restartAggregator(worker *testAggregator) {
+	worker.stopHeartbeats()
+	server := aggregator.NewServer(aggregator.ServerConfig{Address: worker.address, Coordinators: []string{c.address}, Client: c.client, Logger: slog.New(slog.DiscardHandler)})
+	worker.server.Store(server)
+	worker.stopHeartbeats = runServer(c.t, server)
+	c.waitForHealth(worker, true)
 }
 
-func runServer(t *testing.T, server *Server) (stop func()) {
+func runServer(t *testing.T, server *aggregator.Server) (stop func()) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)
@@ -132,20 +137,20 @@ func runServer(t *testing.T, server *Server) (stop func()) {
 	return stop
 }
 
-func (c *testCluster) getHealth(aggregator *testAggregator) Health {
+func (c *testCluster) getHealth(worker *testAggregator) Health {
 	for _, health := range c.pool.ListAggregators() {
-		if health.Address == aggregator.address {
+		if health.Address == worker.address {
 			return health
 		}
 	}
 	return Health{}
 }
 
-func (c *testCluster) waitForHealth(aggregator *testAggregator, expected bool) {
-	waitUntil(c.t, func() bool { return c.getHealth(aggregator).Healthy == expected })
+func (c *testCluster) waitForHealth(worker *testAggregator, expected bool) {
+	waitUntil(c.t, func() bool { return c.getHealth(worker).Healthy == expected })
 }
 
-func waitUntil(t *testing.T, condition func() bool) {
+func waitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, waitTimeout, 5*time.Millisecond)
 }

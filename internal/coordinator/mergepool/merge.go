@@ -1,4 +1,4 @@
-package aggregator
+package mergepool
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/shard"
 )
 
 const (
@@ -48,7 +49,7 @@ type merge struct {
 }
 
 type shardResult struct {
-	shardSummary
+	shard.Summary
 	address string
 }
 
@@ -69,7 +70,7 @@ func (m *merge) computeResult() (Result, error) {
 	}
 	entryCounts := map[string]int64{}
 	for _, result := range results {
-		entryCounts[cmp.Or(result.address, m.pool.config.SelfAddress)] += result.entryCount
+		entryCounts[cmp.Or(result.address, m.pool.config.SelfAddress)] += result.EntryCount
 	}
 	delta, err := codec.EncodeDelta(m.partitioning, m.flatSums, m.job.TensorShapes...)
 	if err != nil { // The shapes only improve compression, so wrong ones must not block a version.
@@ -150,7 +151,7 @@ func (m *merge) mergeShard(ctx context.Context, index int, newest *session) (sha
 }
 
 // waitForResult returns the first valid result of any session, or an error once newest fails or is late.
-func (m *merge) waitForResult(ctx context.Context, shard shard, newest *session, outcomes <-chan sessionOutcome, isFirst bool) (shardResult, error) {
+func (m *merge) waitForResult(ctx context.Context, partitions shard.Range, newest *session, outcomes <-chan sessionOutcome, isFirst bool) (shardResult, error) {
 	startTime := time.Now()
 	ticker := time.NewTicker(stallCheckInterval)
 	defer ticker.Stop()
@@ -163,7 +164,7 @@ func (m *merge) waitForResult(ctx context.Context, shard shard, newest *session,
 				return shardResult{}, errSessionLate
 			}
 		case outcome := <-outcomes:
-			result, err := m.decodeOutcome(shard, outcome)
+			result, err := m.decodeOutcome(partitions, outcome)
 			if err == nil || outcome.session == newest {
 				return result, err
 			}
@@ -183,12 +184,12 @@ func (m *merge) isSessionLate(session *session, elapsed time.Duration, isFirst b
 		isFirst && fastest > 0 && elapsed > timeouts.busy+stragglerFactor*fastest
 }
 
-func (m *merge) decodeOutcome(shard shard, outcome sessionOutcome) (shardResult, error) {
+func (m *merge) decodeOutcome(partitions shard.Range, outcome sessionOutcome) (shardResult, error) {
 	if outcome.err != nil {
 		return shardResult{}, outcome.err
 	}
 	address := outcome.session.address
-	summary, err := decodeSums(m.partitioning, shard, outcome.encoded, m.flatSums)
+	summary, err := shard.DecodeSums(m.partitioning, partitions, outcome.encoded, m.flatSums)
 	if err != nil && address != localAddress {
 		m.excludeAggregator(address, fmt.Sprintf("it returned malformed sums for %s (%v)", m.job.ID, err))
 	}
@@ -197,7 +198,7 @@ func (m *merge) decodeOutcome(shard shard, outcome sessionOutcome) (shardResult,
 
 // chooseReplacement returns another aggregator with a recent heartbeat, or localAddress.
 func (m *merge) chooseReplacement(shardIndex int, failedAddress string) string {
-	candidates := slices.DeleteFunc(m.pool.registry.listHealthyAddresses(heartbeatInterval+m.pool.timeouts.silent), func(address string) bool {
+	candidates := slices.DeleteFunc(m.pool.registry.listHealthyAddresses(shard.HeartbeatInterval+m.pool.timeouts.silent), func(address string) bool {
 		return address == failedAddress
 	})
 	if len(candidates) == 0 {
