@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/platform/wallclock"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
 )
 
@@ -50,7 +50,7 @@ func (c *coordinator) execute(ctx context.Context, command *round.Command, blobs
 	}
 	var changesState bool
 	c.machine.read(func(state *round.State) {
-		command.FormatVersion, command.Time = state.FormatVersion, wallclock.Now().UTC()
+		command.FormatVersion, command.Time = state.FormatVersion, identity.GetWallTime().UTC()
 		result, changesState = state.Preview(command)
 	})
 	if changesState {

@@ -39,7 +39,7 @@ func (c *coordinator) getPeerState() peerState {
 	var cycle time.Duration
 	c.machine.read(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
-			cycle = run.Round.Hold.Until
+			cycle = run.Round.Reservations.Until
 		}
 	})
 	ready, preparing := c.contacts.listMembers(cycle)

@@ -6,7 +6,6 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
-	"sparsemerge/internal/platform/wallclock"
 )
 
 func (c *coordinator) getRevocations() (revocations protocol.Revocations) {
@@ -29,7 +28,7 @@ func (c *coordinator) handleAddRevocations(exchange *exchange) (any, error) {
 		return nil, protocol.Refuse(protocol.CodeConflict, "the request would revoke its own certificate; issue a new one first")
 	}
 	for name, cutoff := range revocations {
-		if now := wallclock.Now(); cutoff.After(now) {
+		if now := identity.GetWallTime(); cutoff.After(now) {
 			return nil, protocol.Refuse(protocol.CodeMalformed, "the cutoff of %q is %s, expected at most the current time %s; check the clocks", name, cutoff, now)
 		}
 	}

@@ -19,8 +19,8 @@ type Round struct {
 	Saved  map[uint32]SavedUpdate `json:"saved"`
 	Closed bool                   `json:"closed"`
 	// Elapsed is a lower bound of the monotonic time since the previous round closed.
-	Elapsed time.Duration `json:"elapsed"`
-	Hold    Hold          `json:"hold"`
+	Elapsed      time.Duration `json:"elapsed"`
+	Reservations Reservations  `json:"hold"`
 	// Target is the elapsed time at which the members' uploads should be complete, or 0 in a run with local_steps.
 	Target time.Duration `json:"target,omitzero"`
 	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
@@ -82,7 +82,7 @@ func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, e
 	if s.IsUpgraded() {
 		run.scheduleRound()
 	} else {
-		run.Round.Hold = run.planHold(roster, plan, elapsed)
+		run.Round.Reservations = run.planAdvisoryOrder(roster, plan, elapsed)
 	}
 }
 

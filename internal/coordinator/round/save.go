@@ -83,8 +83,8 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 	return decision{result: result, effect: func(auditor) {
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
 		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
-		hasSlot := !isNearlyEmpty || round.Hold.Awaited[c.Member]
-		delete(round.Hold.Awaited, c.Member)
+		hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
+		delete(round.Reservations.Awaited, c.Member)
 		if missingCount > 0 {
 			if round.Pending == nil {
 				round.Pending = map[uint32]PendingUpdate{}

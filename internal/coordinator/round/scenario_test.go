@@ -100,11 +100,12 @@ func (s *scenario) applyCommand(original round.Command) string {
 	require.NoError(s.t, err)
 
 	text := "ok"
-	if result.IsDeferred {
+	switch {
+	case result.IsDeferred:
 		text = "deferred (" + string(result.Refusal.Code) + ")"
-	} else if result.Refusal != nil {
+	case result.Refusal != nil:
 		text = "refused " + result.Refusal.Error()
-	} else if result.Outcome != "" {
+	case result.Outcome != "":
 		text = string(result.Outcome)
 	}
 	if !changesState {
@@ -271,7 +272,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 	case "show-schedule":
 		current := run.Round
 		fmt.Fprintf(&text, "target %s, reserved %v until %s, deadline %s, pending %v\n", current.Target.Round(time.Millisecond),
-			slices.Sorted(maps.Keys(current.Hold.Awaited)), current.Hold.Until.Round(time.Millisecond), current.GetDeadline(),
+			slices.Sorted(maps.Keys(current.Reservations.Awaited)), current.Reservations.Until.Round(time.Millisecond), current.GetDeadline(),
 			slices.Sorted(maps.Keys(current.Pending)))
 	case "show-updates":
 		for _, record := range s.state.Audit.Pending {

@@ -16,6 +16,17 @@ const (
 	bytesPerMegabit            = 125_000
 )
 
+// Reservations are the slots of a round's quorum that only the Awaited members may take, until the elapsed time Until.
+// Without them the same slow members would miss every quorum.
+type Reservations struct {
+	Awaited map[uint32]bool `json:"awaited"`
+	Until   time.Duration   `json:"until"`
+	// IsEnforced is false in a round that opened before Upgrade, where the order is only advice.
+	IsEnforced bool `json:"is_enforced,omitzero"`
+	// UploadTime is the duration of one upload on the slowest supported link.
+	UploadTime time.Duration `json:"upload_time,omitzero"`
+}
+
 // getTransferTime returns the time that size bytes take on the slowest supported link.
 func (r *Run) getTransferTime(size int64) time.Duration {
 	return protocol.ConvertSeconds(float64(size) / bytesPerMegabit / r.Settings.SlowestLinkMbit)
@@ -34,11 +45,11 @@ func (r *Run) GetPreparationTimeout() time.Duration {
 }
 
 // scheduleRound sets the target time of the round that has just opened, and reserves one slot of its quorum for each
-// member in contact that missed the previous round. If there are more such members than slots, they take turns.
+// member that needs one. If there are more such members than slots, they take turns.
 func (r *Run) scheduleRound() {
 	round := r.Round
 	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)*reservationPercent/100, round.GetDeadline()*reservationDeadlinePercent/100-round.Elapsed)
-	round.Hold = Hold{
+	round.Reservations = Reservations{
 		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true,
 		UploadTime: r.getTransferTime(int64(round.Descriptor.Plan.ByteLimit)),
 	}
@@ -47,7 +58,7 @@ func (r *Run) scheduleRound() {
 	}
 	var candidates []uint32
 	for member := range round.Roster {
-		if participant := r.Participants[member]; participant.LastSavedRound < r.GetVersion() && !participant.IsAbsent {
+		if r.needsReservation(r.Participants[member]) {
 			candidates = append(candidates, member)
 		}
 	}
@@ -57,41 +68,49 @@ func (r *Run) scheduleRound() {
 	}
 	slices.SortFunc(candidates, func(a, b uint32) int { return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(a, b)) })
 	for _, member := range candidates[:min(len(candidates), round.Descriptor.QuorumCount)] {
-		round.Hold.Awaited[member] = true
+		round.Reservations.Awaited[member] = true
 	}
+}
+
+// needsReservation is true for a member in contact that missed the previous round. A member that has been too late
+// for a reservation also needs one while it is saved less often than the average: a round that closed without it would
+// leave it behind for several more.
+func (r *Run) needsReservation(participant Participant) bool {
+	isBelowAverage := 100*participant.SavedCount < r.Settings.QuorumPercent*participant.EligibleCount
+	return !participant.IsAbsent && (participant.LastSavedRound < r.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage))
 }
 
 // expireReservations frees the reserved slots once their time has passed.
 func (r *Run) expireReservations() {
-	if !r.Round.Hold.IsEnforced || r.Round.Elapsed < r.Round.Hold.Until {
+	if !r.Round.Reservations.IsEnforced || r.Round.Elapsed < r.Round.Reservations.Until {
 		return
 	}
-	for member := range r.Round.Hold.Awaited {
+	for member := range r.Round.Reservations.Awaited {
 		r.changeParticipant(member, func(participant *Participant) { participant.LastExpiredRound = r.Round.Descriptor.Round })
 	}
-	clear(r.Round.Hold.Awaited)
+	clear(r.Round.Reservations.Awaited)
 }
 
 // releaseReservation frees the slot of a member that will not use it.
 func (r *Run) releaseReservation(member uint32) {
-	if r.Round != nil && r.Round.Hold.IsEnforced {
-		delete(r.Round.Hold.Awaited, member)
+	if r.Round != nil && r.Round.Reservations.IsEnforced {
+		delete(r.Round.Reservations.Awaited, member)
 	}
 }
 
 // GetNextExpiry returns the elapsed time at which the reservations expire or, if there are none, the round closes.
 func (r *Round) GetNextExpiry() time.Duration {
 	if r.countReservedSlots() > 0 {
-		return r.Hold.Until
+		return r.Reservations.Until
 	}
 	return r.GetDeadline()
 }
 
 func (r *Round) countReservedSlots() int {
-	if !r.Hold.IsEnforced {
+	if !r.Reservations.IsEnforced {
 		return 0
 	}
-	return len(r.Hold.Awaited)
+	return len(r.Reservations.Awaited)
 }
 
 // countFreeSlots returns the slots of the quorum that are neither taken nor reserved.
@@ -111,7 +130,7 @@ func (s *State) CountAvailableSlots(id protocol.RunID, number, member uint32) in
 	switch {
 	case round == nil || round.Closed:
 		return 0
-	case round.countReservedSlots() == 0 || round.Hold.Awaited[member]:
+	case round.countReservedSlots() == 0 || round.Reservations.Awaited[member]:
 		// Pending updates do not count here, so nearly empty ones cannot keep out those that minimum_updates needs.
 		return round.Descriptor.QuorumCount - len(round.Saved)
 	}

@@ -17,7 +17,7 @@ func (s *State) ComputeViewTag() string {
 	}
 	tag := fmt.Sprintf("%s.%s.%d", run.ID, run.GetState(), run.GetVersion())
 	if run.Round != nil {
-		tag += fmt.Sprintf(".%t.%t", run.Round.Closed, len(run.Round.Hold.Awaited) > 0)
+		tag += fmt.Sprintf(".%t.%t", run.Round.Closed, len(run.Round.Reservations.Awaited) > 0)
 	}
 	return tag
 }
@@ -49,9 +49,9 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if view.RoundOpen = !round.Closed; view.RoundOpen {
 		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
 		view.TargetSeconds = max(0, round.Target-elapsed).Seconds()
-		if view.Member.Weight > 0 && len(round.Hold.Awaited) > 0 && !round.Hold.Awaited[view.Member.ID] && participant.LastSavedRound != round.Descriptor.Round {
+		if view.Member.Weight > 0 && len(round.Reservations.Awaited) > 0 && !round.Reservations.Awaited[view.Member.ID] && participant.LastSavedRound != round.Descriptor.Round {
 			// An upload that starts then is complete when the reservations expire.
-			view.Member.HoldSeconds = max(0, round.Hold.Until-round.Hold.UploadTime-elapsed).Seconds()
+			view.Member.HoldSeconds = max(0, round.Reservations.Until-round.Reservations.UploadTime-elapsed).Seconds()
 		}
 	}
 	descriptor := round.Descriptor

@@ -9,20 +9,9 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-// Hold is the advisory submission order of a round: members who were saved in the previous round wait until the
-// awaited members are saved, but no longer than Until. Without it the same slow members would miss every quorum.
-type Hold struct {
-	Awaited map[uint32]bool `json:"awaited"`
-	Until   time.Duration   `json:"until"`
-	// IsEnforced is false in a round that opened before Upgrade, where the order is only advice.
-	IsEnforced bool `json:"is_enforced,omitzero"`
-	// UploadTime is the duration of one upload on the slowest supported link.
-	UploadTime time.Duration `json:"upload_time,omitzero"`
-}
-
-// planHold awaits the members whose count of consecutively missed rounds is a power of two, so that an offline member
-// delays ever fewer rounds while a returning one is still noticed.
-func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.Duration) Hold {
+// planAdvisoryOrder is the rule of BaseFormatVersion, which must not change. It awaits the members whose count of
+// consecutively missed rounds is a power of two, for a time that follows from their reported cycles.
+func (r *Run) planAdvisoryOrder(roster map[uint32]uint32, plan recipe.Plan, elapsed time.Duration) Reservations {
 	getCycle := func(participant Participant) time.Duration {
 		return protocol.ConvertSeconds(min(float64(participant.Statistics.CycleSeconds), r.Settings.DeadlineSeconds))
 	}
@@ -32,9 +21,9 @@ func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.
 			cycles = append(cycles, getCycle(participant))
 		}
 	}
-	hold := Hold{Awaited: map[uint32]bool{}}
+	reservations := Reservations{Awaited: map[uint32]bool{}}
 	if len(cycles) == 0 {
-		return hold
+		return reservations
 	}
 	slices.Sort(cycles)
 	// A hostile tenth of the members cannot raise the 80th percentile above an honest member's cycle.
@@ -54,14 +43,8 @@ func (r *Run) planHold(roster map[uint32]uint32, plan recipe.Plan, elapsed time.
 		} else if participant.MissedStreak == 1 {
 			allowance = min(own, typical)
 		}
-		hold.Awaited[member] = true
-		hold.Until = max(hold.Until, min(elapsed+allowance, limit))
+		reservations.Awaited[member] = true
+		reservations.Until = max(reservations.Until, min(elapsed+allowance, limit))
 	}
-	return hold
-}
-
-// IsHeld reports whether member should wait, until Hold.Until at the latest, before it uploads.
-func (r *Run) IsHeld(member uint32) bool {
-	return r.Round != nil && !r.Round.Closed && len(r.Round.Hold.Awaited) > 0 &&
-		r.Participants[member].LastSavedRound == r.Round.Descriptor.BaseVersion
+	return reservations
 }

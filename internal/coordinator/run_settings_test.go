@@ -1,0 +1,133 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/platform/identity"
+)
+
+// sendBaseLevelRequest makes one attempt without optional headers, and returns its refusal or the zero value.
+func (f *fixture) sendBaseLevelRequest(member *testMember, route protocol.Route, body []byte) (refusal protocol.Refusal) {
+	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest)
+	require.NoError(f, err)
+	address := "https://" + f.cluster.Coordinators[0].Address + route.FormatPath(f.run)
+	request, err := http.NewRequestWithContext(f.getContext(), route.GetMethod(), address, bytes.NewReader(body))
+	require.NoError(f, err)
+	response, err := client.NewHTTPClient(tlsConfig, client.TransportOptions{}).Do(request)
+	require.NoError(f, err)
+	defer response.Body.Close()
+	require.NoError(f, json.NewDecoder(response.Body).Decode(&refusal))
+	return refusal
+}
+
+func (f *fixture) updateRun(change func(*protocol.RunSettings)) error {
+	run, err := f.cluster.Operator.FindRun(f.getContext(), "")
+	require.NoError(f, err)
+	update := protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings}
+	change(&update.Settings)
+	return f.cluster.Operator.Client.UpdateRun(f.getContext(), f.run, update)
+}
+
+// signFullUpdate returns an update that counts towards minimum_updates.
+func (f *fixture) signFullUpdate(member *testMember, round uint32) []byte {
+	return f.signUpdate(member.key, f.createHeader(member, round), f.waitForRound(member, round).Round.Plan.EntryLimit/10, 1)
+}
+
+// Invariant 10 and promise 1.
+func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 5, func(settings *protocol.RunSettings) { settings.MinimumMembers, settings.MinimumUpdates = 3, 3 })
+	first := f.signFullUpdate(f.members[0], 1)
+	require.Equal(t, protocol.CodeUnavailable, f.sendBaseLevelRequest(f.members[0], protocol.RouteSubmitUpdate, first).Code)
+	for _, member := range f.members[3:] {
+		nearlyEmpty := f.signUpdate(member.key, f.createHeader(member, 1), 1, 1)
+		require.Equal(t, protocol.CodeUnavailable, f.sendBaseLevelRequest(member, protocol.RouteSubmitUpdate, nearlyEmpty).Code)
+	}
+	for _, node := range f.cluster.Coordinators {
+		node.Kill()
+	}
+	clustertest.StartNodes(t, f.cluster)
+
+	// Each of the other two uploads once, although the earlier one has to wait.
+	var group sync.WaitGroup
+	for index, member := range f.members[1:3] {
+		update, ctx := f.signFullUpdate(member, 1), f.getContext()
+		replica := member.SelectReplica(f.cluster.Coordinators[index].Address, 1)
+		group.Go(func() {
+			receipt, _, err := replica.SubmitUpdate(ctx, f.run, update)
+			assert.Equal(t, protocol.OutcomeSaved, receipt.Outcome, err)
+		})
+	}
+	group.Wait()
+	f.submitUpdate(f.members[0].Client, first, protocol.OutcomeSaved)
+	f.waitForVersion(1)
+	manifest, _, err := f.members[0].GetManifest(f.getContext(), f.run, 1)
+	require.NoError(t, err)
+	require.Len(t, manifest.Updates, 3)
+	require.InEpsilon(t, 3*manifest.GetFactor(), f.downloadVersion(1).Values[0], 1e-6)
+	require.Empty(t, f.listAudit(protocol.EventRefused))
+}
+
+// Invariant 10 and promise 3.
+func TestARoundWithOneUpdateClosesEmptyAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 10, func(settings *protocol.RunSettings) {
+		settings.MinimumMembers, settings.MinimumUpdates = 10, protocol.GetDefaultRunSettings().MinimumUpdates
+		settings.TrainingSeconds, settings.DeadlineSeconds = 0, 1
+	})
+	round := f.waitForVersion(0).Version + 2
+	f.submitUpdate(f.members[0].Client, f.signFullUpdate(f.members[0], round), protocol.OutcomeStale)
+	f.waitForVersion(round)
+	require.Equal(t, make([]float32, parameterCount), f.downloadVersion(round).Values)
+}
+
+func TestAPrivateRunRefusesBaseLevelClientsAndLetsMembersWithdraw(t *testing.T) {
+	t.Parallel()
+	privacy := protocol.Privacy{Epsilon: 8, Delta: 1e-6}
+	f := startRun(t, 3, func(settings *protocol.RunSettings) { settings.Privacy = privacy })
+	member := f.members[0]
+	require.Equal(t, privacy, f.waitForRound(member, 1).Round.Privacy)
+	for route, body := range map[protocol.Route][]byte{protocol.RouteView: nil, protocol.RouteSubmitUpdate: f.signFullUpdate(member, 1)} {
+		refusal := f.sendBaseLevelRequest(member, route, body)
+		require.Equal(t, protocol.CodeForbidden, refusal.Code)
+		require.Regexp(t, "upgrade sparsemerge.*differential privacy", refusal.Message)
+	}
+	require.ErrorContains(t, f.updateRun(func(settings *protocol.RunSettings) { settings.Privacy.Epsilon = 0 }), "cannot change")
+
+	require.NoError(t, member.WithdrawFromRun(f.getContext(), f.run, protocol.Withdrawal{Reason: "privacy budget"}))
+	for _, member := range f.members[:2] {
+		f.submitUpdate(member.Client, f.signFullUpdate(member, 1), protocol.OutcomeSaved)
+	}
+	view := f.waitForRound(member, 2)
+	require.True(t, view.Member.Withdrawn)
+	require.Zero(t, view.Member.Weight)
+	require.Equal(t, 2, view.Round.RosterCount)
+	require.Equal(t, "privacy budget", f.listAudit(protocol.EventWithdrawn)[0].Detail)
+}
+
+func TestARunUpdateExtendsAFinishedRunWithNewSettings(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 1, func(settings *protocol.RunSettings) { settings.Rounds = 1 })
+	member := f.members[0]
+	f.submitUpdate(member.Client, f.signFullUpdate(member, 1), protocol.OutcomeSaved)
+	require.Equal(t, protocol.RunFinished, f.waitForVersion(1).RunState)
+
+	require.ErrorContains(t, f.updateRun(func(settings *protocol.RunSettings) { settings.QuorumPercent = 101 }), "quorum_percent is 101")
+	require.NoError(t, f.updateRun(func(settings *protocol.RunSettings) { settings.Rounds, settings.Learning.Compression = 3, 200 }))
+	require.Equal(t, 4*parameterCount/200, f.waitForRound(member, 2).Round.Plan.ByteLimit)
+	require.NoError(t, f.updateRun(func(settings *protocol.RunSettings) { settings.LocalSteps = 7 }))
+	require.Zero(t, f.waitForRound(member, 2).Round.LocalSteps)
+	f.submitUpdate(member.Client, f.signFullUpdate(member, 2), protocol.OutcomeSaved)
+	require.Equal(t, 7, f.waitForRound(member, 3).Round.LocalSteps)
+	require.Len(t, f.listAudit(protocol.EventRunUpdated), 3)
+}

@@ -1,0 +1,162 @@
+package coordinator_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
+)
+
+const scheduledTrainingTime = 500 * time.Millisecond
+
+// startScheduledRun starts a run whose slowest supported cycle is scheduledTrainingTime.
+func startScheduledRun(t *testing.T, memberCount int) *fixture {
+	return startRun(t, memberCount, func(settings *protocol.RunSettings) {
+		settings.Rounds, settings.TrainingSeconds, settings.SlowestLinkMbit = 100_000, scheduledTrainingTime.Seconds(), 1e6
+	})
+}
+
+// startMembers lets members take part in every round until the test ends. They ignore hold_seconds, report a
+// false cycle time, and train for trainingTime even if the round closes meanwhile.
+func (f *fixture) startMembers(members []*testMember, trainingTime time.Duration) {
+	ctx, cancel := context.WithCancel(f.Context())
+	var group sync.WaitGroup
+	for _, member := range members {
+		group.Go(func() {
+			for tag := ""; ctx.Err() == nil; {
+				view, err := member.GetView(ctx, tag)
+				if tag = view.Tag; err == nil && view.RoundOpen && view.Member.LastSavedRound <= view.Version && wait.Sleep(ctx, trainingTime) {
+					_, _, err = member.SubmitUpdate(ctx, f.run, f.signUpdate(member.key, protocol.UpdateHeader{
+						Run: f.run, Member: view.Member.ID, Round: view.Round.Round, PreviousRound: view.Member.LastSavedRound,
+						Weight: view.Member.Weight, CycleSeconds: 1e6,
+					}, 10, 1))
+				}
+				if ctx.Err() == nil && !assert.NoError(f, err) {
+					return
+				}
+			}
+		})
+	}
+	f.Cleanup(func() {
+		cancel()
+		group.Wait()
+	})
+}
+
+// waitForView reports readiness until isExpected accepts the member's view.
+func (f *fixture) waitForView(member *testMember, readiness protocol.Readiness, isExpected func(client.View) bool) client.View {
+	for ctx, tag := f.getContext(), ""; ; {
+		view, err := member.PollView(ctx, tag, readiness)
+		require.NoError(f, err)
+		if tag = view.Tag; isExpected(view) {
+			return view
+		}
+	}
+}
+
+// waitForVersion does not count as a contact of any member.
+func (f *fixture) waitForVersion(version uint32) client.View {
+	return f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool { return view.Version >= version })
+}
+
+// startPolling keeps a view request of the member open until stopPolling is called.
+func (f *fixture) startPolling(member *testMember, readiness protocol.Readiness) (stopPolling func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	view, err := member.PollView(ctx, "", readiness)
+	require.NoError(f, err)
+	go func() {
+		for err == nil {
+			view, err = member.PollView(ctx, view.Tag, readiness)
+		}
+	}()
+	return cancel
+}
+
+// Invariant 9.
+func TestSlowMembersAreSavedAlthough65PercentIgnoreTheOrder(t *testing.T) {
+	t.Parallel()
+	const memberCount, fastCount, roundCount = 20, 13, 20
+	f := startScheduledRun(t, memberCount)
+	f.startMembers(f.members[fastCount:], scheduledTrainingTime*7/10)
+	f.startMembers(f.members[:fastCount], 0)
+	f.waitForVersion(roundCount)
+	status, err := f.cluster.Operator.Client.GetStatus(f.getContext())
+	require.NoError(t, err)
+	var savedCount, slowSavedCount, longestMissedStreak int
+	for index, member := range status.Members {
+		if savedCount += member.SavedCount; index >= fastCount {
+			slowSavedCount += member.SavedCount
+		}
+		longestMissedStreak = max(longestMissedStreak, member.LongestMissedStreak)
+	}
+	slowShare := float64(slowSavedCount) / float64(savedCount)
+	t.Logf("slow members' share %.2f, longest missed streak %d", slowShare, longestMissedStreak)
+	require.Less(t, longestMissedStreak, 10)
+	require.Greater(t, slowShare, 0.2)
+}
+
+func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *testing.T) {
+	t.Parallel()
+	f := startScheduledRun(t, 10)
+	for _, member := range f.members[8:] {
+		header := f.createHeader(member, 1)
+		header.CycleSeconds = 1e6
+		f.submitUpdate(member.Client, f.signUpdate(member.key, header, 10, 1), protocol.OutcomeSaved)
+		f.startPolling(member, protocol.ReadinessReady)
+	}
+	f.startMembers(f.members[:8], 0)
+	// The deadline is beyond the test's timeout, so only the expiry of the reservations lets these rounds close.
+	var longestHoldSeconds float64
+	f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool {
+		longestHoldSeconds = max(longestHoldSeconds, view.Member.HoldSeconds)
+		return view.Version >= 6
+	})
+	require.Positive(t, longestHoldSeconds)
+	require.LessOrEqual(t, longestHoldSeconds, 1.1*scheduledTrainingTime.Seconds())
+}
+
+func TestAMemberDelaysNoRoundDuringItsOutageAndIsAwaitedOnItsReturn(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 2, func(settings *protocol.RunSettings) { settings.Rounds, settings.QuorumPercent = 100_000, 50 })
+	returning := f.members[1]
+	f.startPolling(returning, protocol.ReadinessReady)()
+	f.startMembers(f.members[:1], 0)
+	// One reservation lasts 66 s, longer than the test's timeout.
+	f.waitForVersion(20)
+
+	f.startPolling(returning, protocol.ReadinessReady)
+	returnVersion := f.waitForVersion(0).Version
+	held := f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool { return view.Member.HoldSeconds > 0 })
+	require.LessOrEqual(t, held.Version, returnVersion+1)
+	f.submitUpdate(returning.Client, f.signUpdate(returning.key, f.createHeader(returning, held.Version+1), 10, 1), protocol.OutcomeSaved)
+}
+
+func TestRoundOneWaitsForPreparingMembersUpToATimeout(t *testing.T) {
+	t.Parallel()
+	for name, trainingSeconds := range map[string]float64{"becomes ready": 100, "never ready": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startRun(t, 3, func(settings *protocol.RunSettings) {
+				settings.MinimumMembers, settings.TrainingSeconds, settings.SlowestLinkMbit = 4, trainingSeconds, 1e6
+			})
+			stopPolling, start := f.startPolling(f.members[2], protocol.ReadinessPreparing), time.Now()
+			require.NoError(t, f.updateRun(func(settings *protocol.RunSettings) { settings.MinimumMembers = 3 }))
+			if trainingSeconds > 1 {
+				time.Sleep(time.Second)
+				require.Equal(t, protocol.RunWaiting, f.waitForVersion(0).RunState)
+				stopPolling()
+				f.startPolling(f.members[2], protocol.ReadinessReady)
+			}
+			view := f.waitForRound(f.members[0], 1)
+			require.Greater(t, time.Since(start), time.Second)
+			elapsedSeconds := view.Round.DeadlineSeconds - view.RemainingSeconds
+			require.InDelta(t, max(0, trainingSeconds-elapsedSeconds), view.TargetSeconds, 0.001)
+		})
+	}
+}
