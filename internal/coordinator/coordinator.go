@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -45,7 +45,7 @@ type coordinator struct {
 	Config
 	machine    *machine
 	node       *replica.Node
-	pool       *aggregator.Pool
+	pool       *mergepool.Pool
 	peerClient *http.Client
 
 	requestDurations *prometheus.HistogramVec
@@ -60,7 +60,6 @@ type coordinator struct {
 	gate         quorumGate
 	counts       refusalCounts
 	weights      weightsCache
-	deltas       deltaCache
 	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
 	partitioning atomic.Pointer[codec.Partitioning]
 }
@@ -113,7 +112,7 @@ func open(settings Config) (c *coordinator, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)
 	}
-	c.pool = aggregator.NewPool(aggregator.PoolConfig{
+	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators,
 	})
