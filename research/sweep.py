@@ -16,6 +16,7 @@ LOSS_KEYS = ("validation_loss", "loss", "slowest_quarter_loss")
 REPORT_KEYS = (
     *("modeled_seconds", "upload_compression", "download_bits_per_parameter", "longest_missed_streak"),
     *("suspended_honest_count", "suspended_hostile_count", "better_than_alone_fraction", "epsilon_lower_bound"),
+    "pause_count",
 )
 
 

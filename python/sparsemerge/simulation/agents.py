@@ -8,7 +8,7 @@ from sparsemerge.agent.client import AgentClient, AgentUnavailableError, Task, s
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.population import SimulatedMember
 
-TASK_TIMEOUT_SECONDS = 900
+VERSION_TIMEOUT_SECONDS = 900
 POLL_INTERVAL_SECONDS = 0.1
 
 
@@ -24,23 +24,22 @@ class SimulatedAgent:
         with self._log_path.open("wb") as log_file:
             self.process = start_agent(self.client.member_directory, log_file)
 
+    def check_process(self) -> None:
+        """Raises SparsemergeError if the agent has exited."""
+        if self.process.poll() is not None:
+            raise self._create_error(f"exited with {self.process.returncode}")
+
     def wait_for_task(self, version: int) -> None:
         """Sets `task` once the agent holds `version`."""
-        deadline = time.monotonic() + TASK_TIMEOUT_SECONDS
-        while self.process.poll() is None and time.monotonic() < deadline:
+        deadline = time.monotonic() + VERSION_TIMEOUT_SECONDS
+        while self.task is None or self.task.version < version:
+            self.check_process()
+            if time.monotonic() > deadline:
+                raise self._create_error(f"has no task for version {version} after {VERSION_TIMEOUT_SECONDS} s")
             try:
-                status = self.client.get_status()
-                if status["member_state"] == "suspended":
-                    self.task = None
-                    return
-                # The long poll would not return on a suspension, so it starts only when the version exists.
-                if status["version"] >= version and (task := self.client.get_task(self.task)):
-                    self.task = task
-                    if task.version >= version:
-                        return
+                self.task = self.client.get_task(self.task) or self.task
             except AgentUnavailableError:
-                pass
-            time.sleep(POLL_INTERVAL_SECONDS)
-        cause = "timed out" if self.process.returncode is None else f"exited with {self.process.returncode}"
-        log_tail = self._log_path.read_text()[-2000:]
-        raise SparsemergeError(f"the agent of {self.member.name} {cause} before version {version}:\n{log_tail}")
+                time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _create_error(self, cause: str) -> SparsemergeError:
+        return SparsemergeError(f"the agent of {self.member.name} {cause}:\n{self._log_path.read_text()[-2000:]}")

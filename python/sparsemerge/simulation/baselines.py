@@ -60,7 +60,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     is_quantized = name == "diloco-2bit"
     uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()
 
-    for round_number in range(1, round_count + 1):
+    for round_number in curve.iterate_rounds():
         jobs = [
             TrainingJob(member, round_number, settings.learning_rate, version_path, version_path.with_stem(member.name))
             for member in members

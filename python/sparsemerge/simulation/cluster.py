@@ -1,6 +1,7 @@
 """The operator's side of a simulation, through the documented commands."""
 
 import contextlib
+import logging
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,8 +12,12 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 
+logger = logging.getLogger(__name__)
+
 # Members train in turns, so a round must close by its quorum, however long the training takes.
 DEADLINE_SECONDS = 86400
+# Training ends by its step count. This only makes the cluster's reserved quorum slots outlast a round's training.
+TRAINING_SECONDS = 900
 MINIMUM_UPDATES = 3
 
 
@@ -21,6 +26,7 @@ class Cluster:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self.pause_count = 0
 
     def run_command(self, *arguments: str | Path) -> Any:
         """Runs an operator command and returns its JSON result."""
@@ -40,10 +46,26 @@ class Cluster:
             f"minimum_members={options.members}",
             f"minimum_updates={min(MINIMUM_UPDATES, options.members)}",
             f"deadline_seconds={DEADLINE_SECONDS}",
+            f"training_seconds={TRAINING_SECONDS}",
             f"local_steps={options.local_steps}",
             *(options.set or []),
         ]
         self.run_command("run", "create", "--adapter", adapter_directory, *(f"--set={item}" for item in settings))
+
+    def poll_version(self, version: int) -> dict[str, Any] | None:
+        """Returns the status if `version` is published and its successor's round is open or the run has finished.
+
+        A run that has paused itself is resumed, and counted in the result's `pause_count`.
+        """
+        status = self.run_command("status")
+        run = status["runs"][-1]
+        if run["state"] == "paused":
+            logger.warning("the run paused itself at version %d because its loss rose; resuming it", run["version"])
+            self.run_command("run", "resume")
+            self.pause_count += 1
+        elif run["version"] >= version and (run["state"] == "finished" or run.get("round", {}).get("open")):
+            return {**status, "pause_count": self.pause_count}
+        return None
 
 
 @contextlib.contextmanager

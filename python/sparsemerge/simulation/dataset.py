@@ -103,6 +103,8 @@ def _read_unique_contracts(path: Path, contract_limit: int | None) -> list[list[
             logger.warning("%s", item)
             problem_count += 1
             continue
+        if item.objective != "text":
+            raise SparsemergeError(f"{item.identifier!r} is a {item.objective} record; the simulator reads only text")
         digest = hashlib.sha256(" ".join(item.text.lower().split()).encode()).digest()
         if digest in seen_digests:
             duplicate_count += 1

@@ -2,12 +2,15 @@
 
 import dataclasses
 import logging
+import sys
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
+from tqdm import trange
 
 from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.machines import MachineGroup
@@ -63,6 +66,10 @@ class LearningCurve:
         self._elapsed_seconds = 0.0
         self._resume_time = time.monotonic()
 
+    def iterate_rounds(self) -> Iterable[int]:
+        """Returns the round numbers, with a progress bar on a terminal."""
+        return trange(1, self.experiment.options.rounds + 1, desc=self.arm_name, unit="round", disable=None)
+
     def record_round(self, round_number: int, adapter_path: Path, **fields: Any) -> np.ndarray | None:
         """Adds a point. If an evaluation is due, returns the loss of each validation example."""
         options = self.experiment.options
@@ -74,6 +81,7 @@ class LearningCurve:
             point["validation_loss"] = float(losses.mean())
         self.points.append(point)
         details = ", ".join(f"{name} {value:.6g}" for name, value in point.items() if name != "round")
-        logger.info("%s round %d/%d: %s", self.arm_name, round_number, options.rounds, details)
+        if losses is not None or not sys.stderr.isatty():
+            logger.info("%s round %d/%d: %s", self.arm_name, round_number, options.rounds, details)
         self._resume_time = time.monotonic()
         return losses

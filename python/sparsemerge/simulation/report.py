@@ -16,9 +16,9 @@ WORKLOAD_OPTIONS = (
     *("members", "rounds", "seed", "task", "base_model", "rank", "local_steps", "compute_spread", "size_spread"),
     *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit"),
 )
-# The reference deployment of `modeled_seconds`. A DiLoCo round trains for 60 s and transfers 2 bits each way.
+# The reference deployment of `modeled_seconds`.
 REFERENCE_PARAMETER_COUNT, REFERENCE_BITS_PER_SECOND = 40e6, 5e6
-TRAINING_AND_PUBLICATION_SECONDS, DILOCO_ROUND_SECONDS = 61, 92
+TRAINING_AND_PUBLICATION_SECONDS = 61
 
 
 def get_report_key(baseline_name: str) -> str:
@@ -89,12 +89,13 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
             "step_count": member.step_count,
             "contract_count": member.contract_count,
             "inclusion_rate": statuses[member.name]["saved_count"] / options.rounds,
+            "suspension_count": statuses[member.name].get("suspension_count", 0),
             **{key: statuses[member.name].get(key) for key in ("state", "state_reason", "longest_missed_streak")},
         }
         for member in experiment.members
     ]
     honest = [member for member in members if not member["hostile"]]
-    suspended = [member for member in members if member["state"] == "suspended"]
+    suspended = [member for member in members if member["suspension_count"]]
     upload_bytes = max(point["upload_bytes_max"] for point in sparse["curve"])
     download_bytes = statistics.median(point["delta_bytes"] for point in sparse["curve"])
     token_count = sum(point["step_count"] for point in sparse["curve"]) * options.batch_size * options.sequence_length
@@ -108,6 +109,7 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
         "longest_missed_streak": max(member["longest_missed_streak"] for member in honest),
         "suspended_honest_count": sum(not member["hostile"] for member in suspended),
         "suspended_hostile_count": sum(member["hostile"] for member in suspended),
+        "pause_count": sparse["curve"][-1]["pause_count"],
         "modeled_seconds": compute_modeled_seconds(sparse["curve"], parameter_count),
         "seconds": sparse["curve"][-1]["seconds"],
         "tokens_per_worker_second": token_count

@@ -13,7 +13,7 @@ import numpy as np
 from sparsemerge.agent.binary import stop_process
 from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.simulation.agents import SimulatedAgent
+from sparsemerge.simulation.agents import POLL_INTERVAL_SECONDS, VERSION_TIMEOUT_SECONDS, SimulatedAgent
 from sparsemerge.simulation.cluster import Cluster, open_cluster
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
@@ -71,18 +71,18 @@ class _SparseRun:
 
     def run_rounds(self) -> dict[str, Any]:
         experiment = self.experiment
-        version_path = self._wait_for_version(0)
+        self._wait_for_tasks(self._wait_for_version(0))
         curve = LearningCurve(experiment, "sparse")
-        for round_number in range(1, experiment.options.rounds + 1):
+        for round_number in curve.iterate_rounds():
             start_time = time.monotonic()
             jobs = {agent: self._create_job(agent.member, agent.task) for agent in self.agents if agent.task}
             experiment.workers.train_members(list(jobs.values()))
             step_count = experiment.machines.sum_number(sum(job.member.step_count for job in jobs.values()))
             training_seconds = time.monotonic() - start_time
             self._submit_deltas(jobs, round_number)
-            version_path = self._wait_for_version(round_number)
+            status = self._wait_for_version(round_number)
+            version_path = self._wait_for_tasks(status)
 
-            status = experiment.machines.broadcast_json(self.cluster and self.cluster.run_command("status"))
             publication = status["runs"][-1]["last_publication"]
             losses = curve.record_round(
                 round_number,
@@ -90,6 +90,7 @@ class _SparseRun:
                 training_seconds=round(training_seconds, 2),
                 step_count=int(step_count),
                 **{key: publication[key] for key in ("saved_count", "scale", "upload_bytes_max", "delta_bytes")},
+                pause_count=status["pause_count"],
                 suspended_count=sum(member["state"] == "suspended" for member in status["members"]),
             )
             if losses is not None:
@@ -123,9 +124,30 @@ class _SparseRun:
         order = np.random.default_rng([self.experiment.options.seed, round_number]).permutation(len(honest))
         list(self.threads.map(submit_delta, [honest[index] for index in order]))
 
-    def _wait_for_version(self, version: int) -> Path:
-        """Returns the path of the version once every local agent that is not suspended holds it."""
-        list(self.threads.map(lambda agent: agent.wait_for_task(version), self.agents))
+    def _wait_for_version(self, version: int) -> dict[str, Any]:
+        """Returns the cluster's status once members can train on `version`, or it is the last."""
+        machines, deadline = self.experiment.machines, time.monotonic() + VERSION_TIMEOUT_SECONDS
+        while not (status := machines.broadcast_json(self.cluster and self.cluster.poll_version(version))):
+            for agent in self.agents:
+                agent.check_process()
+            if time.monotonic() > deadline:
+                raise SparsemergeError(
+                    f"the cluster has not published version {version} in {VERSION_TIMEOUT_SECONDS} s"
+                )
+            time.sleep(POLL_INTERVAL_SECONDS)
+        return status
+
+    def _wait_for_tasks(self, status: dict[str, Any]) -> Path:
+        """Returns the path of the status's version once every local agent that is not suspended holds it."""
+        suspended_names = {member["name"] for member in status["members"] if member["state"] == "suspended"}
+
+        def update_task(agent: SimulatedAgent) -> None:
+            if agent.member.name in suspended_names:
+                agent.task = None
+            else:
+                agent.wait_for_task(status["runs"][-1]["version"])
+
+        list(self.threads.map(update_task, self.agents))
         task = next((agent.task for agent in self.agents if agent.task), None)
         if task is None:
             raise SparsemergeError(f"all members on {os.uname().nodename} are suspended; use fewer machines")

@@ -1,0 +1,104 @@
+"""Prints the next cases of the baselines' searches, and nothing once they are complete.
+
+A search reads only the validation loss of TUNING_SEED. It is complete when, for each setting, a lower and a higher
+value than the best case's have been tried. The best case then runs with the other seeds.
+"""
+
+import argparse
+import itertools
+import math
+from pathlib import Path
+
+from research.cases import RESULTS_DIRECTORY, WORKLOADS, Case, Results, read_results
+
+SEEDS = (1, 2, 3)
+TUNING_SEED = 1
+GRIDS: dict[str, list[float]] = {
+    "baseline-learning-rate": [float(f"{x}e{power}") for power in range(-5, 0) for x in (1, 1.5, 2.2, 3.3, 4.7, 6.8)],
+    "baseline-server-step": [0, 0.25, 0.35, 0.5, 0.7, 0.9, 1.15, 1.5, 1.9, 2.4, 3, 3.8, 4.8, 6, 7.5, 9.5],
+    "baseline-momentum": [0, 0.3, 0.5, 0.65, 0.78, 0.85, 0.9, 0.95, 1],
+    "baseline-anneal-fraction": [0, 0.1, 0.2, 0.4, 0.7, 1],
+    "baseline-warmup-rounds": [0, 1, 4, 8, 16, 32],
+}
+# The schedule is searched once the step sizes are bracketed.
+STAGES = (list(GRIDS)[:3], list(GRIDS)[3:])
+# In the order of GRIDS.
+INITIAL_SETTINGS: dict[str, dict[str, tuple[float, ...]]] = {
+    "many": {"dense": (6.8e-3, 1.9, 0, 0.1, 4), "diloco": (4.7e-3, 0.9, 0.85, 0.2, 4)},
+    "steps": {"dense": (3.3e-3, 1.9, 0, 0.2, 1), "diloco": (2.2e-3, 0.9, 0.78, 0.2, 1)},
+    "few": {"dense": (1e-3, 1.5, 0, 0.2, 0), "diloco": (1e-3, 0.9, 0.5, 0.2, 0)},
+    "sensitive": {"dense": (2.2e-3, 1.9, 0, 0.2, 1), "diloco": (1.5e-3, 0.9, 0.85, 0.2, 1)},
+    "large": {"dense": (2.2e-3, 1.5, 0, 0.4, 0), "diloco": (2.2e-3, 0.9, 0.5, 0.4, 0)},
+    "labels": {"dense": (1e-3, 1.9, 0, 0.4, 1), "diloco": (1e-3, 0.9, 0.78, 0.4, 1)},
+}
+
+
+def get_validation_losses(results: Results, workload: str, baseline: str) -> dict[Case, float]:
+    """Returns the validation loss of each case of one search. That of a diverged run is infinite."""
+    return {
+        case: row["validation_loss"] or math.inf
+        for case, row in results.items()
+        if (case.workload, case.get_value("baseline"), case.get_value("seed")) == (workload, baseline, str(TUNING_SEED))
+    }
+
+
+def list_edge_cases(best: Case, losses: dict[Case, float], names: list[str]) -> list[Case]:
+    """Returns the neighbors of `best` on each side of a setting on which no value has been tried."""
+    cases = []
+    for name in names:
+        if name == "baseline-momentum" and best.get_value("baseline").startswith("dense"):
+            continue
+        grid, value = GRIDS[name], float(best.get_value(name))
+        for direction in (-1, 1):
+            index = grid.index(value) + direction
+            if 0 <= index < len(grid) and all(direction * (float(c.get_value(name)) - value) <= 0 for c in losses):
+                cases.append(best.replace_value(name, grid[index]))
+    return cases
+
+
+def combine_improvements(best: Case, losses: dict[Case, float]) -> Case:
+    """Returns `best` with each change of one setting that lowered the loss in every pair of cases that tried it."""
+    combined = best
+    for name, grid in GRIDS.items():
+        cases = [case for case in losses if case.get_value(name) == best.get_value(name)]
+        for value in grid:
+            pairs = [(case, other) for case in cases if (other := case.replace_value(name, value)) in losses]
+            if pairs and all(losses[other] < losses[case] for case, other in pairs):
+                combined = combined.replace_value(name, value)
+    return combined
+
+
+def list_next_cases(results: Results, workload: str, baseline: str) -> list[Case]:
+    """Returns the cases of one search that can run next, independently of each other."""
+    losses = get_validation_losses(results, workload, baseline)
+    if not losses:
+        values = INITIAL_SETTINGS[workload][baseline]
+        flags = " ".join(f"{name}={value}" for name, value in zip(GRIDS, values, strict=True))
+        initial = Case.from_text(f"{workload} baseline={baseline} seed={TUNING_SEED} {flags}")
+        return [initial, *list_edge_cases(initial, {}, STAGES[0])]
+    best = min(losses, key=losses.__getitem__)
+    repeats = [best.replace_value("seed", seed) for seed in SEEDS]
+    if baseline == "diloco":
+        repeats.append(best.replace_value("baseline", "diloco-2bit"))
+    step_sizes, schedules = (list_edge_cases(best, losses, names) for names in STAGES)
+    for cases in ([combine_improvements(best, losses), *step_sizes], schedules, repeats):
+        if pending := [case for case in cases if case not in results]:
+            return pending
+    return []
+
+
+def print_next_cases() -> None:
+    """Prints the next cases of the searches that the command line selects."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--results", type=Path, default=RESULTS_DIRECTORY / "baselines.jsonl")
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--baselines", nargs="+", choices=INITIAL_SETTINGS["many"], default=INITIAL_SETTINGS["many"])
+    arguments = parser.parse_args()
+    results = read_results([arguments.results] if arguments.results.exists() else [])
+    for workload, baseline in itertools.product(arguments.workloads, arguments.baselines):
+        for case in list_next_cases(results, workload, baseline):
+            print(case)
+
+
+if __name__ == "__main__":
+    print_next_cases()
