@@ -22,6 +22,7 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 	for name, content := range map[string]string{
 		"plain":                "name,contracts\n\"Müller, Roth & Co\",120000\nIto,2000000\n",
 		"Excel":                "\ufeffName,Contract count\r\n\"Müller, Roth & Co\",\"120,000\"\r\nIto,\"2,000,000\"\r\n,\r\n",
+		"Windows-1252":         "name,contracts\r\n\"M\xfcller, Roth & Co\",120\xa0000\r\nIto,2000000\r\n",
 		"German Excel":         "sep=;\nFirm;Contracts\nMüller, Roth & Co;120.000\nIto;2.000.000,00",
 		"tabs":                 "\tcontracts\tname\n\t120\u202f000\tMüller, Roth & Co\n\t2 000 000\tIto\n",
 		"title and empty rows": "The \"A\" list, 2027\n\nname,city,contracts\n\n\"Müller, Roth & Co\",Bonn,120000.0\n,,\nIto,,2000000\n",
@@ -40,7 +41,7 @@ func TestAmbiguousInviteesAreRefused(t *testing.T) {
 		"":                                   `no header row with the columns "name,contracts"`,
 		"name,contracts\n":                   "0 rows",
 		"name,firm,contracts\nA,B,1":         `both "name" and "firm"`,
-		"name,contracts\nM\xfcller,1":        "CSV UTF-8",
+		"name,contracts\nM\x81ller,1":        "CSV UTF-8",
 		"name,contracts\nA,120,000":          "line 2 has 3 cells",
 		"name,contracts\nA,120.000":          "thousands or decimals",
 		"name;contracts\nA;120,000":          "thousands or decimals",

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
+	"unicode"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/spreadsheet"
@@ -53,6 +55,9 @@ func parseInvitee(row spreadsheet.Row, delimiter rune) (invitee Invitee, err err
 	invitee.Name = NormalizeName(row.Cells[0])
 	if err := protocol.ValidateName(invitee.Name); err != nil {
 		return invitee, errors.New(getRefusalMessage(err))
+	}
+	if strings.ContainsRune(invitee.Name, unicode.ReplacementChar) {
+		return invitee, fmt.Errorf(`name %q has an undecodable character; save the file as "CSV UTF-8"`, invitee.Name)
 	}
 	if totalPattern.MatchString(invitee.Name) {
 		return invitee, fmt.Errorf("%q looks like a sum of other rows; delete the row, or invite a member of that name by itself", invitee.Name)

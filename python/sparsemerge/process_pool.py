@@ -1,5 +1,6 @@
 """A pool of forked processes that never outlive their parent."""
 
+import gc
 import multiprocessing
 import os
 import signal
@@ -14,6 +15,7 @@ def create_process_pool(process_count: int, initialize: Callable[[], None] | Non
 
 
 def _initialize_process(initialize: Callable[[], None] | None) -> None:
+    gc.freeze()  # Collections would otherwise traverse, and so copy, every inherited object.
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C and shuts the pool down.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     threading.Thread(target=_exit_with_parent, daemon=True).start()

@@ -76,13 +76,13 @@ def draw_lines(*lines, left=60, top=740):
     return "".join(f"BT /C 10 Tf {left} {top - 13 * index} Td ({line}) Tj ET\n" for index, line in enumerate(lines))
 
 
-def create_pdf(*pages, page_entries=""):
-    """Returns an A4 file without a cross-reference table, which readers rebuild."""
+def create_pdf(*pages, page_entries="", catalog_entries="", extra_object="<<>>"):
+    """Returns an A4 file without a cross-reference table, which readers rebuild. `extra_object` has number 3."""
     font = "<</Type/Font/Subtype/Type1/BaseFont/Courier/Encoding/WinAnsiEncoding>>"
-    references = " ".join(f"{3 + 2 * index} 0 R" for index in range(len(pages)))
-    objects = ["<</Type/Catalog/Pages 2 0 R>>", f"<</Type/Pages/Count {len(pages)}/Kids[{references}]>>"]
+    references = " ".join(f"{4 + 2 * index} 0 R" for index in range(len(pages)))
+    objects = [f"<</Type/Catalog/Pages 2 0 R{catalog_entries}>>", f"<</Type/Pages/Count {len(pages)}/Kids[{references}]>>", extra_object]
     for operators in pages:
-        entries = f"/MediaBox[0 0 595 842]/Resources<</Font<</C{font}>>>>{page_entries}"
+        entries = f"/MediaBox[0 0 595 842]/Resources<</Font<</C{font}>>/Properties<</Layer 3 0 R>>>>{page_entries}"
         objects.append(f"<</Type/Page/Parent 2 0 R/Contents {len(objects) + 2} 0 R{entries}>>")
         objects.append(f"<</Length {len(operators)}>>stream\n{operators}\nendstream")
     body = "".join(f"{number} 0 obj\n{content}\nendobj\n" for number, content in enumerate(objects, start=1))

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 var delimiters = []rune{',', ';', '\t', '|'}
@@ -34,7 +36,8 @@ type Row struct {
 // list of accepted headings in lowercase; letter case, spaces and punctuation in the file's headings are ignored.
 func ReadTable(content []byte, columns ...[]string) (Table, error) {
 	if !utf8.Valid(content) {
-		return Table{}, errors.New(`the file is not UTF-8 text; save it as "CSV UTF-8"`)
+		// Excel's default CSV format in Western locales. Decoding cannot fail: an unassigned byte becomes U+FFFD.
+		content, _ = charmap.Windows1252.NewDecoder().Bytes(content)
 	}
 	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	for _, delimiter := range delimiters {

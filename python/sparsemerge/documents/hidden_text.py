@@ -1,4 +1,4 @@
-"""Removes the text that a word processor does not display, which anydoc would return as ordinary text."""
+"""Prepares a file for anydoc, which would return and number text that a word processor does not display."""
 
 import io
 import re
@@ -7,9 +7,10 @@ from collections.abc import Iterator
 
 from lxml import etree
 
+from sparsemerge.documents.list_counters import correct_list_counters, get_attribute
+
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 REMOVED_TAG = "removed"
-HIDING_MARKUP = re.compile(rb"vanish|:del |:moveFrom |:display\s*=|:hidden-|:annotation")
 RTF_TOKEN = re.compile(rb"\\(v|deleted|mvf|strike|striked|plain|s|footnote|bin)(?![a-zA-Z])(\d*) ?|\\[\\{}]|[{}]")
 RTF_HIDING_WORD = re.compile(rb"\\(v|deleted|mvf)(?![a-zA-Z])")
 # In the terms of [MS-DOC]: sprmCFVanish, or sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel.
@@ -25,8 +26,6 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
         if sum(entry.file_size for entry in archive.infolist()) > MAXIMUM_EXPANDED_BYTES:
             raise ValueError(f"it expands to more than {MAXIMUM_EXPANDED_BYTES >> 20} MiB")
         parts = {name: archive.read(name) for name in archive.namelist() if name.lower().endswith(".xml")}
-        if not any(map(HIDING_MARKUP.search, parts.values())):
-            return content, 0
         parser = etree.XMLParser(resolve_entities=False, recover=True)
         parsed = {name: etree.fromstring(part, parser) for name, part in parts.items() if part.strip()}
         roots = {name: root for name, root in parsed.items() if root is not None}
@@ -36,6 +35,7 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
             character_count += sum(map(len, element.itertext()))
             element.clear(keep_tail=True)
             element.tag = REMOVED_TAG
+        correct_list_counters(list(roots.values()))
         output = io.BytesIO()
         with zipfile.ZipFile(output, "w") as result:
             for name in dict.fromkeys(archive.namelist()):
@@ -43,13 +43,6 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
                     etree.strip_elements(roots[name], REMOVED_TAG, with_tail=False)
                 result.writestr(name, etree.tostring(roots[name]) if name in roots else archive.read(name))
     return output.getvalue(), character_count
-
-
-def _get_attribute(element: etree._Element | None, name: str, default: str | None = None) -> str | None:
-    """Ignores the namespace, which differs between Strict and Transitional Open XML."""
-    if element is None:
-        return None
-    return next((value for key, value in element.items() if key.rpartition("}")[2] == name), default)
 
 
 def _is_style_hidden(styles: Styles, name: str | None) -> bool:
@@ -61,14 +54,14 @@ def _is_style_hidden(styles: Styles, name: str | None) -> bool:
 
 
 def _get_word_flag(element: etree._Element, path: str) -> bool | None:
-    value = _get_attribute(element.find(path), "val", default="1")
+    value = get_attribute(element.find(path), "val", default="1")
     return None if value is None else value not in ("0", "false", "off")
 
 
 def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
     styles: Styles = {
-        _get_attribute(style, "styleId"): (
-            _get_attribute(style.find("{*}basedOn"), "val"),
+        get_attribute(style, "styleId"): (
+            get_attribute(style.find("{*}basedOn"), "val"),
             _get_word_flag(style, "{*}rPr/{*}vanish"),
         )
         for root in roots
@@ -76,13 +69,17 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
     }
 
     def has_hidden_style(element: etree._Element, path: str) -> bool:
-        return _is_style_hidden(styles, _get_attribute(element.find(path), "val"))
+        return _is_style_hidden(styles, get_attribute(element.find(path), "val"))
 
     def is_hidden(element: etree._Element, is_inherited: bool) -> bool:
         flag = _get_word_flag(element, "{*}rPr/{*}vanish")
         return flag if flag is not None else is_inherited or has_hidden_style(element, "{*}rPr/{*}rStyle")
 
-    for paragraph in (paragraph for root in roots for paragraph in root.iter("{*}p")):
+    # Only a style can hide a paragraph that has none of these elements.
+    tags = ["{*}vanish", "{*}del", "{*}moveFrom", "{*}sectPr"]
+    tags += ["{*}r", "{*}pPr"] if any(is_hidden for _, is_hidden in styles.values()) else []
+    elements = (element for root in roots for element in root.iter(tags))
+    for paragraph in dict.fromkeys(item for element in elements for item in element.iterancestors("{*}p")):
         is_inherited = has_hidden_style(paragraph, "{*}pPr/{*}pStyle") or any(
             has_hidden_style(table, "{*}tblPr/{*}tblStyle") for table in paragraph.iterancestors("{*}tbl")
         )
@@ -91,28 +88,28 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
             if is_hidden(run, is_inherited):
                 yield run
             elif next(run.iterancestors("{*}del", "{*}moveFrom"), None) is None:
-                has_content = True
-        # A paragraph that is hidden or deleted together with its mark takes no automatic number.
+                has_content |= len(run) > len(run.findall("{*}rPr"))
+        # A section break, and a paragraph that is hidden or deleted with its mark, take no automatic number.
         for mark in () if has_content else paragraph.iterfind("{*}pPr"):
             is_deleted = _get_word_flag(mark, "{*}rPr/{*}del") or _get_word_flag(mark, "{*}rPr/{*}moveFrom")
-            if is_deleted or is_hidden(mark, is_inherited):
+            if is_deleted or is_hidden(mark, is_inherited) or mark.find("{*}sectPr") is not None:
                 yield paragraph
 
 
 def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
     styles: Styles = {}
     for style in (style for root in roots for style in root.iter("{*}style")):
-        display = _get_attribute(style.find("{*}text-properties"), "display")
+        display = get_attribute(style.find("{*}text-properties"), "display")
         is_hidden = None if display is None else display != "true"
-        styles[_get_attribute(style, "name")] = (_get_attribute(style, "parent-style-name"), is_hidden)
+        styles[get_attribute(style, "name")] = (get_attribute(style, "parent-style-name"), is_hidden)
     for root in roots:
         yield from root.iter("{*}annotation", "{*}hidden-text")
         for field in root.iter("{*}hidden-paragraph"):
-            if _get_attribute(field, "is-hidden") != "false":
+            if get_attribute(field, "is-hidden") != "false":
                 yield from field.iterancestors("{*}p", "{*}h")
         for element in root.iter("{*}p", "{*}h", "{*}span", "{*}section"):
-            is_displayed = _get_attribute(element, "display", default="true") == "true"
-            if not is_displayed or _is_style_hidden(styles, _get_attribute(element, "style-name")):
+            is_displayed = get_attribute(element, "display", default="true") == "true"
+            if not is_displayed or _is_style_hidden(styles, get_attribute(element, "style-name")):
                 yield element
 
 

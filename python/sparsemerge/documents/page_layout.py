@@ -72,7 +72,9 @@ def remove_running_lines(pages: list[Page]) -> None:
     minimum_count = 2 if len(pages) <= 6 else 3
     for index, margin in margins:
         for row, patterns in margin:
-            if any(len(page_indices[pattern]) >= minimum_count for pattern in patterns):
+            occurrences = [page_indices[pattern] for pattern in patterns]
+            nearby = {index - 2, index - 1, index + 1, index + 2}  # Odd and even pages can have different headers.
+            if any(len(indices) >= minimum_count and indices & nearby for indices in occurrences):
                 removed[index].update(row)
             elif not removed[index].issuperset(row):
                 break
@@ -150,7 +152,8 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
             offset = (fragment.left + fragment.right - page.bounds.left - page.bounds.right) / 2
             is_centered = abs(offset) < 2 * fragment.height
-            if (is_outermost or is_centered) and all(_is_separated(fragment, row[0]) for row in neighbors):
+            is_detached = offset > 0 or all(_is_separated(fragment, row[0]) for row in neighbors)
+            if is_centered or (is_outermost and is_detached):
                 yield fragment
 
 

@@ -1,7 +1,7 @@
 """Finds the characters of a PDF page that are marked for redaction, or that a reader cannot see."""
 
 import ctypes
-import re
+import itertools
 from collections.abc import Iterator
 
 import numpy
@@ -13,9 +13,17 @@ from sparsemerge.documents.page_layout import Fragment
 COVERING_ANNOTATIONS = {raw.FPDF_ANNOT_SQUARE, raw.FPDF_ANNOT_HIGHLIGHT, raw.FPDF_ANNOT_INK, raw.FPDF_ANNOT_POLYGON}
 # In points. Smaller shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 5
-RENDERED_SIZE_PIXELS = 1200
+RENDERED_SIZE_PIXELS = 2000
 # In gray levels of 255.
 MINIMUM_CONTRAST = 8
+MAXIMUM_DARK_LEVEL = 80
+# As a fraction of the line height. A thinner glyph, such as "l" or "-", fills its box and so has no contrast.
+MINIMUM_GLYPH_SIZE = 0.2
+
+# A page can have one object per glyph. With addresses in place of pypdfium2's pointer objects, a call takes half the time.
+_get_page_object = ctypes.cast(raw.FPDFPage_GetObject, ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int))
+_get_form_object = ctypes.cast(raw.FPDFFormObj_GetObject, type(_get_page_object))
+_get_object_type = ctypes.cast(raw.FPDFPageObj_GetType, ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p))
 
 
 def iterate_annotations(page: pypdfium2.PdfPage) -> Iterator[raw.FPDF_ANNOTATION]:
@@ -60,52 +68,82 @@ def _set_subtype(annotation: raw.FPDF_ANNOTATION, subtype: str) -> None:
 def find_concealed_characters(
     page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str, has_layers: bool
 ) -> set[int]:
-    """Returns indices into `text`. A page that could cover or hide text is rendered, to see which words appear."""
-    areas = list_redacted_areas(page)
-    is_rendered = has_layers or _has_covering_shape(page)
-    concealed: set[int] = set()
-    for index, character in enumerate(text) if areas else ():
-        left, bottom, right, top = text_page.get_charbox(index)
-        x, y = (left + right) / 2, (bottom + top) / 2
-        if not character.isspace() and any(a.left <= x <= a.right and a.bottom <= y <= a.top for a in areas):
-            concealed.add(index)
-    return concealed.union(_find_invisible_characters(page, text_page, text) if is_rendered else ())
+    """Returns indices into `text`. A page that could cover or hide text is rendered, to see which glyphs appear."""
+    concealed = set(_find_characters(text_page, text, list_redacted_areas(page)))
+    covers = [Fragment("", *page.get_bbox())] if has_layers else list(_find_covers(page, text_page))
+    if covered := _find_characters(text_page, text, covers):
+        concealed.update(_select_invisible_characters(page, text_page, covered))
+    return concealed
 
 
-def _has_covering_shape(page: pypdfium2.PdfPage) -> bool:
-    if COVERING_ANNOTATIONS & set(map(raw.FPDFAnnot_GetSubtype, iterate_annotations(page))):
-        return True
-    handle, fill_mode, is_stroked = page.raw, ctypes.c_int(), ctypes.c_int()
-    left, bottom, right, top = (ctypes.c_float() for _ in range(4))
-    items = [raw.FPDFPage_GetObject(handle, index) for index in range(raw.FPDFPage_CountObjects(handle))]
-    for item in items:
-        kind = raw.FPDFPageObj_GetType(item)
-        if kind == raw.FPDF_PAGEOBJ_FORM:
-            items.extend(raw.FPDFFormObj_GetObject(item, index) for index in range(raw.FPDFFormObj_CountObjects(item)))
-        elif kind == raw.FPDF_PAGEOBJ_PATH:
-            raw.FPDFPath_GetDrawMode(item, fill_mode, is_stroked)
-            raw.FPDFPageObj_GetBounds(item, left, bottom, right, top)
-            if fill_mode.value and min(right.value - left.value, top.value - bottom.value) >= MINIMUM_COVER_SIZE:
-                return True
-    return False
+def _find_characters(text_page: pypdfium2.PdfTextPage, text: str, areas: list[Fragment]) -> list[int]:
+    """Returns the indices of the characters whose centers are in one of `areas`."""
+    if not areas or not text.strip():
+        return []
+    indices = [index for index, character in enumerate(text) if not character.isspace()]
+    x, y = numpy.array([text_page.get_charbox(index) for index in indices]).reshape(-1, 2, 2).mean(axis=1).T
+    is_inside = numpy.zeros(len(indices), bool)
+    for area in areas:
+        is_inside |= (area.left <= x) & (x <= area.right) & (area.bottom <= y) & (y <= area.top)
+    return list(itertools.compress(indices, is_inside))
 
 
-def _find_invisible_characters(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str) -> Iterator[int]:
+def _find_covers(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> Iterator[Fragment]:
+    """Yields the boxes of markup annotations, and of filled shapes that are dark or drawn after the text in them."""
+    for annotation in iterate_annotations(page):
+        if raw.FPDFAnnot_GetSubtype(annotation) in COVERING_ANNOTATIONS:
+            yield get_annotation_box(annotation)
+    fill_mode, is_stroked = ctypes.c_int(), ctypes.c_int()
+    bounds, color = [ctypes.c_float() for _ in range(4)], [ctypes.c_uint() for _ in range(4)]
+    earlier_text: set[int] = set()
+
+    def visit_objects(addresses: Iterator[int], matrix: pypdfium2.PdfMatrix) -> Iterator[Fragment]:
+        for address in addresses:
+            if (kind := _get_object_type(address)) == raw.FPDF_PAGEOBJ_TEXT:
+                earlier_text.add(address)
+                continue
+            item = ctypes.cast(address, raw.FPDF_PAGEOBJECT)
+            if kind == raw.FPDF_PAGEOBJ_FORM:
+                raw.FPDFPageObj_GetMatrix(item, inner := raw.FS_MATRIX())
+                children = map(_get_form_object, itertools.repeat(item), range(raw.FPDFFormObj_CountObjects(item)))
+                yield from visit_objects(children, pypdfium2.PdfMatrix.from_raw(inner).multiply(matrix))
+            elif raw.FPDFPath_GetDrawMode(item, fill_mode, is_stroked) and fill_mode.value:
+                raw.FPDFPageObj_GetBounds(item, *bounds)
+                left, bottom, right, top = matrix.on_rect(*(bound.value for bound in bounds))
+                if min(width := right - left, height := top - bottom) < MINIMUM_COVER_SIZE:
+                    continue
+                raw.FPDFPageObj_GetFillColor(item, *color)
+                index = raw.FPDFText_GetCharIndexAtPos(text_page, left + width / 2, bottom + height / 2, width, height)
+                is_dark = max(channel.value for channel in color[:3]) <= MAXIMUM_DARK_LEVEL
+                nearest_text = ctypes.cast(raw.FPDFText_GetTextObject(text_page, index), ctypes.c_void_p)
+                if is_dark or nearest_text.value in earlier_text:
+                    yield Fragment("", left, bottom, right, top)
+
+    items = map(_get_page_object, itertools.repeat(page.raw), range(raw.FPDFPage_CountObjects(page)))
+    yield from visit_objects(items, pypdfium2.PdfMatrix())
+
+
+def _select_invisible_characters(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, indices: list[int]) -> Iterator[int]:
     bitmap = page.render(scale=RENDERED_SIZE_PIXELS / max(page.get_size()), grayscale=True)
     pixels, converter = bitmap.to_numpy(), bitmap.get_posconv(page)
 
-    def is_invisible(index: int) -> bool:
+    def is_invisible(index: int) -> bool | None:
+        """Returns None for a glyph that is too thin to tell."""
         left, bottom, right, top = text_page.get_charbox(index)
         corners = converter.to_bitmap(left, bottom), converter.to_bitmap(right, top)
-        columns, rows = (slice(max(0, min(values)), max(0, max(values) + 1)) for values in zip(*corners, strict=True))
-        area = pixels[rows, columns]
-        if area.size < 2 or numpy.ptp(area) >= MINIMUM_CONTRAST:
+        columns, rows = (slice(max(0, min(values) + 1), max(0, max(values) - 1)) for values in zip(*corners, strict=True))
+        if (area := pixels[rows, columns]).size and area.max() - area.min() >= MINIMUM_CONTRAST:
             return False
+        line = Fragment("", *text_page.get_charbox(index, loose=True))
+        line_height = max(line.height, line.right - line.left)
+        if min(area.shape[:2]) < 2 or min(right - left, top - bottom) < MINIMUM_GLYPH_SIZE * line_height:
+            return None
+        # This mode marks the result of OCR, whose boxes only approximate the glyphs in the image.
         mode = raw.FPDFTextObj_GetTextRenderMode(raw.FPDFText_GetTextObject(text_page, index))
-        return mode != raw.FPDF_TEXTRENDERMODE_INVISIBLE  # That mode marks the result of OCR.
+        return mode != raw.FPDF_TEXTRENDERMODE_INVISIBLE or bool(area.max() <= MAXIMUM_DARK_LEVEL)
 
-    for word in re.finditer(r"\S+", text):
-        # A dash or a period can fill its box, so only a letter or digit shows that a word is covered.
-        letters = [index for index in range(*word.span()) if text[index].isalnum()]
-        if letters and any(map(is_invisible, {letters[0], letters[-1]})):
-            yield from filter(is_invisible, range(*word.span()))
+    results = {index: is_invisible(index) for index in indices}
+    for index in indices:
+        nearest_first = (results.get(index + offset) for offset in (0, -1, 1, -2, 2, -3, 3))
+        if next((result for result in nearest_first if result is not None), False):
+            yield index

@@ -1,0 +1,124 @@
+import pytest
+from document_files import create_open_document, create_word_file, format_paragraph
+
+from sparsemerge.documents.hidden_text import may_have_hidden_binary_text
+from sparsemerge.documents.html import extract_html_text
+from sparsemerge.documents.office import extract_office_text
+
+LEVELS = [("upperRoman", "Article %1"), ("decimal", "%2."), ("lowerRoman", "(%3)")]
+NUMBERING = (
+    '<w:abstractNum w:abstractNumId="7">'
+    + "".join(
+        f'<w:lvl w:ilvl="{level}"><w:start w:val="1"/><w:numFmt w:val="{style}"/><w:lvlText w:val="{text}"/></w:lvl>'
+        for level, (style, text) in enumerate(LEVELS)
+    )
+    + "</w:abstractNum>"
+    + "".join(
+        f'<w:num w:numId="{number}"><w:abstractNumId w:val="7"/>{override}</w:num>'
+        for number, override in enumerate(["", "", '<w:lvlOverride w:ilvl="0"><w:startOverride w:val="9"/></w:lvlOverride>'], start=1)
+    )
+)
+
+
+def format_number(level, list_id=1):
+    return f'<w:numPr><w:ilvl w:val="{level}"/><w:numId w:val="{list_id}"/></w:numPr>'
+
+
+def test_word_numbers_are_those_that_word_displays():
+    body = [
+        format_paragraph(properties=format_number(0) + "<w:sectPr/>"),
+        format_paragraph("Rent", properties='<w:pStyle w:val="Article"/>'),
+        format_paragraph("<w:del><w:r><w:delText>Old</w:delText></w:r></w:del>", properties=format_number(1) + "<w:rPr><w:del/></w:rPr>"),
+        format_paragraph("Amount", properties=format_number(1)),
+        format_paragraph("It is:"),
+        format_paragraph("fixed", properties=format_number(2)),
+        format_paragraph("Repairs", properties=format_number(0, list_id=2)),
+        format_paragraph("Notices", properties=format_number(0, list_id=3)),
+    ]
+    styles = f'<w:style w:type="paragraph" w:styleId="Article"><w:pPr>{format_number(0)}</w:pPr></w:style>'
+    text = extract_office_text(create_word_file("".join(body), numbering=NUMBERING, styles=styles)).text
+    assert text == "Article I Rent\n1. Amount\nIt is:\n(i) fixed\nArticle II Repairs\nArticle IX Notices"
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+def test_word_text_that_is_not_displayed_is_skipped(is_strict):
+    styles = (
+        '<w:style w:type="character" w:styleId="Base"><w:rPr><w:vanish/></w:rPr></w:style>'
+        '<w:style w:type="character" w:styleId="Note"><w:basedOn w:val="Base"/></w:style>'
+        '<w:style w:type="paragraph" w:styleId="Guidance"><w:rPr><w:vanish w:val="true"/></w:rPr></w:style>'
+    )
+    hidden_runs = [("secret", style) for style in ("<w:vanish/>", '<w:rStyle w:val="Note"/>', "<w:strike/>", "<w:dstrike/>")]
+    body = format_paragraph(
+        "Rent ",
+        *hidden_runs,
+        ("is due.", '<w:rStyle w:val="Note"/><w:vanish w:val="0"/>'),
+        '<w:r><w:footnoteReference w:id="2"/></w:r><w:r><w:rPr><w:vanish/></w:rPr><w:endnoteReference w:id="2"/></w:r>',
+        '<w:r><w:commentReference w:id="1"/></w:r>',
+    ) + format_paragraph("secret", properties='<w:pStyle w:val="Guidance"/>')
+    content = create_word_file(
+        body,
+        is_strict,
+        styles=styles,
+        footnotes=f'<w:footnote w:id="2">{format_paragraph("Plus tax.", hidden_runs[0])}</w:footnote>',
+        endnotes=f'<w:endnote w:id="2">{format_paragraph("secret")}</w:endnote>',
+        comments=f'<w:comment w:id="1">{format_paragraph("secret")}</w:comment>',
+    )
+    extraction = extract_office_text(content)
+    assert extraction.text == "Rent is due.\nPlus tax."
+    assert extraction.omissions["partly hidden"].startswith("36 characters")
+
+
+def test_word_text_boxes_fields_and_special_characters():
+    box = f"<w:pict><v:shape><v:textbox><w:txbxContent>{format_paragraph('Box')}</w:txbxContent></v:textbox></v:shape></w:pict>"
+    body = format_paragraph(
+        "<w:r><w:t>A non</w:t><w:noBreakHyphen/><w:t>party_*</w:t><w:tab/></w:r>",
+        '<w:fldSimple w:instr="REF x"><w:r><w:t>2.1</w:t></w:r></w:fldSimple>',
+        f"<w:r>{box}</w:r>",
+    )
+    assert extract_office_text(create_word_file(body)).text.split() == ["A", "non-party_*", "2.1", "Box"]
+
+
+def test_open_document_text_that_is_not_displayed_is_skipped():
+    named = '<style:style style:name="Note" style:family="text"><style:text-properties text:display="none"/></style:style>'
+    automatic = '<style:style style:name="T1" style:family="text" style:parent-style-name="Note"/>'
+    body = (
+        '<text:p>Rent <text:span text:style-name="T1">secret</text:span>is <office:annotation><text:p>secret</text:p>'
+        '</office:annotation>due.</text:p><text:section text:display="none"><text:p>secret</text:p></text:section>'
+    )
+    assert extract_office_text(create_open_document(body, automatic, named)).text == "Rent is due."
+
+
+def test_open_document_list_resumes_at_a_deeper_level():
+    def format_list(content, attributes=""):
+        return f"<text:list {attributes}><text:list-item>{content}</text:list-item></text:list>"
+
+    levels = "".join(
+        f'<text:list-level-style-number text:level="{level}" style:num-format="1" text:display-levels="{level}"/>'
+        for level in (1, 2)
+    )
+    body = format_list("<text:p>Rent</text:p>" + format_list("<text:p>Sum</text:p>"), 'text:style-name="L"')
+    body += "<text:p>Text</text:p>"
+    body += format_list(format_list("<text:p>Date</text:p>"), 'text:style-name="L" text:continue-numbering="true"')
+    content = create_open_document(body, f'<text:list-style style:name="L">{levels}</text:list-style>')
+    assert extract_office_text(content).text == "1 Rent\n1.1 Sum\nText\n1.2 Date"
+
+
+def test_rtf_text_that_is_not_displayed_is_skipped():
+    content = (
+        rb"{\rtf1\ansi Rent {\v secret{\strike0 secret \}}{\footnote\plain secret}}\v secret\v0 is "
+        rb"{\deleted secret}\strike secret\plain due.{\*\annotation secret}\par}"
+    )
+    assert extract_office_text(content).text == "Rent is due."
+
+
+def test_binary_word_properties_that_hide_text_are_detected():
+    assert may_have_hidden_binary_text(bytes.fromhex("3c0881"))
+    assert may_have_hidden_binary_text(bytes.fromhex("000801 350801 63480100"))
+    assert not may_have_hidden_binary_text(bytes.fromhex("3c0800 350801"))
+
+
+def test_html_text_that_is_not_displayed_is_skipped():
+    markup = """<style><!-- /* x */ p::before, span.note {display: none} --></style><!-- secret -->
+        <ol type="a" start="2"><li><p>Rent <del>secret</del><span class="note">secret</span>is due.</p><li hidden>secret
+        <li>Tax<b style="TEXT-DECORATION: line-through">secret</b></ol><table><tr><td>Fee</td><td>5</td></tr></table>"""
+    assert extract_html_text(markup).text == "b. Rent is due.\nc. Tax\nFee 5"

@@ -1,0 +1,118 @@
+import pytest
+from document_files import PAGE_IMAGE, create_pdf, draw_lines
+
+from sparsemerge.documents.pdf import extract_pdf_text
+
+COLUMNS = [
+    ["The Tenant shall pay the", "rent on the first day of", "each month."],
+    ["The Landlord shall keep", "the roof and the walls in", "good repair."],
+    ["Either party may end this", "lease by written notice", "to the other."],
+]
+# "5 million" spans x = 108 to 162.
+PRICE_LINE = draw_lines("Pay him 5 million today.")
+
+
+def read_lines(*pages, **options):
+    return extract_pdf_text(create_pdf(*pages, **options)).text.splitlines()
+
+
+def draw_by_row(columns, offset=0):
+    return "".join(
+        draw_lines(line, left=40 + 170 * column, top=700 - 13 * row - offset * column)
+        for row, lines in enumerate(zip(*columns, strict=True))
+        for column, line in enumerate(lines)
+    )
+
+
+@pytest.mark.parametrize(("column_count", "offset"), [(2, 0), (3, 0), (2, 6)])
+def test_columns_that_are_drawn_by_row_follow_one_another(column_count, offset):
+    title = "LEASE OF THE PREMISES AT 1 MARKET STREET IN YORK"
+    page = draw_lines(title, left=40, top=720) + draw_by_row(COLUMNS[:column_count], offset)
+    assert read_lines(page) == [title, *(line for column in COLUMNS[:column_count] for line in column)]
+
+
+def test_table_keeps_its_rows():
+    page = draw_by_row([["Rent for the shop", "Rent for the yard"], ["500 euros a month", "80 euros a month"]])
+    assert read_lines(page) == ["Rent for the shop 500 euros a month", "Rent for the yard 80 euros a month"]
+
+
+def test_blocks_that_are_drawn_out_of_order():
+    page = draw_lines(*COLUMNS[2], left=320, top=680) + draw_lines(*COLUMNS[1], left=320) + draw_lines(*COLUMNS[0])
+    assert read_lines(page) == COLUMNS[0] + COLUMNS[1] + COLUMNS[2]
+
+
+@pytest.mark.parametrize("rotation", [0, 90, 180, 270])
+@pytest.mark.parametrize("matrix", ["1 0 0 1 0 0", "0 1 -1 0 595 0", "-1 0 0 -1 595 842", "0 -1 1 0 0 842"])
+def test_rotation_does_not_change_the_text(rotation, matrix):
+    page = f"{matrix} cm " + draw_lines("Rent is", top=500) + draw_lines("due on", left=108, top=500)
+    page += draw_lines("Monday.", top=487)
+    assert read_lines(page, page_entries=f"/Rotate {rotation}") == ["Rent is due on", "Monday."]
+
+
+@pytest.mark.parametrize("footer", ["{}", "- {} -", "Page {} of 9", "Lease 2024 | {}", "ABC000{}"])
+def test_running_lines_and_watermarks_are_removed(footer):
+    watermark = "q 0.7 0.7 -0.7 0.7 200 200 cm " + draw_lines("DRAFT", top=0) + "Q\n"
+    pages = [
+        draw_lines(footer.format(index + 2), top=30) + draw_lines("York Lease", top=810) + draw_lines(*lines) + watermark
+        for index, lines in enumerate(COLUMNS[:2])
+    ]
+    assert read_lines(*pages) == COLUMNS[0] + COLUMNS[1]
+
+
+def test_numbered_headings_at_the_top_of_each_page_are_kept():
+    pages = [draw_lines(f"ARTICLE {index + 1}", top=790) + draw_lines(*lines) for index, lines in enumerate(COLUMNS)]
+    assert read_lines(*pages)[::4] == ["ARTICLE 1", "ARTICLE 2", "ARTICLE 3"]
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected"),
+    [
+        (["after its termi-", "nation by a third-", "party or non-", "exclusive agent"], "after its termination by a third-party or non-exclusive agent"),
+        (["within forty-", "five days or a 30-", "day term"], "within forty-five days or a 30-day term"),
+        (["co-operate and co-", "operate without and with-", "out"], "co-operate and co-operate without and without"),
+        (["both pre-", "and post-closing"], "both pre- and post-closing"),
+    ],
+)
+def test_hyphens_at_line_ends(lines, expected):
+    assert " ".join(read_lines(draw_lines(*lines))) == expected
+
+
+@pytest.mark.parametrize(
+    ("page", "annotation"),
+    [
+        (PRICE_LINE, "<</Subtype/Redact/Rect[162 750 108 736]>>"),
+        (PRICE_LINE, "<</Subtype/Redact/Rect[0 0 595 842]/QuadPoints[108 750 162 750 108 736 162 736]>>"),
+        (PRICE_LINE, "<</Subtype/Square/IC[0 0 0]/C[0 0 0]/Rect[107 735 163 751]>>"),
+        (PRICE_LINE + "108 736 54 14 re f", ""),
+        (PRICE_LINE + "1 g 108 736 54 14 re f", ""),
+        ("108 736 54 14 re f " + PRICE_LINE, ""),
+    ],
+)
+def test_redacted_text_is_skipped_and_reported(page, annotation):
+    extraction = extract_pdf_text(create_pdf(page, page_entries=f"/Annots[{annotation}]"))
+    assert (extraction.text, list(extraction.omissions)) == ("Pay him today.", ["partly redacted"])
+
+
+def test_white_text_on_a_dark_shape_is_kept():
+    assert read_lines("50 736 200 14 re f 1 g " + PRICE_LINE) == ["Pay him 5 million today."]
+
+
+def test_text_outside_the_page_or_in_a_hidden_layer_is_skipped():
+    assert read_lines(PRICE_LINE + draw_lines("secret", left=700) + draw_lines("secret", top=-50)) == ["Pay him 5 million today."]
+    page = PRICE_LINE + "/OC /Layer BDC " + draw_lines("secret, it is", top=700) + "EMC"
+    catalog_entries = "/OCProperties<</OCGs[3 0 R]/D<</OFF[3 0 R]>>>>"
+    assert read_lines(page, catalog_entries=catalog_entries, extra_object="<</Type/OCG/Name(Notes)>>") == ["Pay him 5 million today."]
+
+
+def test_form_field_is_read_at_its_position():
+    page = draw_lines("Tenant:") + draw_lines("of York", left=250) + draw_lines("Signed", top=700)
+    field = "<</Type/Annot/Subtype/Widget/FT/Tx/T(name)/V(Ann Lee)/Rect[110 736 240 750]>>"
+    lines = read_lines(page, page_entries="/Annots[3 0 R]", catalog_entries="/AcroForm<</Fields[3 0 R]>>", extra_object=field)
+    assert lines == ["Tenant: Ann Lee of York", "Signed"]
+
+
+def test_stamped_scan_is_reported_unless_it_has_ocr_text():
+    stamped = PAGE_IMAGE + draw_lines("Digitally signed by Ann Lee", top=820)
+    extraction = extract_pdf_text(create_pdf(stamped, PAGE_IMAGE + "3 Tr " + PRICE_LINE))
+    assert extraction.text == "Pay him 5 million today."
+    assert extraction.omissions["scanned"].startswith("1 of 2 pages")

@@ -1,0 +1,57 @@
+import argparse
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from sparsemerge.commands.scan import add_scan_arguments, run_scan
+from sparsemerge.documents.contracts import EXTRACTORS
+
+
+@pytest.fixture
+def scan_files(tmp_path, monkeypatch, capsys):
+    """Returns a function that creates files below `data`, scans them and returns the printed texts."""
+    monkeypatch.chdir(tmp_path)
+
+    def run_command(names, *flags):
+        for name in names:
+            Path("data", name).parent.mkdir(parents=True, exist_ok=True)
+            Path("data", name).write_text(name)
+        parser = argparse.ArgumentParser()
+        add_scan_arguments(parser)
+        run_scan(parser.parse_args(["--data=data", "--scan-only", *flags], argparse.Namespace(directory=Path("member"))))
+        assert not Path("member").exists()
+        records = list(map(json.loads, capsys.readouterr().out.splitlines()))
+        assert all(record["path"] == f"data/{record['text']}" for record in records)
+        return [record["text"] for record in records]
+
+    return run_command
+
+
+def test_deleted_files_are_reported_and_metadata_is_not(scan_files, caplog):
+    deleted = ["$Recycle.Bin/S-1/a.txt", "x/.Trash-1000/a.txt", "#recycle/a.txt", "x/~snapshot/a.txt", ".zfs/a.txt"]
+    Path("data").mkdir()
+    Path("data/link.txt").symlink_to("#recycle/a.txt")
+    names = [*deleted, "Thumbs.db", "~$lease.docx", ".~lock.lease.odt#", "._a.txt", "Trash Haulers/a.txt"]
+    assert scan_files(names, "--print-text") == ["Trash Haulers/a.txt"]
+    assert [" is skipped: " in record.message for record in caplog.records if record.levelname == "WARNING"] == [True] * 6
+
+
+@pytest.mark.parametrize(
+    "pattern", ["Acme [old]", "acme*", "clients/Acme [old]/", "./data/clients", "{}/data/clients", "*.md", "**/b.md", "clients\\Acme*"]
+)
+def test_exclusion_as_people_type_it(scan_files, pattern, tmp_path):
+    names = ["a.txt", "clients/Acme [old]/2024/b.md"]
+    assert scan_files(names, "--print-text", "--exclude", pattern.format(tmp_path)) == ["a.txt"]
+
+
+def test_exclusion_that_matches_nothing_is_reported(scan_files, caplog):
+    scan_files(["a.txt"], "--exclude", "acne")
+    assert "--exclude 'acne' matches nothing" in caplog.text
+
+
+def test_parser_crash_affects_one_file(scan_files, monkeypatch, caplog):
+    monkeypatch.setitem(EXTRACTORS, ".pdf", lambda content: os._exit(1))
+    assert scan_files(["a.txt", "b.pdf", "c.txt"], "--print-text") == ["a.txt", "c.txt"]
+    assert "b.pdf' is unreadable: its parser crashed" in caplog.text
