@@ -80,7 +80,11 @@ def create_pdf(*pages, page_entries="", catalog_entries="", extra_object="<<>>")
     """Returns an A4 file without a cross-reference table, which readers rebuild. `extra_object` has number 3."""
     font = "<</Type/Font/Subtype/Type1/BaseFont/Courier/Encoding/WinAnsiEncoding>>"
     references = " ".join(f"{4 + 2 * index} 0 R" for index in range(len(pages)))
-    objects = [f"<</Type/Catalog/Pages 2 0 R{catalog_entries}>>", f"<</Type/Pages/Count {len(pages)}/Kids[{references}]>>", extra_object]
+    objects = [
+        f"<</Type/Catalog/Pages 2 0 R{catalog_entries}>>",
+        f"<</Type/Pages/Count {len(pages)}/Kids[{references}]>>",
+        extra_object,
+    ]
     for operators in pages:
         entries = f"/MediaBox[0 0 595 842]/Resources<</Font<</C{font}>>/Properties<</Layer 3 0 R>>>>{page_entries}"
         objects.append(f"<</Type/Page/Parent 2 0 R/Contents {len(objects) + 2} 0 R{entries}>>")

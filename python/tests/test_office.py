@@ -15,7 +15,9 @@ NUMBERING = (
     + "</w:abstractNum>"
     + "".join(
         f'<w:num w:numId="{number}"><w:abstractNumId w:val="7"/>{override}</w:num>'
-        for number, override in enumerate(["", "", '<w:lvlOverride w:ilvl="0"><w:startOverride w:val="9"/></w:lvlOverride>'], start=1)
+        for number, override in enumerate(
+            ["", "", '<w:lvlOverride w:ilvl="0"><w:startOverride w:val="9"/></w:lvlOverride>'], start=1
+        )
     )
 )
 
@@ -28,7 +30,10 @@ def test_word_numbers_are_those_that_word_displays():
     body = [
         format_paragraph(properties=format_number(0) + "<w:sectPr/>"),
         format_paragraph("Rent", properties='<w:pStyle w:val="Article"/>'),
-        format_paragraph("<w:del><w:r><w:delText>Old</w:delText></w:r></w:del>", properties=format_number(1) + "<w:rPr><w:del/></w:rPr>"),
+        format_paragraph(
+            "<w:del><w:r><w:delText>Old</w:delText></w:r></w:del>",
+            properties=format_number(1) + "<w:rPr><w:del/></w:rPr>",
+        ),
         format_paragraph("Amount", properties=format_number(1)),
         format_paragraph("It is:"),
         format_paragraph("fixed", properties=format_number(2)),
@@ -47,7 +52,9 @@ def test_word_text_that_is_not_displayed_is_skipped(is_strict):
         '<w:style w:type="character" w:styleId="Note"><w:basedOn w:val="Base"/></w:style>'
         '<w:style w:type="paragraph" w:styleId="Guidance"><w:rPr><w:vanish w:val="true"/></w:rPr></w:style>'
     )
-    hidden_runs = [("secret", style) for style in ("<w:vanish/>", '<w:rStyle w:val="Note"/>', "<w:strike/>", "<w:dstrike/>")]
+    hidden_runs = [
+        ("secret", style) for style in ("<w:vanish/>", '<w:rStyle w:val="Note"/>', "<w:strike/>", "<w:dstrike/>")
+    ]
     body = format_paragraph(
         "Rent ",
         *hidden_runs,
@@ -69,17 +76,19 @@ def test_word_text_that_is_not_displayed_is_skipped(is_strict):
 
 
 def test_word_text_boxes_fields_and_special_characters():
-    box = f"<w:pict><v:shape><v:textbox><w:txbxContent>{format_paragraph('Box')}</w:txbxContent></v:textbox></v:shape></w:pict>"
+    box = f"<v:textbox><w:txbxContent>{format_paragraph('Box')}</w:txbxContent></v:textbox>"
     body = format_paragraph(
         "<w:r><w:t>A non</w:t><w:noBreakHyphen/><w:t>party_*</w:t><w:tab/></w:r>",
         '<w:fldSimple w:instr="REF x"><w:r><w:t>2.1</w:t></w:r></w:fldSimple>',
-        f"<w:r>{box}</w:r>",
+        f"<w:r><w:pict><v:shape>{box}</v:shape></w:pict></w:r>",
     )
     assert extract_office_text(create_word_file(body)).text.split() == ["A", "non-party_*", "2.1", "Box"]
 
 
 def test_open_document_text_that_is_not_displayed_is_skipped():
-    named = '<style:style style:name="Note" style:family="text"><style:text-properties text:display="none"/></style:style>'
+    named = (
+        '<style:style style:name="Note" style:family="text"><style:text-properties text:display="none"/></style:style>'
+    )
     automatic = '<style:style style:name="T1" style:family="text" style:parent-style-name="Note"/>'
     body = (
         '<text:p>Rent <text:span text:style-name="T1">secret</text:span>is <office:annotation><text:p>secret</text:p>'
@@ -106,9 +115,9 @@ def test_open_document_list_resumes_at_a_deeper_level():
 def test_rtf_text_that_is_not_displayed_is_skipped():
     content = (
         rb"{\rtf1\ansi Rent {\v secret{\strike0 secret \}}{\footnote\plain secret}}\v secret\v0 is "
-        rb"{\deleted secret}\strike secret\plain due.{\*\annotation secret}\par}"
+        rb"{\deleted secret}\strike secret\plain past\_due.{\*\annotation secret}\par}"
     )
-    assert extract_office_text(content).text == "Rent is due."
+    assert extract_office_text(content).text == "Rent is past-due."
 
 
 def test_binary_word_properties_that_hide_text_are_detected():

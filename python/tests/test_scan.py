@@ -20,7 +20,9 @@ def scan_files(tmp_path, monkeypatch, capsys):
             Path("data", name).write_text(name)
         parser = argparse.ArgumentParser()
         add_scan_arguments(parser)
-        run_scan(parser.parse_args(["--data=data", "--scan-only", *flags], argparse.Namespace(directory=Path("member"))))
+        run_scan(
+            parser.parse_args(["--data=data", "--scan-only", *flags], argparse.Namespace(directory=Path("member")))
+        )
         assert not Path("member").exists()
         records = list(map(json.loads, capsys.readouterr().out.splitlines()))
         assert all(record["path"] == f"data/{record['text']}" for record in records)
@@ -35,11 +37,23 @@ def test_deleted_files_are_reported_and_metadata_is_not(scan_files, caplog):
     Path("data/link.txt").symlink_to("#recycle/a.txt")
     names = [*deleted, "Thumbs.db", "~$lease.docx", ".~lock.lease.odt#", "._a.txt", "Trash Haulers/a.txt"]
     assert scan_files(names, "--print-text") == ["Trash Haulers/a.txt"]
-    assert [" is skipped: " in record.message for record in caplog.records if record.levelname == "WARNING"] == [True] * 6
+    assert [" is skipped: " in record.message for record in caplog.records if record.levelname == "WARNING"] == [
+        True
+    ] * 6
 
 
 @pytest.mark.parametrize(
-    "pattern", ["Acme [old]", "acme*", "clients/Acme [old]/", "./data/clients", "{}/data/clients", "*.md", "**/b.md", "clients\\Acme*"]
+    "pattern",
+    [
+        "Acme [old]",
+        "acme*",
+        "clients/Acme [old]/",
+        "./data/clients",
+        "{}/data/clients",
+        "*.md",
+        "**/b.md",
+        "clients\\Acme*",
+    ],
 )
 def test_exclusion_as_people_type_it(scan_files, pattern, tmp_path):
     names = ["a.txt", "clients/Acme [old]/2024/b.md"]

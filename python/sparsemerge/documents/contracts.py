@@ -18,7 +18,7 @@ from sparsemerge.documents.pdf import extract_pdf_text
 
 # Limits one document file or one JSON line, each of which is held in memory.
 MAXIMUM_CONTRACT_BYTES = 256 << 20
-ENCODING_PREFIX_BYTES = 1 << 20
+ENCODING_PREFIX_BYTES = 128 << 10
 JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
     ".jsonl": open,
     ".ndjson": open,

@@ -36,6 +36,10 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
             element.clear(keep_tail=True)
             element.tag = REMOVED_TAG
         correct_list_counters(list(roots.values()))
+        for element in [item for root in roots.values() for item in root.iter("{*}noBreakHyphen", "{*}altChunk")]:
+            if element.tag.endswith("altChunk"):  # anydoc omits both elements.
+                raise ValueError("it embeds another document; open it in Word and save it again")
+            element.tag, element.text = element.tag.replace("noBreakHyphen", "t"), "-"
         output = io.BytesIO()
         with zipfile.ZipFile(output, "w") as result:
             for name in dict.fromkeys(archive.namelist()):

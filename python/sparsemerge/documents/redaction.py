@@ -20,8 +20,10 @@ MAXIMUM_DARK_LEVEL = 80
 # As a fraction of the line height. A thinner glyph, such as "l" or "-", fills its box and so has no contrast.
 MINIMUM_GLYPH_SIZE = 0.2
 
-# A page can have one object per glyph. With addresses in place of pypdfium2's pointer objects, a call takes half the time.
-_get_page_object = ctypes.cast(raw.FPDFPage_GetObject, ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int))
+# A page can have one object per glyph. These prototypes use addresses, which are faster than pointer objects.
+_get_page_object = ctypes.cast(
+    raw.FPDFPage_GetObject, ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int)
+)
 _get_form_object = ctypes.cast(raw.FPDFFormObj_GetObject, type(_get_page_object))
 _get_object_type = ctypes.cast(raw.FPDFPageObj_GetType, ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p))
 
@@ -45,24 +47,12 @@ def get_annotation_box(annotation: raw.FPDF_ANNOTATION) -> Fragment:
 
 
 def list_redacted_areas(page: pypdfium2.PdfPage) -> list[Fragment]:
-    """Returns the boxes that the page's redaction annotations mark."""
-    areas, points = [], raw.FS_QUADPOINTSF()
-    for annotation in iterate_annotations(page):
-        if raw.FPDFAnnot_GetSubtype(annotation) != raw.FPDF_ANNOT_REDACT:
-            continue
-        _set_subtype(annotation, "Highlight")  # PDFium returns the QuadPoints of a highlight, but not of a redaction.
-        boxes = []
-        for index in range(raw.FPDFAnnot_CountAttachmentPoints(annotation)):
-            raw.FPDFAnnot_GetAttachmentPoints(annotation, index, points)
-            x, y = (points.x1, points.x2, points.x3, points.x4), (points.y1, points.y2, points.y3, points.y4)
-            boxes.append(Fragment("", min(x), min(y), max(x), max(y)))
-        _set_subtype(annotation, "Redact")
-        areas += boxes or [get_annotation_box(annotation)]
-    return areas
-
-
-def _set_subtype(annotation: raw.FPDF_ANNOTATION, subtype: str) -> None:
-    raw.FPDFAnnot_SetStringValue(annotation, b"Subtype", (ctypes.c_ushort * (len(subtype) + 1))(*map(ord, subtype)))
+    """Returns the rectangle that encloses each redaction annotation. PDFium does not expose their QuadPoints."""
+    return [
+        get_annotation_box(annotation)
+        for annotation in iterate_annotations(page)
+        if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_REDACT
+    ]
 
 
 def find_concealed_characters(
@@ -123,7 +113,9 @@ def _find_covers(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
     yield from visit_objects(items, pypdfium2.PdfMatrix())
 
 
-def _select_invisible_characters(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, indices: list[int]) -> Iterator[int]:
+def _select_invisible_characters(
+    page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, indices: list[int]
+) -> Iterator[int]:
     bitmap = page.render(scale=RENDERED_SIZE_PIXELS / max(page.get_size()), grayscale=True)
     pixels, converter = bitmap.to_numpy(), bitmap.get_posconv(page)
 
@@ -131,7 +123,9 @@ def _select_invisible_characters(page: pypdfium2.PdfPage, text_page: pypdfium2.P
         """Returns None for a glyph that is too thin to tell."""
         left, bottom, right, top = text_page.get_charbox(index)
         corners = converter.to_bitmap(left, bottom), converter.to_bitmap(right, top)
-        columns, rows = (slice(max(0, min(values) + 1), max(0, max(values) - 1)) for values in zip(*corners, strict=True))
+        columns, rows = (
+            slice(max(0, min(values) + 1), max(0, max(values) - 1)) for values in zip(*corners, strict=True)
+        )
         if (area := pixels[rows, columns]).size and area.max() - area.min() >= MINIMUM_CONTRAST:
             return False
         line = Fragment("", *text_page.get_charbox(index, loose=True))
