@@ -41,7 +41,7 @@ type uploadSlot struct {
 
 func newUploadSlots() *uploadSlots {
 	return &uploadSlots{
-		receiveBuffer: semaphore.NewWeighted(receiveBufferBytes),
+		receiveBuffer:   semaphore.NewWeighted(receiveBufferBytes),
 		completeUploads: semaphore.NewWeighted(completeUploadLimit), heldUploads: semaphore.NewWeighted(heldUploadLimit),
 		byMember: map[uint32]*uploadSlot{},
 	}
