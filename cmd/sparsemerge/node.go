@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sparsemerge/internal/aggregatornode"
+	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/coordinator"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
@@ -23,7 +23,7 @@ func newCoordinatorCommand() *cobra.Command {
 }
 
 func newAggregatorCommand() *cobra.Command {
-	return newNodeCommand(identity.RoleAggregator, "Run one aggregator", aggregatornode.Run)
+	return newNodeCommand(identity.RoleAggregator, "Run one aggregator", aggregator.Run)
 }
 
 func newNodeCommand(role identity.Role, summary string, runNode runNodeFunc) *cobra.Command {

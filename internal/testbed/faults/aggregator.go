@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 )
@@ -36,7 +37,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	})
 	answeredContext, reportAnswer := context.WithCancel(context.Background())
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == aggregator.SumsPath {
+		if request.URL.Path == shard.SumsPath {
 			defer reportAnswer()
 		} else if err := omitFirstUpdate(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -58,7 +59,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	}, nil
 }
 
-// omitFirstUpdate replaces the first frame of a request to aggregator.UpdatesPath with an empty update.
+// omitFirstUpdate replaces the first frame of a request to shard.UpdatesPath with an empty update.
 func omitFirstUpdate(request *http.Request) error {
 	parameterCount, parseError := strconv.Atoi(request.URL.Query().Get("parameters"))
 	body, readError := io.ReadAll(request.Body)
