@@ -19,6 +19,7 @@ from transformers.trainer_utils import SaveStrategy
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.member import Member, Round
 from sparsemerge.training.data_position import RepeatingLoader
+from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.run_record import RunRecord
 
 # The run, not the Trainer, decides when training ends.
@@ -66,6 +67,7 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         member_directory: The directory that `sparsemerge member join` created.
         objective: The name of what the Trainer trains. It must be the one that the run declares.
     """
+    keep_quantized_layers_differentiable(trainer.model)
     _check_trainer(trainer)
     tokenizer = getattr(trainer.processing_class, "tokenizer", trainer.processing_class)
     tokenizer = tokenizer if isinstance(tokenizer, PreTrainedTokenizerBase) else None

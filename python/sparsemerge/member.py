@@ -13,6 +13,7 @@ from transformers import PreTrainedTokenizerBase
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
@@ -107,6 +108,7 @@ class Member:
             raise SparsemergeError("the run requires differential privacy, which this trainer does not provide")
         specification = _read_specification(run)
         layout = check_model(model, tokenizer, objective, specification)
+        keep_quantized_layers_differentiable(model)
         task = self._agent.wait_for_task(None)
         if task.run_id != run.run_id:
             raise RunReplacedError

@@ -41,12 +41,20 @@ class RepeatingLoader:
             for item in (self._loader, loader):
                 if hasattr(item, "set_epoch"):
                     item.set_epoch(record.epoch)
-            for batch in loader:
-                if batch is not None:  # Accelerate yields one None for an empty loader.
-                    record.batch_index += 1
-                    yield batch
+            for batch in _iterate_loader(loader):
+                record.batch_index += 1
+                yield batch
             if not record.batch_index:
                 raise SparsemergeError(
                     f"train_dataset yields no batch in epoch {record.epoch}; its __iter__ must start again each time"
                 )
             record.epoch, record.batch_index = record.epoch + 1, 0
+
+
+def _iterate_loader(loader: Any) -> Iterator[Any]:
+    """Without any batch, as after a restart at the end of an epoch, Accelerate's loaders yield None or raise."""
+    try:
+        yield from (batch for batch in loader if batch is not None)
+    except ValueError as error:
+        if not str(error).startswith("Batch does not contain any data"):
+            raise

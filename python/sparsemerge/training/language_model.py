@@ -18,7 +18,7 @@ from transformers import BitsAndBytesConfig, PreTrainedTokenizerBase
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import processes
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
-from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator
+from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator, supports_bfloat16
 from sparsemerge.training.kernels import fuse_linear_layers
 from sparsemerge.training.models import list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 ADAM_BETAS = (0.8, 0.99)
 # More tokens in one pass need more memory, and do not make a core faster.
 PASS_TOKENS_PER_THREAD = 256
+# The temporary tensors of the loss over this many positions stay in the cache.
+LOSS_ROWS_PER_THREAD = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
 LENGTH_MULTIPLE = 16
 
@@ -111,8 +113,13 @@ class LanguageModelTrainer:
 
     def _sum_losses(self, inputs: torch.Tensor, targets: torch.Tensor) -> torch.Tensor:
         inputs, targets = inputs.to(self.device), targets.to(self.device)
-        logits = self.model(input_ids=inputs).logits
-        return torch.nn.functional.cross_entropy(logits.flatten(0, 1).float(), targets.flatten(), reduction="sum")
+        logits = self.model(input_ids=inputs).logits.flatten(0, 1)
+        row_count = LOSS_ROWS_PER_THREAD * torch.get_num_threads() if logits.is_cpu else len(logits)
+        losses = [
+            torch.nn.functional.cross_entropy(part.float(), part_targets, reduction="sum")
+            for part, part_targets in zip(logits.split(row_count), targets.flatten().split(row_count), strict=True)
+        ]
+        return torch.stack(losses).sum()
 
 
 def load_trainer(
@@ -126,7 +133,9 @@ def load_trainer(
     base_model, device = options.base_model or config.base_model_name_or_path, choose_device(options.device)
     logger.info("loading %s", base_model)
     tokenizer = load_tokenizer(base_model, config.revision)
-    attention = choose_attention(device, settings.sequence_length)
+    # In float32, eager attention only needs more memory than the default.
+    may_use_bfloat16 = supports_bfloat16(device) and options.precision != "float32"
+    attention = choose_attention(device, settings.sequence_length) if may_use_bfloat16 else None
     model = load_model(base_model, config, dtype="auto", attn_implementation=attention)
     if options.precision == "auto":
         dtype = choose_dtype(model, encode_public_text(tokenizer, settings.sequence_length), device)

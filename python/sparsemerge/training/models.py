@@ -43,12 +43,20 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     model = _load_pretrained(auto_class, base_model, **{"revision": config.revision, **options})
     model.config.use_cache = model.config.get_text_config().use_cache = False
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
+    keep_quantized_layers_differentiable(model)
     config = copy.deepcopy(config)
     if config.target_modules == "all-linear":
         config.target_modules = _select_target_modules(model)
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", message="fan_in_fan_out")
         return get_peft_model(model, config).eval()
+
+
+def keep_quantized_layers_differentiable(model: torch.nn.Module) -> None:
+    """Otherwise one evaluation on a CPU permanently switches bitsandbytes to a kernel that passes no gradient."""
+    for module in model.modules():
+        if "support_avx512bf16_for_cpu" in vars(module):
+            vars(module)["support_avx512bf16_for_cpu"] = False
 
 
 def list_blocks(model: torch.nn.Module) -> list[torch.nn.Module]:
