@@ -11,6 +11,8 @@ from sparsemerge.simulation.options import ATTACK_NAMES
 
 # 60 s of training, and 2 bits for each of 40M parameters each way at 5 Mbit/s.
 DILOCO_ROUND_SECONDS = 92
+# A larger difference between two runs means another split, tokenization or precision.
+INITIAL_LOSS_TOLERANCE = 0.002
 TIMED_WORKLOADS = ("many", "steps", "few", "sensitive", "large")
 RowsBySeed = dict[int, dict[str, Any]]
 
@@ -34,6 +36,9 @@ def compute_mean(rows: RowsBySeed, key: str) -> float:
 
 def format_ratio(rows: RowsBySeed, baseline_rows: RowsBySeed, key: str = "loss") -> str:
     """Returns the mean and the range of the improvement ratios of the common seeds."""
+    for seed in rows.keys() & baseline_rows.keys():
+        if abs(rows[seed]["initial_loss"] - baseline_rows[seed]["initial_loss"]) > INITIAL_LOSS_TOLERANCE:
+            raise ValueError(f"`{rows[seed]['case']}` has another initial loss than its baseline; run both again")
     ratios = [
         (rows[seed][f"initial_{key}"] - rows[seed][key]) / (baseline[f"initial_{key}"] - baseline[key])
         for seed, baseline in baseline_rows.items()

@@ -21,7 +21,7 @@ def test_batched_members_equal_separate_pytorch_training(base_directory):
     torch.manual_seed(0)
     tokens = torch.randint(VOCABULARY_SIZE, (3, 4, 2, 17))  # step, member, sequence, position
     shared_model = create_model(base_directory)
-    prepare_shared_model(shared_model, torch.float32)
+    prepare_shared_model(shared_model)
     pack_frozen_layers(shared_model, torch.float32, 128)
     layout = AdapterLayout(shared_model)
     initial = layout.get_values()
@@ -44,7 +44,8 @@ def test_bfloat16_shared_model_reports_the_float32_loss(base_directory):
     values = AdapterLayout(model).get_values()
     tokens = torch.randint(VOCABULARY_SIZE, (8, 33))
     expected = torch.stack([model(input_ids=row[None], labels=row[None]).loss for row in tokens]).detach()
-    prepare_shared_model(model, torch.bfloat16)
+    prepare_shared_model(model)
+    model.to(torch.bfloat16)
     pack_frozen_layers(model, torch.bfloat16, 128)
     losses = BatchedTrainer(model, AdapterLayout(model)).evaluate_batch(values, Batch(tokens))
     torch.testing.assert_close(losses, expected, atol=0.02, rtol=0)

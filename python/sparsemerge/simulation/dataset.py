@@ -11,6 +11,7 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.documents.contracts import Contract, Problem, read_contracts
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.examples import get_prefix
 
 logger = logging.getLogger(__name__)
 
@@ -111,7 +112,7 @@ def _read_unique_contracts(path: Path, contract_limit: int | None) -> list[list[
             continue
         seen_digests.add(digest)
         prefix, separator, suffix = item.identifier.rpartition("#")
-        identifier = prefix if separator and suffix.isdigit() else item.identifier
+        identifier = item.group or (prefix if separator and suffix.isdigit() else item.identifier)
         digests.setdefault(identifier, digest)
         records[identifier].append(item)
     logger.info("%d contracts; %d duplicates; %d problems", len(records), duplicate_count, problem_count)
@@ -123,10 +124,14 @@ def _read_unique_contracts(path: Path, contract_limit: int | None) -> list[list[
 def _create_text_examples(
     records: list[Contract], positions: np.ndarray, tokenizer: PreTrainedTokenizerBase, sequence_length: int
 ) -> Examples:
-    width = sequence_length + 1
+    prefix = np.array(get_prefix(tokenizer), np.int32)
+    width = sequence_length + 1 - len(prefix)
     encodings = tokenizer([record.text for record in records], add_special_tokens=False, verbose=False)["input_ids"]
     parts = [np.array(tokens[: len(tokens) // width * width], np.int32).reshape(-1, width) for tokens in encodings]
-    return Examples(np.concatenate(parts), np.repeat(positions, [len(part) for part in parts]))
+    windows = np.concatenate(parts)
+    return Examples(
+        np.hstack([np.tile(prefix, (len(windows), 1)), windows]), np.repeat(positions, [len(part) for part in parts])
+    )
 
 
 def _create_labeled_examples(

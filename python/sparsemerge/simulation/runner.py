@@ -21,8 +21,11 @@ from sparsemerge.simulation.machines import MachineGroup
 from sparsemerge.simulation.options import TASK_TYPES, SimulationOptions
 from sparsemerge.simulation.population import create_members
 from sparsemerge.simulation.report import create_report, get_report_key, read_baselines
+from sparsemerge.simulation.shared_model import choose_shared_dtype, prepare_shared_model
 from sparsemerge.simulation.sparse import run_sparse_arm
 from sparsemerge.simulation.workers import WorkerPool
+from sparsemerge.training.examples import encode_public_text
+from sparsemerge.training.hardware import choose_attention
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
 
@@ -56,6 +59,8 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory("", "sparsemerge-", options.work_directory)))
         save_initial_adapter(model, tokenizer, directory / "adapter", sequence_length=options.sequence_length)
+        prepare_shared_model(model)
+        model.to(choose_shared_dtype(model, options.precision, encode_public_text(tokenizer, options.sequence_length)))
         workers = stack.enter_context(contextlib.closing(WorkerPool(options, dataset, model, local_members)))
         machines = stack.enter_context(contextlib.closing(MachineGroup(options)))
         experiment = Experiment(options, dataset, members, local_members, initial_values, directory, workers, machines)
@@ -78,8 +83,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
 
 
 def _create_model(options: SimulationOptions, dataset: Dataset, tokenizer: PreTrainedTokenizerBase) -> PeftModel:
-    # At these sequence lengths the fused CPU attention has a slower backward pass than two matrix products.
-    attention = "sdpa" if torch.cuda.device_count() else "eager"
+    attention = choose_attention(torch.device("cuda" if torch.cuda.device_count() else "cpu"), options.sequence_length)
     model_options: dict[str, Any] = {"dtype": torch.float32, "attn_implementation": attention}
     if dataset.label_count:
         model_options |= {"num_labels": dataset.label_count, "pad_token_id": tokenizer.pad_token_id}

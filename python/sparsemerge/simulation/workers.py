@@ -1,11 +1,9 @@
 """Single-threaded worker processes that share one frozen base model and the optimizer states of many members."""
 
-import ctypes
 import dataclasses
 import math
 import mmap
 import os
-import platform
 from pathlib import Path
 
 import numpy as np
@@ -19,15 +17,13 @@ from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
-from sparsemerge.simulation.shared_model import pack_frozen_layers, prepare_shared_model
-from sparsemerge.training.hardware import choose_device, choose_dtype, count_cores
+from sparsemerge.simulation.shared_model import pack_frozen_layers
+from sparsemerge.training.hardware import choose_device, configure_allocator, count_cores
 from sparsemerge.training.layout import AdapterLayout
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
 WORKERS_PER_GPU = 4
-# Parameters of glibc's mallopt.
-M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,11 +61,7 @@ class WorkerPool:
         pass_tokens = GPU_TOKENS_PER_PASS if gpu_count else CPU_TOKENS_PER_PASS
         self._sequences_per_pass = max(1, pass_tokens // options.sequence_length)
         self._members_per_pass = max(1, self._sequences_per_pass // options.batch_size)
-        if options.precision != "auto":
-            self.dtype: torch.dtype = getattr(torch, options.precision)
-        else:
-            self.dtype = torch.bfloat16 if gpu_count else choose_dtype(torch.device("cpu"))
-        prepare_shared_model(model, self.dtype)
+        self.dtype: torch.dtype = model.dtype
         if not gpu_count:
             pack_frozen_layers(model, self.dtype, pass_tokens)
 
@@ -117,11 +109,7 @@ class WorkerPool:
 def _initialize_worker(gpu_count: int) -> None:
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)  # Softmax yields denormal probabilities, which some processors handle in microcode.
-    if platform.libc_ver()[0] == "glibc":
-        # By default each large tensor is a new mapping, whose page faults cost as much as a pass over it.
-        library = ctypes.CDLL(None)
-        library.mallopt(M_MMAP_MAX, 0)
-        library.mallopt(M_TRIM_THRESHOLD, 2**31 - 1)
+    configure_allocator()
     if gpu_count:
         torch.cuda.set_device(os.getpid() % gpu_count)
         model = _state.trainer.model.to(choose_device())
