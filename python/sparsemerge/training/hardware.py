@@ -49,11 +49,6 @@ def supports_bfloat16(device: torch.device) -> bool:
     return torch.cpu._is_avx512_bf16_supported()
 
 
-def choose_dtype(device: torch.device) -> torch.dtype:
-    """Returns bfloat16 if the device multiplies it in hardware, and float32 otherwise."""
-    return torch.bfloat16 if supports_bfloat16(device) else torch.float32
-
-
 def choose_attention(device: torch.device, sequence_length: int) -> str | None:
     """Returns the fastest `attn_implementation`. None selects the model's default."""
     return "eager" if device.type == "cpu" and sequence_length <= LONGEST_EAGER_SEQUENCE else None
