@@ -10,19 +10,41 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// MaximumListedUpdates bounds the manifest that a member downloads in each round, at about 55 kB. Without a bound the
+// cost of serving manifests would grow with the square of the member count.
+const MaximumListedUpdates = 512
+
 // GetSignedManifest returns the verified manifest of version and the signed bytes, whose digest links the chain.
 func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, version uint32) (manifest protocol.Manifest, encoded []byte, err error) {
 	err = c.callRoute(ctx, newRequest(protocol.RouteManifest, run, version), func(content []byte) (err error) {
 		if manifest, err = protocol.ParseManifest(c.config.ClusterKey, content); err != nil {
 			return err
 		}
-		if manifest.Run != run || manifest.Version != version {
-			return fmt.Errorf("manifest is for run %s version %d, expected run %s version %d", manifest.Run, manifest.Version, run, version)
-		}
 		encoded = content
-		return nil
+		return checkManifestVersion(manifest, run, version)
 	})
 	return manifest, encoded, err
+}
+
+// GetMemberManifest is GetManifest for the client of member, except that other members' Updates are omitted
+// if the round saved more than maximumUpdates.
+func (c *Client) GetMemberManifest(ctx context.Context, run protocol.RunID, version, member uint32, maximumUpdates int) (manifest protocol.Manifest, name digest.Digest, err error) {
+	message := newRequest(protocol.RouteManifest, run, version)
+	message.path += fmt.Sprintf("?%s=%d", protocol.QueryMaximumUpdates, maximumUpdates)
+	err = c.callRoute(ctx, message, func(content []byte) (err error) {
+		if manifest, name, err = protocol.ParseMemberManifest(c.config.ClusterKey, content, member); err != nil {
+			return err
+		}
+		return checkManifestVersion(manifest, run, version)
+	})
+	return manifest, name, err
+}
+
+func checkManifestVersion(manifest protocol.Manifest, run protocol.RunID, version uint32) error {
+	if manifest.Run != run || manifest.Version != version {
+		return fmt.Errorf("manifest is for run %s version %d, expected run %s version %d", manifest.Run, manifest.Version, run, version)
+	}
+	return nil
 }
 
 // GetManifest returns the verified manifest of version and its digest.

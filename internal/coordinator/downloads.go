@@ -66,7 +66,32 @@ func (c *coordinator) handleSpecification(exchange *exchange) (any, error) {
 }
 
 func (c *coordinator) handleManifest(exchange *exchange) (any, error) {
+	if exchange.peer.Role == identity.RoleMember && exchange.request.URL.Query().Has(protocol.QueryMaximumUpdates) {
+		if response, err := c.signExcerpt(exchange); err != nil || response.Excerpt != nil {
+			return response, err
+		}
+	}
 	return c.serveVersionBlob(exchange, "manifest", func(run *round.Run, version uint32) digest.Digest { return run.Manifests[version] })
+}
+
+// signExcerpt returns no excerpt if the requested manifest is within the member's limit.
+func (c *coordinator) signExcerpt(exchange *exchange) (response protocol.ExcerptResponse, err error) {
+	var id protocol.RunID
+	var version uint32
+	var limit int
+	if err := c.readRequestedVersion(exchange, func(run *round.Run, requested uint32) (err error) {
+		id, version = run.ID, requested
+		limit, err = parseQueryInteger(exchange.request, protocol.QueryMaximumUpdates, 0, protocol.MaximumMemberCount)
+		return err
+	}); err != nil {
+		return response, err
+	}
+	manifest, name, err := c.GetManifest(exchange.request.Context(), id, version)
+	if err != nil || len(manifest.Updates) <= limit {
+		return response, err
+	}
+	signed, err := protocol.Sign(c.Credentials.SigningKey, protocol.NewManifestExcerpt(manifest, name, exchange.member))
+	return protocol.ExcerptResponse{Excerpt: &signed}, err
 }
 
 func (c *coordinator) handleDelta(exchange *exchange) (any, error) {

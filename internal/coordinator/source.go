@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 
+	"golang.org/x/sync/singleflight"
+
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -25,14 +27,29 @@ func (c *coordinator) GetManifest(ctx context.Context, id protocol.RunID, versio
 	if cached, found := c.manifests.Get(name); found {
 		return cached, name, nil
 	}
+	select {
+	case loaded := <-manifestLoads.DoChan(name.String(), func() (any, error) { return c.loadManifest(name) }):
+		return loaded.Val.(protocol.Manifest), name, loaded.Err
+	case <-ctx.Done():
+		return manifest, name, ctx.Err()
+	}
+}
+
+// manifestLoads lets the requests that all members make for a new manifest share one parse of it.
+var manifestLoads singleflight.Group
+
+func (c *coordinator) loadManifest(name digest.Digest) (protocol.Manifest, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), commitTimeout)
+	defer cancel()
 	content, err := c.node.ReadBlob(ctx, name)
 	if err != nil {
-		return manifest, name, err
+		return protocol.Manifest{}, err
 	}
-	if manifest, err = protocol.ParseManifest(c.Credentials.ClusterKey, content); err == nil {
+	manifest, err := protocol.ParseManifest(c.Credentials.ClusterKey, content)
+	if err == nil {
 		c.manifests.Add(name, manifest)
 	}
-	return manifest, name, err
+	return manifest, err
 }
 
 func (c *coordinator) GetPlan(_ context.Context, id protocol.RunID, version uint32, from *uint32) (plan protocol.DownloadPlan, err error) {

@@ -45,6 +45,9 @@ type Manifest struct {
 	// Updates is sorted by member. An empty round has no Updates and no Delta.
 	Updates []SavedUpdate `json:"updates"`
 	Delta   BlobReference `json:"delta,omitzero"`
+
+	// omittedWeight is the weight of the updates that a ManifestExcerpt does not list.
+	omittedWeight uint64
 }
 
 func (Manifest) getSigningContext() string { return "sparsemerge manifest\n" }
@@ -56,15 +59,25 @@ func ParseManifest(key ed25519.PublicKey, content []byte) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("decode signed manifest: %w", err)
 	}
 	manifest, err := signed.Verify(key)
-	if err == nil && manifest.FormatVersion != ManifestFormatVersion {
-		err = fmt.Errorf("manifest has format version %d, expected %d; upgrade sparsemerge", manifest.FormatVersion, ManifestFormatVersion)
+	if err != nil {
+		return manifest, err
 	}
-	return manifest, err
+	return manifest, manifest.checkFormatVersion()
 }
+
+func (m Manifest) checkFormatVersion() error {
+	if m.FormatVersion != ManifestFormatVersion {
+		return fmt.Errorf("manifest has format version %d, expected %d; upgrade sparsemerge", m.FormatVersion, ManifestFormatVersion)
+	}
+	return nil
+}
+
+// HasDelta reports whether the round saved an update.
+func (m Manifest) HasDelta() bool { return len(m.Updates) > 0 || m.omittedWeight > 0 }
 
 // GetSavedWeight returns the sum of the weights of the saved updates.
 func (m Manifest) GetSavedWeight() uint64 {
-	var total uint64
+	total := m.omittedWeight
 	for _, update := range m.Updates {
 		total += uint64(update.Weight)
 	}
@@ -73,7 +86,7 @@ func (m Manifest) GetSavedWeight() uint64 {
 
 // GetFactor returns the value of one level of the delta: float32(scale * step / saved weight).
 func (m Manifest) GetFactor() float32 {
-	if len(m.Updates) == 0 {
+	if !m.HasDelta() {
 		return 0
 	}
 	return float32(m.Scale * m.Plan.Step / float64(m.GetSavedWeight()))
