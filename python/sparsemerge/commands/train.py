@@ -24,12 +24,7 @@ def create_parser() -> argparse.ArgumentParser:
         "Exit codes: 0 run finished, 1 failure, 2 invalid command line, 4 member revoked, 130 interrupted.",
     )
     add_scan_arguments(parser)
-    parser.add_argument(
-        "--directory",
-        type=Path,
-        default=os.environ.get("SPARSEMERGE_MEMBER_DIRECTORY") or "member",
-        help="directory that `sparsemerge member join` created (default: $SPARSEMERGE_MEMBER_DIRECTORY, or member)",
-    )
+    add_directory_argument(parser)
     parser.add_argument("--follow", action="store_true", help="when a run ends, wait for the next one and join it")
     add_model_arguments(parser)
     parser.add_argument(
@@ -40,6 +35,16 @@ def create_parser() -> argparse.ArgumentParser:
         help="batches per optimizer step (default: 1)",
     )
     return parser
+
+
+def add_directory_argument(parser: argparse.ArgumentParser) -> None:
+    """Adds --directory."""
+    parser.add_argument(
+        "--directory",
+        type=Path,
+        default=os.environ.get("SPARSEMERGE_MEMBER_DIRECTORY") or "member",
+        help="directory that `sparsemerge member join` created (default: $SPARSEMERGE_MEMBER_DIRECTORY, or member)",
+    )
 
 
 def add_model_arguments(parser: argparse.ArgumentParser) -> None:
