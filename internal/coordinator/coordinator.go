@@ -69,7 +69,7 @@ func Run(ctx context.Context, settings Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}
-	c, err := open(settings)
+	c, err := openCoordinator(settings)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func Run(ctx context.Context, settings Config) error {
 	return group.Wait()
 }
 
-func open(settings Config) (c *coordinator, err error) {
+func openCoordinator(settings Config) (c *coordinator, err error) {
 	c = &coordinator{
 		Config: settings, machine: newMachine(settings.Credentials.AddRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
 		peerClient: settings.newHTTPClient(identity.RoleCoordinator),

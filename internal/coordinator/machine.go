@@ -92,7 +92,7 @@ func (m *machine) Restore(content []byte) error {
 
 func (m *machine) observeChange(membersChanged bool) {
 	run := m.state.GetLastRun()
-	m.clock.observe(run, time.Now())
+	m.clock.observeRound(run, time.Now())
 	key := progressKey{viewTag: m.state.ComputeViewTag(), hasSavedUpdates: run != nil && run.Round != nil && len(run.Round.Saved) > 0}
 	if membersChanged || key != m.progressKey {
 		m.progressKey = key

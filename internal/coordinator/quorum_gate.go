@@ -25,8 +25,8 @@ type quorumGate struct {
 	released wait.Broadcaster
 }
 
-// tryEnter takes a position if fewer than limit are taken, and otherwise returns a channel to wait on.
-func (g *quorumGate) tryEnter(limit int) <-chan struct{} {
+// tryAcquirePosition takes a position if fewer than limit are taken, and otherwise returns a channel to wait on.
+func (g *quorumGate) tryAcquirePosition(limit int) <-chan struct{} {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.inFlightCount < limit {
@@ -36,7 +36,7 @@ func (g *quorumGate) tryEnter(limit int) <-chan struct{} {
 	return g.released.Subscribe()
 }
 
-func (g *quorumGate) leave() {
+func (g *quorumGate) releasePosition() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.inFlightCount--
@@ -54,9 +54,9 @@ func (c *coordinator) enterGate(ctx context.Context, save *round.Save) (leave fu
 		if neededCount == 0 {
 			return func() {}
 		}
-		released := c.gate.tryEnter(neededCount/replicaCount + gateSlack)
+		released := c.gate.tryAcquirePosition(neededCount/replicaCount + gateSlack)
 		if released == nil {
-			return c.gate.leave
+			return c.gate.releasePosition
 		}
 		select {
 		case <-released:

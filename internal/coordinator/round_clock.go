@@ -20,7 +20,7 @@ type roundPhase struct {
 	isClosed bool
 }
 
-func (c *roundClock) observe(run *round.Run, now time.Time) {
+func (c *roundClock) observeRound(run *round.Run, now time.Time) {
 	if run == nil || run.Round == nil {
 		return
 	}

@@ -22,12 +22,8 @@ func (c *coordinator) upgradeState(ctx context.Context) error {
 	if c.machine.read(readState); isUpgraded {
 		return nil
 	}
-	for _, peer := range c.queryPeers(ctx) {
-		// A cluster without data does not wait for a replica that is down.
-		if errors.Is(peer.err, errEarlierRelease) || (peer.err != nil && !isEmpty) {
-			return protocol.Refuse(protocol.CodeConflict, "this request needs every coordinator to run the new release; "+
-				"upgrade, start or replace coordinator %d: %v", peer.id, peer.err)
-		}
+	if err := checkPeerReleases(c.queryPeers(ctx), isEmpty); err != nil {
+		return err
 	}
 	if _, err := c.replicate(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}}, nil); err != nil {
 		return err
@@ -39,6 +35,17 @@ func (c *coordinator) upgradeState(ctx context.Context) error {
 func (c *coordinator) upgradeWhenPossible(ctx context.Context) error {
 	if err := c.upgradeState(ctx); protocol.GetCode(err) != protocol.CodeConflict {
 		return err
+	}
+	return nil
+}
+
+func checkPeerReleases(peers []peerResponse, isEmpty bool) error {
+	for _, peer := range peers {
+		// A cluster without data does not wait for a replica that is down.
+		if errors.Is(peer.err, errEarlierRelease) || (peer.err != nil && !isEmpty) {
+			return protocol.Refuse(protocol.CodeConflict, "this request needs every coordinator to run the new release; "+
+				"upgrade, start or replace coordinator %d: %v", peer.id, peer.err)
+		}
 	}
 	return nil
 }

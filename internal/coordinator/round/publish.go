@@ -45,7 +45,7 @@ func (c *Publish) decide(s *State, _ *Command) (decision, error) {
 			Detail: fmt.Sprintf("%d of %d members, scale %g, manifest %s", len(round.Saved), len(round.Roster), c.Publication.Scale, c.Manifest),
 		})
 		if run.Ending == protocol.RunStopping || run.TrainedRoundCount >= run.Settings.Rounds {
-			run.finish(log)
+			run.markFinished(log)
 		}
 		if c.NextPlan != nil {
 			// The period runs from close to close, but an outage before publication must not use up the next round.

@@ -54,16 +54,16 @@ func (r *Run) retainRound(round *Round, delta protocol.BlobReference) {
 		return version-number >= r.Settings.PayloadRetention
 	})
 	// Only a version whose loss is final is pinned; the others are within VersionRetention.
-	r.Retained.prune(version-min(version, r.Settings.VersionRetention), FindBestVersion(r.Losses.Final))
+	r.Retained.pruneVersions(version-min(version, r.Settings.VersionRetention), FindBestVersion(r.Losses.Final))
 }
 
-// archive drops everything that a finished run does not need to export its last and its best version.
-func (r *Run) archive() {
+// archiveRun drops everything that a finished run does not need to export its last and its best version.
+func (r *Run) archiveRun() {
 	r.Losses.finalize(r.GetVersion() + 1)
 	clear(r.Retained.Payloads)
 	clear(r.Participants)
 	r.Screening = Screening{}
-	r.Retained.prune(r.GetVersion(), FindBestVersion(r.Losses.Final))
+	r.Retained.pruneVersions(r.GetVersion(), FindBestVersion(r.Losses.Final))
 }
 
 // findCheckpoint returns the newest version up to limit that has a checkpoint.
@@ -76,8 +76,8 @@ func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
 	return version, found
 }
 
-// prune keeps what rebuilds every version from oldest on, and version *best.
-func (r *Retained) prune(oldest uint32, best *uint32) {
+// pruneVersions keeps what rebuilds every version from oldest on, and version *best.
+func (r *Retained) pruneVersions(oldest uint32, best *uint32) {
 	base, _ := r.findCheckpoint(oldest)
 	bestBase, bestVersion := base, base
 	if best != nil {

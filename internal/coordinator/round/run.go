@@ -98,7 +98,7 @@ func (r *Run) changeParticipant(member uint32, change func(participant *Particip
 	r.Participants[member] = participant
 }
 
-func (r *Run) finish(log auditor) {
+func (r *Run) markFinished(log auditor) {
 	r.Ending = protocol.RunFinished
 	log(protocol.AuditRecord{Event: protocol.EventRunFinished, Run: r.ID, Round: r.GetVersion()})
 }
@@ -125,7 +125,7 @@ func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
 	}
 	return decide(func(log auditor) {
 		if previous != nil {
-			previous.archive()
+			previous.archiveRun()
 		}
 		s.observeRunCreation(log)
 		s.Runs = append(s.Runs, &Run{
@@ -165,7 +165,7 @@ func (c *ControlRun) decide(s *State, _ *Command) (decision, error) {
 		case c.Action != protocol.ActionStop:
 			run.Paused = c.Action == protocol.ActionPause
 		case run.Round == nil:
-			run.finish(log)
+			run.markFinished(log)
 		default:
 			// Saved updates must be merged, so the run finishes with the publication of this round.
 			run.Ending, run.Round.Closed = protocol.RunStopping, true

@@ -1,0 +1,32 @@
+# Keeping one member's update out of a version
+
+**Problem.** With ten members enrolled and one training, every version was that member's update. A saved update must be
+merged, so the check has to precede the first `saved`.
+
+| Option | Flaw |
+| --- | --- |
+| Save, and publish nothing if too few were saved | breaks the receipt |
+| Count the open requests | they are on different replicas, and a client that retries is not waiting at the same moment |
+| Replicate only an intent, and save on the retry | a member that never retries leaves the others exposed |
+| **Replicate the update as pending; the entry that completes the minimum saves all** | chosen |
+
+**Nearly empty** is below 5% of the entry limit. Levels are integers, so entries cannot be made small. A threshold
+relative to the other updates was rejected, because three empty updates would satisfy it. The value is a judgement, not
+a measurement: a member at a tenth of the median weight sends about that many entries.
+
+Three deadlocks shaped the rules:
+
+- Nearly empty updates could fill the quorum, so they take no slot until the minimum is reached.
+- With a quorum of three, a light member would then never be saved. With a reservation it is saved above the quorum.
+- A step that is far too large makes every update nearly empty, and only statistics correct the step. Those of pending
+  updates therefore count.
+
+**The weight cap** is a multiple of the median, which needs no iteration and works for any roster size; a fixed share
+such as 20% is impossible for four members and no limit for 400. With 12 members, the delta's largest entries show this
+fraction of the indices of a member with 40 times the others' contracts:
+
+| Cap | 1 | 1.5 | 2 | 2.5 | 3 | 4 | 8 | none |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fraction | 0.17 | 0.20 | 0.21 | 0.30 | 0.62 | 0.79 | 0.99 | 1.00 |
+
+The rise is where that member's entries begin to round to level 2, so the cap should not exceed `learning.step_ratio`.

@@ -1,0 +1,41 @@
+# Enforcing the submission order
+
+**Problem.** The [first design](submission-order.md) was advisory, trusted reported cycle times, and awaited a member only after 1, 2, 4 … misses.
+An independent client showed all three choices to be wrong. With 65% ignoring the advice, the slow members' share fell
+to 0.07. Two false cycle times made rounds 1.7 to 4.5 times longer. A member back from an outage missed 45 more rounds.
+
+| Option | Result |
+| --- | --- |
+| Admit nobody until all awaited members are saved | not built: the last 20% of the roster would be replicated after the slowest member, on the critical path |
+| Admit nobody before the target time | not built: lockstep runs would wait, and a full quorum would not close the round |
+| **Reserve one slot for each awaited member** | chosen; free slots fill while the slow members still train |
+| Carry a short round's unused time over to the next | not built: a minority could then hold one round for two cycles |
+
+The limit is 110% of a cycle that only the settings and the delta's size determine. Contact is replicated when it
+changes: the leader polls the replicas for absences, and the replica that sees a return commits it at once, because
+members that upload immediately close dozens of rounds between two polls.
+
+**A wrong guess.** Reserving only after a miss should give slow members every second round. It does not if a client
+keeps training after its round closes: a round that ends at once leaves it a whole cycle behind, and each later round
+returns only the slack. A member whose reservation once expired now keeps one while it is below the average.
+
+Twenty members on real processes for 40 rounds, one run each. Thirteen upload at once and seven never stop training
+early. Cells are the seven's share of the saved updates (0.35 is fair) and the longest streak of misses.
+
+| Slow members' time, of a 0.5 s cycle | Advisory | After a miss only | Also while below the average |
+| --- | --- | --- | --- |
+| 30% | 0.00, 40 | 0.29, 1 | 0.29, 1 |
+| 70% | 0.00, 40 | 0.29, 2 (0.17 in a run of 20 rounds) | 0.35, 2 |
+| 90% | 0.00, 40 | 0.28, 3 | 0.35, 4 |
+| 100% | 0.00, 40 | 0.27, 4 | 0.33, 7 |
+
+The addition improves the share and not the streak. Such a client that needs the whole cycle regains 10% per round, so
+its streak can reach 10; the released trainer stops when its round closes.
+
+**Held uploads.** A retryable refusal alone makes released clients resend the payload every 200 ms. The replica instead
+keeps the validated upload and submits it again at each change, if the client asked for heartbeats.
+
+**Preparation.** Waiting for a first ready member before round 1 was rejected: released scripts wait for `running` after
+`run create`, before they start any member. Round 1 waits only for members that say that they are preparing.
+
+**What it does not stop.** One member that stays in contact and never uploads makes every round 10% longer.
