@@ -41,6 +41,8 @@ def test_rescan_follows_changed_and_removed_files(tmp_path, database_path):
 
 def test_sample_is_bounded_uniform_and_independent_of_order(tmp_path, database_path):
     samples = []
+    write_records(tmp_path / "all.jsonl", range(100), "x" * 2000)
+    Corpus(database_path).scan_files(tmp_path)  # Loads the encoding detector's tables.
     for indices in (range(20_000), reversed(range(20_000))):
         write_records(tmp_path / "all.jsonl", indices, "x" * 2000)
         corpus = Corpus(database_path, passage_limit=400)

@@ -87,9 +87,8 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
             extraction = EXTRACTORS[path.suffix.lower()](path.read_bytes())
             yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
             if extraction.text or not extraction.omissions:
-                yield _check_contract(
-                    str(path), Contract(_normalize_text(extraction.text), str(path), path.parent.name)
-                )
+                text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", ""))
+                yield _check_contract(str(path), Contract(text, str(path), path.parent.name))
     except UnicodeDecodeError as error:
         yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")
     except Exception as error:  # The parsers raise many types, and one damaged file must not end the scan.
@@ -103,7 +102,7 @@ def read_contracts(root: Path) -> Iterator[Contract | Problem]:
 
 
 def _normalize_text(text: str) -> str:
-    lines = io.StringIO(text.replace("\N{NO-BREAK SPACE}", " ").replace("\N{SOFT HYPHEN}", ""), newline=None)
+    lines = io.StringIO(text.replace("\N{NO-BREAK SPACE}", " "), newline=None)
     return unicodedata.normalize("NFC", "\n".join(line.rstrip() for line in lines)).strip()
 
 
