@@ -1,0 +1,1 @@
+"""Contract-level differential privacy at the member. docs/privacy.md states the guarantee."""

@@ -1,0 +1,63 @@
+"""Private training on a member's corpus, for `sparsemerge-train`."""
+
+import random
+import time
+
+import torch
+
+from sparsemerge.agent.client import Task
+from sparsemerge.documents.corpus import PASSAGE_LENGTH, Corpus
+from sparsemerge.privacy.mechanism import GaussianMechanism
+from sparsemerge.privacy.training import PrivateTraining
+from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
+from sparsemerge.training.language_model import LanguageModelTrainer
+from sparsemerge.training.processes import count_processes
+
+# The rest of the time is for the noise, the step-size control and batches above the expected size.
+GRADIENT_TIME_FRACTION = 0.75
+CALIBRATION_TIME_FRACTION = 0.02
+
+
+class PrivateCorpusTraining(PrivateTraining):
+    """Sizes its batches so that a round reads about as many examples as one without privacy.
+
+    `examples_per_step` is the size of a step without privacy, over all processes.
+    """
+
+    def __init__(
+        self,
+        trainer: LanguageModelTrainer,
+        encoder: ExampleEncoder,
+        corpus: Corpus,
+        objective: str,
+        examples_per_step: int,
+        epsilon: float | None,
+    ) -> None:
+        contracts = corpus.list_contracts(is_held_out=False, objective=objective)
+        super().__init__(
+            trainer.optimizer, contracts, lambda key: self._compute_record_loss(corpus.get_record(key)), epsilon=epsilon
+        )
+        self._trainer = trainer
+        self._encoder = encoder
+        self._examples_per_step = examples_per_step
+
+    def _compute_record_loss(self, record: Record) -> torch.Tensor | None:
+        example = self._encoder.encode_record(record, random.SystemRandom())
+        return self._trainer.compute_loss(example) / example.count_targets() if example else None
+
+    def _choose_batch_size(self, task: Task, step_count: int) -> int:
+        if task.local_steps:
+            example_count = float(task.local_steps * self._examples_per_step)
+        else:
+            example_seconds = self._measure_example_seconds(CALIBRATION_TIME_FRACTION * task.training_seconds)
+            example_count = GRADIENT_TIME_FRACTION * task.training_seconds / example_seconds * count_processes()
+        return max(1, int(example_count / step_count))
+
+    def _measure_example_seconds(self, duration_seconds: float) -> float:
+        """Uses public text, because the batch size must not depend on the contracts."""
+        mechanism, record = GaussianMechanism(self._parameters), {"text": read_public_text()[:PASSAGE_LENGTH]}
+        start_time, example_count = time.monotonic(), 0
+        while example_count < 2 or time.monotonic() - start_time < duration_seconds:
+            self._add_gradient(mechanism, self._compute_record_loss(record))
+            example_count += 1
+        return (time.monotonic() - start_time) / example_count

@@ -1,0 +1,161 @@
+"""DP-SGD steps for Member.iterate_rounds."""
+
+import logging
+import secrets
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, NoReturn
+
+import torch
+from torch.utils.hooks import RemovableHandle
+
+from sparsemerge.agent.client import Run, Task
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy.accounting import DEFAULT_DELTA, Budget
+from sparsemerge.privacy.mechanism import GaussianMechanism
+from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate
+from sparsemerge.training.processes import count_processes, get_rank, run_on_main, sum_gradients
+from sparsemerge.training.shared_agent import SharedAgent
+
+logger = logging.getLogger(__name__)
+
+# Every step adds about the same noise whatever its batch size, so a round takes few steps with large batches.
+DEFAULT_STEPS_PER_ROUND = 2
+
+
+class PrivateTraining:
+    """Takes differentially private steps. Pass it to Member.iterate_rounds, and call run_step once in each step.
+
+    Args:
+        optimizer: Holds the model's trainable parameters. Its state is cleared when the rounds start.
+        contracts: One sequence of examples per contract. All copies and drafts of a contract must be one entry.
+        compute_loss: Returns the model's loss on one example, or None to skip it. It must use no other private data.
+        batch_size: The expected number of contracts in a step, each of which contributes one example.
+        steps_per_round: The steps that each round is charged for. It takes fewer if its time ends.
+        epsilon: The member's own budget over all runs. A run that requires privacy can only lower it.
+        delta: The delta of that budget.
+    """
+
+    def __init__(
+        self,
+        optimizer: torch.optim.Optimizer,
+        contracts: Sequence[Sequence[Any]],
+        compute_loss: Callable[[Any], torch.Tensor | None],
+        *,
+        batch_size: int = 256,
+        steps_per_round: int = DEFAULT_STEPS_PER_ROUND,
+        epsilon: float | None = None,
+        delta: float = DEFAULT_DELTA,
+    ) -> None:
+        if min(batch_size, steps_per_round) < 1:
+            raise ValueError(
+                f"batch_size is {batch_size} and steps_per_round is {steps_per_round}, expected at least 1"
+            )
+        self.batch_size = batch_size
+        self._optimizer = optimizer
+        self._parameters = [item for group in optimizer.param_groups for item in group["params"] if item.requires_grad]
+        self._contracts = contracts
+        self._compute_loss = compute_loss
+        self._steps_per_round = steps_per_round
+        self._own_budget = None if epsilon is None else Budget(epsilon, delta)
+        self._plan: RoundPlan | None = None
+        self._step_count = 0
+
+    def run_step(self, learning_rate: float) -> torch.Tensor:
+        """Samples contracts, and applies the optimizer to the noisy mean of their clipped gradients.
+
+        Returns this process's mean loss, or NaN for an empty batch. It has no noise and must not leave the member.
+        """
+        if not self._plan or not self.has_steps_left():
+            raise SparsemergeError("call run_step once per step of Member.iterate_rounds(..., privacy=this object)")
+        self._step_count += 1
+        mechanism = GaussianMechanism(self._parameters)
+        losses = []
+        shard = range(get_rank(), len(self._contracts), count_processes())
+        for index in mechanism.sample_indices(len(shard), self._plan.sample_rate):
+            if len(examples := self._contracts[shard[index]]):
+                loss = self._compute_loss(examples[secrets.randbelow(len(examples))])
+                losses.append(self._add_gradient(mechanism, loss))
+        mechanism.release_gradients(0 if get_rank() else self._plan.noise_multiplier, self.batch_size)
+        sum_gradients(self._parameters, torch.zeros((), device=self._parameters[0].device))
+        for group in self._optimizer.param_groups:
+            group["lr"] = learning_rate
+        self._is_stepping = True
+        self._optimizer.step()
+        self._is_stepping = False
+        self._optimizer.zero_grad()
+        return torch.tensor(losses).nanmean()
+
+    # Member.iterate_rounds calls the remaining methods.
+
+    def start_run(self, agent: SharedAgent, directory: Path, run: Run) -> RemovableHandle:
+        """Opens the ledger. Until the result is removed, the optimizer refuses steps outside run_step."""
+
+        def open_account() -> bool:
+            self._account = BudgetAccount(directory, run, self._own_budget)
+            logger.info("training with differential privacy: %s", self._account.describe_budget())
+            if status["run_state"] == "finished":
+                return False
+            self._account.check_ledger(status)
+            return self._account.is_spent_by_earlier_runs()
+
+        self._agent, status = agent, agent.get_status()
+        if run_on_main(open_account):
+            self._leave_run(run.run_id)
+        self._optimizer.state.clear()  # It can hold gradients that no ledger entry covers.
+        self._is_stepping = False
+        return self._optimizer.register_step_pre_hook(self._check_optimizer_step)
+
+    def start_round(self, task: Task) -> None:
+        """Plans the round. If the budget is used up, it withdraws the member and raises SparsemergeError."""
+
+        def plan_round() -> tuple[int, RoundPlan | None]:
+            self._account.check_ledger(status)
+            step_count = min(self._steps_per_round, task.local_steps or self._steps_per_round)
+            batch_size = self._choose_batch_size(task, step_count)
+            return batch_size, self._account.plan_round(
+                task, compute_sample_rate(batch_size, len(self._contracts)), step_count
+            )
+
+        status = self._agent.get_status()
+        self.batch_size, self._plan = run_on_main(plan_round)
+        self._step_count = 0
+        if not self._plan:
+            self._leave_run(task.run_id)
+
+    def has_steps_left(self) -> bool:
+        """Reports whether the round's plan allows another step."""
+        return self._plan is not None and self._step_count < self._plan.step_count
+
+    def record_round(self, round_number: int, step_count: int) -> None:
+        """Writes the ledger. It precedes the hand-over of a round that yielded `step_count` steps."""
+        plan, self._plan = self._plan, None
+        if not plan or not self._step_count or self._step_count != step_count:
+            raise SparsemergeError(
+                f"round {round_number} had {step_count} steps but {self._step_count} calls of "
+                "PrivateTraining.run_step, so its change is not private and is not sent"
+            )
+        run_on_main(lambda: self._account.record_round(round_number, plan))
+
+    def _choose_batch_size(self, task: Task, step_count: int) -> int:
+        return self.batch_size
+
+    def _add_gradient(self, mechanism: GaussianMechanism, loss: torch.Tensor | None) -> float:
+        """One backward pass per example is exact for every layer and for the coordinate map, unlike Opacus's hooks."""
+        if loss is None:
+            return torch.nan
+        gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
+        mechanism.add_gradients([gradient.detach().contiguous()[None] for gradient in gradients])
+        return loss.item()
+
+    def _check_optimizer_step(self, *arguments: object) -> None:
+        if not self._is_stepping:
+            raise SparsemergeError("optimizer.step is not private; call only PrivateTraining.run_step")
+
+    def _leave_run(self, run_id: str) -> NoReturn:
+        self._agent.withdraw_from_run(run_id, "its privacy budget is used up")
+        description = run_on_main(lambda: self._account.describe_budget())
+        raise SparsemergeError(
+            f"the privacy budget is used up, so this member has left the run: {description}; "
+            "only a higher --epsilon of its own lets it join a later run"
+        )
