@@ -190,11 +190,3 @@ func (c *Client) postMessage(ctx context.Context, message request, input any) er
 	_, err := callJSON[struct{}](ctx, c, message, input)
 	return err
 }
-
-func (c *Client) call(ctx context.Context, message request, decode func(content []byte) error) error {
-	return c.callRoute(ctx, message, decode)
-}
-
-func (c *Client) post(ctx context.Context, message request, input any) error {
-	return c.postMessage(ctx, message, input)
-}

@@ -67,11 +67,11 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 		for _, staged := range blobs {
 			message := newRequest(protocol.RoutePutBlob, staged.Digest)
 			message.content, message.contentSize = staged.Content, staged.Size
-			if err := replica.post(ctx, message, nil); err != nil {
+			if err := replica.postMessage(ctx, message, nil); err != nil {
 				return err
 			}
 		}
-		return replica.post(ctx, command, input)
+		return replica.postMessage(ctx, command, input)
 	})
 }
 
@@ -102,5 +102,5 @@ func (c *Client) ReplaceReplica(ctx context.Context, replacement protocol.Replic
 
 // OverrideRecovery makes the recovering replica at address stop waiting for unreachable peers.
 func (c *Client) OverrideRecovery(ctx context.Context, address string) error {
-	return c.SelectReplica(address, 1).post(ctx, newRequest(protocol.RouteOverrideRecovery), nil)
+	return c.SelectReplica(address, 1).postMessage(ctx, newRequest(protocol.RouteOverrideRecovery), nil)
 }

@@ -26,6 +26,7 @@ func (a *agent) setVersionProgress(version uint32, receivedBytes, totalBytes int
 // three steps of an ordinary round need.
 type versionSource struct {
 	*client.Client
+	member     uint32
 	onProgress func(version uint32, receivedBytes, totalBytes int64)
 	manifest   protocol.Manifest
 	digest     digest.Digest
@@ -33,7 +34,7 @@ type versionSource struct {
 
 func (s *versionSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
 	if s.manifest.Run != run || s.manifest.Version != version {
-		manifest, manifestDigest, err := s.Client.GetManifest(ctx, run, version)
+		manifest, manifestDigest, err := s.GetMemberManifest(ctx, run, version, s.member, client.MaximumListedUpdates)
 		if err != nil {
 			return manifest, manifestDigest, err
 		}

@@ -121,7 +121,7 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if latest := a.view.Load(); latest.Run == view.Run && latest.Version > view.Version { // The upload outlasted its round.
 		view = latest
 	}
-	source := &versionSource{Client: a.cluster, onProgress: a.setVersionProgress}
+	source := &versionSource{Client: a.cluster, member: view.Member.ID, onProgress: a.setVersionProgress}
 	if err := a.resolveOutbox(ctx, source, view); err != nil {
 		return err
 	}

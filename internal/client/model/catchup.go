@@ -182,7 +182,7 @@ func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
 }
 
 func (p *prefix) applyDelta(ctx context.Context, manifest protocol.Manifest) error {
-	if manifest.Delta.Digest.IsZero() {
+	if !manifest.HasDelta() {
 		return nil
 	}
 	response, err := p.source.OpenDeltaPrefix(ctx, manifest.Run, manifest.Version, p.length)

@@ -125,7 +125,7 @@ func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) 
 // ApplyDelta downloads and applies the delta of the next version, and verifies the result against manifest.
 func (m *Model) ApplyDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
 	var delta io.ReadCloser
-	if len(manifest.Updates) > 0 {
+	if manifest.HasDelta() {
 		if delta, err = source.OpenDelta(ctx, manifest); err != nil {
 			return err
 		}
@@ -140,7 +140,7 @@ func (m *Model) ApplyDelta(ctx context.Context, source Source, manifest protocol
 // Advance applies the delta of the next version without comparing the result with manifest.Weights, which the
 // publisher does not know yet. delta is not read for an empty round.
 func (m *Model) Advance(manifest protocol.Manifest, delta io.Reader) (err error) {
-	if len(manifest.Updates) > 0 {
+	if manifest.HasDelta() {
 		m.Weights, err = weights.Apply(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor())
 	}
 	m.Valid, m.Version = err == nil, manifest.Version

@@ -158,7 +158,22 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 }
 
 // CreateRun starts the run, and gives version 0 to the checker and to the members that hold weights.
-func (w *Workload) CreateRun(ctx context.Context) (err error) {
+// Scheduled members prepare meanwhile, so round 1 opens when they start.
+func (w *Workload) CreateRun(ctx context.Context) error {
+	if w.config.TrainingSeconds == 0 || w.config.ScheduledPercent == 0 {
+		return w.createAndDownloadRun(ctx)
+	}
+	preparing := w.members[0].client
+	view, err := preparing.PollView(ctx, "", protocol.ReadinessPreparing)
+	return runWithBackground(ctx, w.createAndDownloadRun, []func(context.Context) error{func(ctx context.Context) error {
+		for err == nil {
+			view, err = preparing.PollView(ctx, view.Tag, protocol.ReadinessPreparing)
+		}
+		return err
+	}})
+}
+
+func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	w.values = make([]float32, w.config.ParameterCount)
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<33))
 	for index := range w.values {
