@@ -11,7 +11,7 @@ logger = logging.getLogger(__name__)
 
 def is_privacy_required(run: Run, status: dict[str, Any]) -> bool:
     """A member with a ledger stays private in every run, because one ordinary update would void its guarantee."""
-    return bool(run.privacy or status["privacy"])
+    return bool(run.privacy or status.get("privacy"))
 
 
 def check_training_without_privacy(run: Run, status: dict[str, Any]) -> None:

@@ -1,0 +1,110 @@
+"""The mechanism and the ledger, without a cluster."""
+
+import random
+from types import SimpleNamespace
+
+import pytest
+import scipy.stats
+import torch
+from opacus.accountants import PRVAccountant
+
+from sparsemerge.agent.client import Run
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy.accounting import Budget
+from sparsemerge.privacy.ledger import FILE_NAME, Ledger
+from sparsemerge.privacy.mechanism import GaussianMechanism
+from sparsemerge.privacy.spending import BudgetAccount
+
+
+def release_sum(gradients, noise_multiplier, **options):
+    parameters = [torch.zeros(part.shape[1], requires_grad=True) for part in gradients.chunk(2, 1)]
+    mechanism = GaussianMechanism(parameters, **options)
+    if len(gradients):
+        mechanism.add_gradients(gradients.chunk(2, 1))
+    mechanism.release_gradients(noise_multiplier, 1)
+    return torch.cat([parameter.grad for parameter in parameters])
+
+
+def spend_rounds(directory, run_id, round_numbers, run_epsilon=None, own_epsilon=None, rounds=4):
+    """Returns the plans of the rounds, each of which a restarted trainer makes."""
+    privacy, plans = run_epsilon and {"epsilon": run_epsilon, "delta": 1e-7}, []
+    for number in round_numbers:
+        account = BudgetAccount(directory, Run(run_id, "", privacy=privacy), own_epsilon and Budget(own_epsilon))
+        task = SimpleNamespace(run_id=run_id, round=number, rounds=rounds, privacy=privacy)
+        if plan := account.plan_round(task, 0.01 * number, 5):
+            account.record_round(number, plan)
+            plans.append(plan)
+    return plans
+
+
+def test_one_contract_changes_the_sum_by_at_most_one():
+    gradients = torch.tensor([[3e6, 0, 4e6, 0], [0, 2, 0, 0], [torch.nan, torch.inf, 0, 0], [3e38, 3e38, 0, 0]])
+    torch.testing.assert_close(release_sum(gradients, 0), torch.tensor([0.6, 1, 0.8, 0]))
+
+
+def test_empty_batch_gets_gaussian_noise():
+    noise = release_sum(torch.zeros(0, 100_000), 0.7, random_bytes=random.Random(0).randbytes)
+    assert scipy.stats.kstest(noise.numpy() / 0.7, "norm").pvalue > 0.01
+
+
+def test_sampling_has_the_stated_rate_and_a_random_size():
+    mechanism = GaussianMechanism([torch.zeros(1, requires_grad=True)], random.Random(0).randbytes)
+    sizes = torch.tensor([len(mechanism.sample_indices(1000, 0.1)) for _ in range(500)]).float()
+    assert 98 < sizes.mean() < 102 and 75 < sizes.var() < 105
+
+
+def test_noise_does_not_repeat_with_the_seed():
+    results = []
+    for _ in range(2):
+        torch.manual_seed(0)
+        results.append(release_sum(torch.zeros(0, 8), 1))
+    assert not torch.equal(*results)
+
+
+@pytest.mark.filterwarnings("ignore:Optimal order")
+@pytest.mark.parametrize("epsilon", [1, 8])
+def test_repeated_rounds_and_an_extension_stay_within_the_budget(tmp_path, epsilon):
+    plans = spend_rounds(tmp_path, "a", [1, 1, 2, 2], epsilon) + spend_rounds(
+        tmp_path, "a", [3, 5, 6, 6], epsilon, rounds=6
+    )
+    assert len(plans) == 7
+    assert 0.999 * epsilon < Ledger.read_file(tmp_path).compute_spent_epsilon() <= epsilon
+    accountant = PRVAccountant()
+    accountant.history = [(plan.noise_multiplier, plan.sample_rate, plan.step_count) for plan in plans]
+    assert 0.5 * epsilon < accountant.get_epsilon(1e-7) <= epsilon
+
+
+def test_only_the_member_raises_its_budget(tmp_path):
+    assert len(spend_rounds(tmp_path, "a", [1, 2, 3, 4], run_epsilon=50, own_epsilon=3)) == 4
+    assert not spend_rounds(tmp_path, "b", [1], run_epsilon=50)
+    assert not spend_rounds(tmp_path, "b", [1])
+    assert Ledger.read_file(tmp_path).compute_spent_epsilon() == pytest.approx(3)
+    assert len(spend_rounds(tmp_path, "c", [1, 2, 3, 4], run_epsilon=3, own_epsilon=50)) == 4
+    ledger = Ledger.read_file(tmp_path)
+    assert ledger.runs["c"].divergence == pytest.approx(ledger.runs["a"].divergence)
+    assert 3.2 < ledger.compute_spent_epsilon() < 6
+
+
+def test_crash_during_a_write_keeps_the_previous_ledger(tmp_path, monkeypatch):
+    def interrupt_call(descriptor):
+        raise KeyboardInterrupt
+
+    spend_rounds(tmp_path, "a", [1], 8)
+    monkeypatch.setattr("os.fsync", interrupt_call)
+    with pytest.raises(KeyboardInterrupt):
+        spend_rounds(tmp_path, "a", [2], 8)
+    assert Ledger.read_file(tmp_path).sequence == 1
+
+
+def test_altered_ledger_is_refused(tmp_path):
+    spend_rounds(tmp_path, "a", [1], 8)
+    path = tmp_path / FILE_NAME
+    path.write_text(path.read_text().replace('"epsilon": 8', '"epsilon": 9'))
+    with pytest.raises(SparsemergeError, match="damaged"):
+        spend_rounds(tmp_path, "a", [2], 8)
+
+
+@pytest.mark.parametrize("epsilon", [0, -1, float("nan"), float("inf")])
+def test_invalid_epsilon_is_refused(epsilon):
+    with pytest.raises(SparsemergeError, match="epsilon is"):
+        Budget(epsilon)
