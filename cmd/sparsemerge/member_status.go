@@ -49,6 +49,14 @@ func printAgentStatus(output io.Writer, status member.Status) {
 	if download := status.Download; download != nil {
 		fmt.Fprintf(output, "Download\t%s: %s of %s\n", download.Name, formatBytes(download.ReceivedBytes), formatBytes(download.TotalBytes))
 	}
+	switch privacy := status.Privacy; {
+	case privacy == nil:
+		fmt.Fprintln(output, "Privacy\tno private round so far")
+	case privacy.IsLost:
+		fmt.Fprintln(output, "Privacy\tthe ledger was lost or rolled back, so this member does not train; restore its newest copy")
+	default:
+		fmt.Fprintf(output, "Privacy\tepsilon %.3g of %g is spent (delta %g)\n", privacy.SpentEpsilon, privacy.Epsilon, privacy.Delta)
+	}
 	if status.Withdrawn {
 		fmt.Fprintln(output, "Roster\tthis member has withdrawn from the run")
 	}

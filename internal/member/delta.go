@@ -44,6 +44,10 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		return protocol.Refuse(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
 			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
 	}
+	privacySequence, err := checkPrivacyLedger(a.directory, a.state.Load())
+	if err != nil {
+		return err
+	}
 	delta, err := openDelta(a.getPath(run, kindDelta, task.Sequence), run.ParameterCount)
 	if err != nil {
 		return err
@@ -69,6 +73,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 
 	next, plan := *a.state.Load(), task.Descriptor.Plan
 	next.Run.AcceptedSequence, next.Run.Residual, next.Run.Update = task.Sequence, residual, update
+	next.PrivacySequence = privacySequence
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
 		Decay: plan.Decay, Gain: plan.Gain * plan.Anneal,

@@ -21,6 +21,7 @@ const (
 	routeRun        protocol.Route = "GET /v1/run"
 	routeTask       protocol.Route = "GET /v1/task"
 	routeStatus     protocol.Route = "GET /v1/status"
+	routeUpdate     protocol.Route = "GET /v1/update"
 	routeDelta      protocol.Route = "POST /v1/delta"
 	routeEvaluation protocol.Route = "POST /v1/evaluation"
 	routeWithdrawal protocol.Route = "POST /v1/withdrawal"
@@ -162,6 +163,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		defer cancel()
 		return struct{}{}, a.cluster.WithdrawFromRun(callContext, withdrawal.Run, withdrawal.Withdrawal)
 	})
+	handle(routeUpdate, func(*http.Request) (any, error) { return a.getUpdateEntries() })
 	handle(routeDelta, func(request *http.Request) (any, error) {
 		delta, err := decodeRequest[DeltaRequest](request)
 		if err == nil {

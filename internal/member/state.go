@@ -18,6 +18,8 @@ type state struct {
 	RetiredRuns []protocol.RunID `json:"retired_runs,omitempty"`
 	// IsRecreated is set from the discovery that the database is missing until that loss has been declared.
 	IsRecreated bool `json:"is_recreated,omitempty"`
+	// PrivacySequence is the privacy ledger's sequence at the last accepted delta. It reveals a lost or older ledger.
+	PrivacySequence uint64 `json:"privacy_sequence,omitempty"`
 
 	BytesSent     int64 `json:"bytes_sent"`
 	BytesReceived int64 `json:"bytes_received"`

@@ -36,6 +36,8 @@ type Status struct {
 	// BytesSent and BytesReceived count all traffic with the cluster, including TLS.
 	BytesSent     int64 `json:"bytes_sent"`
 	BytesReceived int64 `json:"bytes_received"`
+	// Privacy is nil if the member has never trained with differential privacy.
+	Privacy *PrivacyStatus `json:"privacy"`
 
 	MemberState protocol.MemberState `json:"member_state"`
 	RunState    protocol.RunState    `json:"run_state"`
@@ -79,7 +81,7 @@ func describeState(directory string, loaded Config, current *state) Status {
 	status := Status{
 		Member: loaded.Member, Name: loaded.Name, Directory: directory, Run: run.ID, AcceptedSequence: run.AcceptedSequence,
 		LastSavedRound: run.LastSavedRound, SavedCount: run.SavedCount, MissedCount: run.MissedCount, StateLossCount: run.StateLossCount,
-		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived,
+		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived, Privacy: readPrivacyStatus(directory, current),
 	}
 	if run.Version != nil {
 		status.Version = run.Version.Number

@@ -1,0 +1,86 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// The trainer writes the privacy ledger: see python/sparsemerge/privacy/ledger.py.
+const (
+	privacyLedgerFileName      = "privacy-ledger.json"
+	privacyLedgerFormatVersion = 1
+)
+
+// PrivacyStatus is the member's differential privacy budget over all runs.
+type PrivacyStatus struct {
+	Epsilon      float64 `json:"epsilon"`
+	Delta        float64 `json:"delta"`
+	SpentEpsilon float64 `json:"spent_epsilon"`
+	// Sequence counts the hand-overs that the ledger has recorded.
+	Sequence uint64 `json:"sequence"`
+	// IsLost is true if the ledger is missing, unreadable or older than a release.
+	IsLost bool `json:"is_lost"`
+}
+
+// readPrivacyStatus returns nil for a member that has never trained with privacy.
+func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
+	content, err := os.ReadFile(filepath.Join(directory, privacyLedgerFileName))
+	if errors.Is(err, fs.ErrNotExist) && current.PrivacySequence == 0 {
+		return nil
+	}
+	var ledger struct {
+		PrivacyStatus
+		FormatVersion int  `json:"format_version"`
+		IsIncomplete  bool `json:"is_incomplete"`
+	}
+	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion != privacyLedgerFormatVersion {
+		return &PrivacyStatus{IsLost: true}
+	}
+	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.PrivacySequence
+	return &ledger.PrivacyStatus
+}
+
+// checkPrivacyLedger returns the sequence to commit with a new delta. Once a member has a ledger, every delta needs a
+// new entry in it, so a trainer without privacy cannot release anything.
+func checkPrivacyLedger(directory string, current *state) (sequence uint64, err error) {
+	privacy := readPrivacyStatus(directory, current)
+	if privacy == nil {
+		return 0, nil
+	}
+	if privacy.IsLost || privacy.Sequence == current.PrivacySequence {
+		return 0, protocol.Refuse(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
+	}
+	return privacy.Sequence, nil
+}
+
+// UpdateEntries is the content of a signed update, as the operator can read it. Round is 0 if there is no update.
+type UpdateEntries struct {
+	Round   uint32    `json:"round"`
+	Indices []uint32  `json:"indices"`
+	Values  []float32 `json:"values"`
+}
+
+// getUpdateEntries returns the current or last saved update.
+func (a *agent) getUpdateEntries() (UpdateEntries, error) {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	run := &a.state.Load().Run
+	if run.Update == nil {
+		return UpdateEntries{}, nil
+	}
+	reader, err := openResidual(a.tensorDirectory, run)
+	if err != nil {
+		return UpdateEntries{}, err
+	}
+	defer reader.closeFile()
+	result := UpdateEntries{Round: run.Update.Round, Indices: reader.entries.Indices}
+	for _, level := range reader.entries.Levels {
+		result.Values = append(result.Values, float32(float64(level)*reader.levelValue))
+	}
+	return result, nil
+}
