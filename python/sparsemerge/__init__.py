@@ -11,12 +11,23 @@ if TYPE_CHECKING:
     from sparsemerge.hugging_face import train
     from sparsemerge.initial_adapter import save_initial_adapter
     from sparsemerge.member import Member, Round
+    from sparsemerge.privacy.training import PrivateTraining
 
-__all__ = ["Member", "RevokedError", "Round", "RunReplacedError", "SparsemergeError", "save_initial_adapter", "train"]
+__all__ = [
+    "Member",
+    "PrivateTraining",
+    "RevokedError",
+    "Round",
+    "RunReplacedError",
+    "SparsemergeError",
+    "save_initial_adapter",
+    "train",
+]
 
 # These import PyTorch, which a process that only reads documents does not need.
 _LAZY_MODULES = {
     "Member": "member",
+    "PrivateTraining": "privacy.training",
     "Round": "member",
     "save_initial_adapter": "initial_adapter",
     "train": "hugging_face",

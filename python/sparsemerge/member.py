@@ -5,7 +5,7 @@ import json
 import logging
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from peft import PeftConfig, PeftModel
 from transformers import PreTrainedTokenizerBase
@@ -13,12 +13,16 @@ from transformers import PreTrainedTokenizerBase
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.validation import check_initialization, check_model, watch_labels
+
+if TYPE_CHECKING:  # Importing Opacus takes a second and configures logging.
+    from sparsemerge.privacy.training import PrivateTraining
 
 __all__ = ["Member", "Round"]
 
@@ -90,6 +94,7 @@ class Member:
         evaluate: Callable[[], float] | None = None,
         *,
         objective: str = "text",
+        privacy: "PrivateTraining | None" = None,
     ) -> Iterator[Round]:
         """Yields each round with its start point in `model`, and hands over the change when the loop body ends.
 
@@ -101,11 +106,12 @@ class Member:
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
                 with each version. The operator receives these numbers.
             objective: The name of what the loop trains. It must be the one that the run declares.
+            privacy: Takes every step, with differential privacy. The operator then receives no losses.
         """
         self._model_changes.close()
         run = self.get_run()
-        if run.privacy:
-            raise SparsemergeError("the run requires differential privacy, which this trainer does not provide")
+        if not privacy:
+            check_training_without_privacy(run, self.get_status())
         specification = _read_specification(run)
         layout = check_model(model, tokenizer, objective, specification)
         keep_quantized_layers_differentiable(model)
@@ -121,7 +127,9 @@ class Member:
             self._model_changes.enter_context(
                 watch_labels(model, TrainerSettings.from_specification(specification).objective)
             )
-            rounds = RoundLoop(self._agent, task, model, layout, evaluate)
+            if privacy:
+                self._model_changes.enter_context(privacy.start_run(self._agent, self.directory, run))
+            rounds = RoundLoop(self._agent, task, model, layout, evaluate, privacy)
             self.losses = rounds.losses
             yield from rounds
         self._final_task = rounds.task

@@ -104,6 +104,14 @@ class AgentClient:
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
         self._send_request("POST", "/v1/evaluation", json=body)
 
+    def withdraw_from_run(self, run_id: str, reason: str) -> None:
+        """Returns once the cluster has taken the member out of the roster of the run's later rounds."""
+        self._send_request("POST", "/v1/withdrawal", json={"run_id": run_id, "reason": reason})
+
+    def get_update(self) -> dict[str, Any]:
+        """Returns the `round`, `indices` and `values` of the current or last saved update."""
+        return self._send_request("GET", "/v1/update").json()
+
     def _poll_message(self, message_type: type[Message], path: str, previous_id: str) -> Message | None:
         response = self._send_request("GET", path, params={"after": previous_id})
         if response.status_code == httpx2.codes.NO_CONTENT:

@@ -26,6 +26,9 @@ def create_parser() -> argparse.ArgumentParser:
     add_scan_arguments(parser)
     add_directory_argument(parser)
     parser.add_argument("--follow", action="store_true", help="when a run ends, wait for the next one and join it")
+    parser.add_argument(
+        "--epsilon", type=float, help="train with differential privacy, within this budget over all runs"
+    )
     add_model_arguments(parser)
     parser.add_argument(
         "--gradient-accumulation-steps",
@@ -90,7 +93,9 @@ def _train_in_runs(arguments: argparse.Namespace) -> None:
             processes.run_on_main(scan_contracts)
             corpus = resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite")))
             options = ModelOptions.from_arguments(arguments)
-            train_on_corpus(member, corpus, options, arguments.batch_size, arguments.gradient_accumulation_steps)
+            train_on_corpus(
+                member, corpus, options, arguments.batch_size, arguments.gradient_accumulation_steps, arguments.epsilon
+            )
 
     with processes.join_process_group():
         if processes.get_rank():

@@ -17,6 +17,7 @@ from torch.utils.tensorboard import SummaryWriter
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.member import Member
+from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main
@@ -33,11 +34,17 @@ MAXIMUM_DECLARED_RATIO = 50
 
 
 def train_on_corpus(
-    member: Member, corpus: Corpus, options: ModelOptions, batch_size: int | None = None, accumulation_steps: int = 1
+    member: Member,
+    corpus: Corpus,
+    options: ModelOptions,
+    batch_size: int | None = None,
+    accumulation_steps: int = 1,
+    epsilon: float | None = None,
 ) -> None:
     """Trains until the run finishes, and saves the final version in the member's directory.
 
-    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's.
+    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
+    member's own privacy budget.
     """
     run, config, settings = member.get_run(), member.get_adapter_config(), member.get_trainer_settings()
     objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
@@ -52,12 +59,24 @@ def train_on_corpus(
     def evaluate() -> float:
         return trainer.evaluate(held_out[get_rank() :: count_processes()])
 
+    privacy = None
+    if epsilon is not None or is_privacy_required(run, member.get_status()):
+        from sparsemerge.privacy.corpus_training import PrivateCorpusTraining  # Only a private member needs Opacus.
+
+        examples_per_step = batch_size * accumulation_steps * count_processes()
+        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon)
     record = RunRecord.resume_run(member.directory, run.run_id)
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
-        rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate if held_out else None, objective=objective)
+        rounds = member.iterate_rounds(
+            trainer.model, tokenizer, evaluate if held_out else None, objective=objective, privacy=privacy
+        )
         for current_round in rounds:
             start_time, token_count, losses = time.monotonic(), 0, []
             for _ in current_round.iterate_steps():
+                if privacy:
+                    losses.append(privacy.run_step(current_round.learning_rate))
+                    token_count += privacy.batch_size * settings.sequence_length
+                    continue
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()

@@ -92,6 +92,10 @@ class LanguageModelTrainer:
                 total += loss.detach()
         return total
 
+    def compute_loss(self, example: Example) -> torch.Tensor:
+        """Returns the differentiable summed loss of one example in this process."""
+        return self._sum_losses(*next(self._iterate_passes([example])))
+
     @torch.no_grad()
     def evaluate(self, examples: Sequence[Example]) -> float:
         """Returns the mean loss over the examples of all processes."""

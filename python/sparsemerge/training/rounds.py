@@ -6,6 +6,7 @@ import logging
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import torch
 from peft import PeftModel
@@ -18,6 +19,9 @@ from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.processes import get_rank, run_on_main
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
+
+if TYPE_CHECKING:
+    from sparsemerge.privacy.training import PrivateTraining
 
 logger = logging.getLogger(__name__)
 
@@ -101,6 +105,7 @@ class RoundLoop:
         model: PeftModel,
         layout: AdapterLayout,
         evaluate: Callable[[], float] | None,
+        privacy: "PrivateTraining | None" = None,
     ) -> None:
         self.task = task
         self.losses: dict[int, float] = {}
@@ -108,6 +113,7 @@ class RoundLoop:
         self._model = model
         self._layout = layout
         self._evaluate = evaluate
+        self._privacy = privacy
         self._schedule = Schedule(agent, task)
         # The next delta is relative to these values, which are rounded as the model's tensors are.
         self._reference = torch.empty(layout.parameter_count)
@@ -127,6 +133,8 @@ class RoundLoop:
                 )
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
                 bar.refresh()
+                if self._privacy:
+                    self._privacy.start_round(self.task)
                 self._is_round_discarded, self._step_start_time = False, time.monotonic()
                 yield current_round
                 if self._is_overlapping:
@@ -146,14 +154,19 @@ class RoundLoop:
             return True
         if self._is_round_discarded or 0 < self.task.local_steps <= current_round.step_count:
             return False
+        if self._privacy and not self._privacy.has_steps_left():
+            return False
         return run_on_main(lambda: self._schedule.has_time(step_seconds))
 
     def _finish_round(self, current_round: Round) -> None:
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
+        if self._privacy:
+            self._privacy.record_round(current_round.number, current_round.step_count)
         run_on_main(lambda: self._write_delta(current_round))
         is_accepted = self._agent.submit_delta(self.task, current_round.step_count)
         self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
+        self._is_overlapping &= not self._privacy  # A private round is planned from its task.
         if self._is_overlapping:
             self._schedule.start_overlap()
             self._layout.store_values(self._reference)
@@ -200,7 +213,9 @@ class RoundLoop:
                 with _disable_adapter(self._model):
                     self._base_loss = float(self._evaluate())
             self.losses[self.task.version] = float(self._evaluate())
-            self._agent.report_evaluation(self.task, self.losses[self.task.version], self._base_loss)
+            self._agent.report_evaluation(
+                self.task, self.losses[self.task.version], self._base_loss, is_private=bool(self._privacy)
+            )
 
     def _map_file(self, path: str) -> torch.Tensor:
         try:

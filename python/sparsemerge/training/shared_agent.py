@@ -81,16 +81,21 @@ class SharedAgent:
 
         return run_on_main(send_delta)
 
-    def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
-        """Reports the held-out losses of `task.version` and of the base model to the operator."""
+    def report_evaluation(self, task: Task, loss: float, base_loss: float, is_private: bool) -> None:
+        """Logs the held-out losses of `task.version` and of the base model, and reports them unless `is_private`."""
 
         def send_losses() -> None:
             logger.info("version %d: held-out loss %.4f (base model: %.4f)", task.version, loss, base_loss)
-            if math.isfinite(loss + base_loss):
+            if math.isfinite(loss + base_loss) and not is_private:
                 with contextlib.suppress(ObsoleteTaskError):
                     self._repeat_request(lambda: self._client.report_evaluation(task, loss, base_loss))
 
         run_on_main(send_losses)
+
+    def withdraw_from_run(self, run_id: str, reason: str) -> None:
+        """Takes the member out of the roster of the run's later rounds."""
+        with contextlib.suppress(ObsoleteTaskError):
+            run_on_main(lambda: self._repeat_request(lambda: self._client.withdraw_from_run(run_id, reason)))
 
     def _open_connection(self) -> None:
         self._connection = AgentConnection(self._client.member_directory)
