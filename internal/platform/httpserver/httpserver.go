@@ -31,7 +31,9 @@ func ServeNode(ctx context.Context, address string, credentials *identity.Creden
 	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(handler), logger)
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		if state == http.StateActive {
-			credentials.TrackConnection(connection.(*tls.Conn)) // The handler refuses a client that is revoked already.
+			secured := connection.(*tls.Conn)
+			secured.NetConn().(*handshakeConnection).markEstablished()
+			credentials.TrackConnection(secured) // The handler refuses a client that is revoked already.
 		}
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
@@ -39,7 +41,7 @@ func ServeNode(ctx context.Context, address string, credentials *identity.Creden
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(newHandshakeListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve on %s: %w", address, err)
 	}
 	return nil
