@@ -23,7 +23,7 @@ func createTestAuthority(t *testing.T) *Authority {
 func issueTestCredentials(t *testing.T, authority *Authority, role Role, hosts ...string) *Credentials {
 	t.Helper()
 	directory := t.TempDir()
-	require.NoError(t, authority.IssueCredentials(directory, Subject{Name: "test", Role: role, Hosts: hosts, Lifetime: time.Hour}))
+	require.NoError(t, authority.IssueCredentials(directory, Subject{Name: string(role), Role: role, Hosts: hosts, Lifetime: time.Hour}))
 	credentials, err := Load(directory)
 	require.NoError(t, err)
 	return credentials
