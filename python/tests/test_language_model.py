@@ -11,10 +11,12 @@ from tiny_models import SIZES, create_model
 from torch.nn.utils import parametrize
 
 from sparsemerge import SparsemergeError
-from sparsemerge.training import precision
+from sparsemerge.training import memory, precision
 from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import choose_device
-from sparsemerge.training.language_model import LanguageModelTrainer, enable_checkpointing, prepare_model
+from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer, prepare_model
+from sparsemerge.training.models import create_lora_config, list_blocks
+from sparsemerge.training.settings import TrainerSettings
 
 CPU = torch.device("cpu")
 DEVICE = torch.device("cuda" if torch.cuda.is_available() else "cpu")
@@ -58,11 +60,39 @@ def test_16_bit_checkpoint_with_checkpointing_and_parametrizations_has_the_stock
     reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
     model.config.use_cache = False
     prepare_model(model, DEVICE, dtype)
-    enable_checkpointing(model)
+    memory.enable_checkpointing(list_blocks(model))
     for name, module in [*reference.named_modules(), *model.named_modules()]:
         if name.endswith("lora_A.default"):
             parametrize.register_parametrization(module, "weight", torch.nn.LeakyReLU(0.5))
     check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
+
+
+def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkeypatch):
+    model = create_llama()
+    model.config.use_cache = False
+    sequence_bytes = memory.measure_activations(model, TOKENS[:1])
+    assert memory.measure_activations(model, TOKENS) == pytest.approx(4 * sequence_bytes, rel=0.05)
+    adapter_bytes = 4 * model.num_parameters(only_trainable=True)
+    for sequence_count, expected_batch_size, expected_share in [(9, 4, 1), (2.5, 2, 1), (0.7, 1, 0.6), (-1, 1, 0.1)]:
+        byte_count = (
+            memory.ADAPTER_COPY_COUNT * adapter_bytes + sequence_count * memory.ACTIVATION_OVERHEAD * sequence_bytes
+        )
+        monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
+        assert memory.fit_passes(model, TOKENS[:1], 4) == expected_batch_size
+        assert memory.measure_activations(model, TOKENS[:1]) / sequence_bytes == pytest.approx(expected_share, abs=0.1)
+
+
+def test_4_bit_model_passes_gradients_after_an_evaluation(base_directory):
+    gradients = []
+    for load_in_4bit in (False, True):
+        options = ModelOptions(str(base_directory), precision="float32", load_in_4bit=load_in_4bit)
+        trainer, _ = load_trainer(create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
+        for parameter in trainer.parameters:
+            parameter.data.copy_(0.01 * torch.randn(parameter.shape, generator=torch.Generator().manual_seed(0)))
+        trainer.evaluate(EXAMPLES)
+        trainer.compute_gradients(EXAMPLES)
+        gradients.append(torch.cat([parameter.grad.flatten() for parameter in trainer.parameters]))
+    assert 0.9 < torch.cosine_similarity(*gradients, dim=0) < 0.9999
 
 
 def test_bfloat16_is_chosen_only_if_it_preserves_the_predictions(base_directory, monkeypatch):

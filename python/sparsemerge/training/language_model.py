@@ -3,14 +3,12 @@
 import argparse
 import contextlib
 import dataclasses
-import functools
 import importlib.util
 import logging
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
-import torch.utils.checkpoint
 from peft import PeftConfig, PeftModel
 from torch.nn.utils import parametrize
 from transformers import BitsAndBytesConfig, PreTrainedTokenizerBase
@@ -20,6 +18,7 @@ from sparsemerge.training import processes
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
 from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator, supports_bfloat16
 from sparsemerge.training.kernels import fuse_linear_layers
+from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
 from sparsemerge.training.settings import TrainerSettings
@@ -141,10 +140,8 @@ def load_trainer(
     may_use_bfloat16 = supports_bfloat16(device) and options.precision != "float32"
     attention = choose_attention(device, settings.sequence_length) if may_use_bfloat16 else None
     model = load_model(base_model, config, dtype="auto", attn_implementation=attention)
-    if options.precision == "auto":
-        dtype = choose_dtype(model, encode_public_text(tokenizer, settings.sequence_length), device)
-    else:
-        dtype = getattr(torch, options.precision)
+    tokens = encode_public_text(tokenizer, settings.sequence_length)
+    dtype = choose_dtype(model, tokens, device) if options.precision == "auto" else getattr(torch, options.precision)
     if options.load_in_4bit:
         del model
         quantization = BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_compute_dtype=dtype)
@@ -154,11 +151,16 @@ def load_trainer(
     else:
         prepare_model(model, device, dtype)
     if options.gradient_checkpointing:
-        enable_checkpointing(model)
+        if not (blocks := list_blocks(model)):
+            raise SparsemergeError(f"{model.config.model_type} models do not support --gradient-checkpointing")
+        enable_checkpointing(blocks)
     configure_allocator()
     name = torch.cuda.get_device_name() if device.type == "cuda" else f"{torch.get_num_threads()} CPU threads"
     logger.info("training in %s on %s", str(dtype).removeprefix("torch."), name)
-    return LanguageModelTrainer(model, settings.batch_size), tokenizer
+    if device.type != "cpu":
+        return LanguageModelTrainer(model, settings.batch_size), tokenizer
+    sequence = tokens[:1, torch.arange(settings.sequence_length) % tokens.shape[1]]
+    return LanguageModelTrainer(model, fit_passes(model, sequence, settings.batch_size)), tokenizer
 
 
 def prepare_model(model: PeftModel, device: torch.device, dtype: torch.dtype) -> None:
@@ -170,14 +172,6 @@ def prepare_model(model: PeftModel, device: torch.device, dtype: torch.dtype) ->
         if parameter.dtype == checkpoint_dtype and parameter not in unconverted and "lora_" not in name:
             parameter.data = parameter.data.to(device, dtype)
     model.to(device)
-
-
-def enable_checkpointing(model: PeftModel) -> None:
-    """Recomputes each block's activations in the backward pass. The switch of transformers would enable dropout."""
-    if not (blocks := list_blocks(model)):
-        raise SparsemergeError(f"{model.config.model_type} models do not support --gradient-checkpointing")
-    for block in blocks:
-        block.forward = functools.partial(torch.utils.checkpoint.checkpoint, block.forward, use_reentrant=False)
 
 
 @contextlib.contextmanager

@@ -1,0 +1,73 @@
+"""Fits the activations of a training pass into the machine's memory."""
+
+import contextlib
+import functools
+import logging
+import math
+import weakref
+from collections.abc import Sequence
+from pathlib import Path
+
+import psutil
+import torch
+import torch.utils.checkpoint
+
+from sparsemerge.training.models import list_blocks
+from sparsemerge.training.processes import count_processes
+
+logger = logging.getLogger(__name__)
+
+# Allocated after the model: the gradient, two AdamW moments, the start point, the coordinate map, the mapped weights,
+# and two copies in the agent.
+ADAPTER_COPY_COUNT = 8
+# Resident bytes per byte of stored activations, with the logits and the fragmentation of glibc's heap.
+ACTIVATION_OVERHEAD = 2
+CGROUP_ROOT = Path("/sys/fs/cgroup")
+
+
+def fit_passes(model: torch.nn.Module, tokens: torch.Tensor, batch_size: int) -> int:
+    """Returns how many sequences like `tokens` fit in a CPU pass, up to `batch_size`. If none, it checkpoints."""
+    sequence_bytes = ACTIVATION_OVERHEAD * measure_activations(model, tokens)
+    adapter_bytes = sum(parameter.nbytes for parameter in model.parameters() if parameter.requires_grad)
+    sequence_count = (count_available_bytes() / count_processes() - ADAPTER_COPY_COUNT * adapter_bytes) / sequence_bytes
+    if sequence_count < 1:
+        blocks = list_blocks(model)
+        selected = blocks[: math.ceil((1 - sequence_count) * len(blocks))]
+        enable_checkpointing(selected)
+        logger.info("memory is short, so %d of %d layers recompute their activations", len(selected), len(blocks))
+    return max(1, min(batch_size, int(sequence_count)))
+
+
+def enable_checkpointing(blocks: Sequence[torch.nn.Module]) -> None:
+    """Recomputes the blocks' activations in the backward pass. The switch of transformers would enable dropout."""
+    for block in blocks:
+        if getattr(block.forward, "func", None) is not torch.utils.checkpoint.checkpoint:
+            block.forward = functools.partial(torch.utils.checkpoint.checkpoint, block.forward, use_reentrant=False)
+
+
+def measure_activations(model: torch.nn.Module, tokens: torch.Tensor) -> int:
+    """Returns the bytes that a forward pass stores for the backward pass, without storing them."""
+    storages = weakref.WeakSet(parameter.untyped_storage() for parameter in model.parameters())
+    byte_count = 0
+
+    def count_tensor(tensor: torch.Tensor) -> None:
+        nonlocal byte_count
+        if (storage := tensor.untyped_storage()) not in storages:
+            storages.add(storage)
+            byte_count += storage.nbytes()
+
+    with torch.autograd.graph.saved_tensors_hooks(count_tensor, lambda packed: packed):
+        model(input_ids=tokens)
+    return byte_count
+
+
+def count_available_bytes() -> int:
+    """Returns what this process can allocate without evicting its memory-mapped weights and libraries."""
+    limits = [psutil.virtual_memory().available]
+    with contextlib.suppress(OSError):
+        group = Path(Path("/proc/self/cgroup").read_text().strip().rpartition("::/")[2])
+        for directory in (CGROUP_ROOT / path for path in (group, *group.parents)):
+            with contextlib.suppress(OSError, ValueError):  # Without a limit, the file is absent or has "max".
+                counters = dict(line.split() for line in (directory / "memory.stat").read_text().splitlines())
+                limits.append(int((directory / "memory.max").read_text()) - int(counters["anon"]))
+    return min(limits) - getattr(psutil.Process().memory_info(), "shared", 0)
