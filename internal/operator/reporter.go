@@ -37,6 +37,9 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 		addresses = slices.Compact(slices.Sorted(slices.Values(append(addresses, cluster.ListCoordinators()...))))
 	}
 	status, err := r.getFirstStatus(ctx, addresses)
+	if err != nil && protocol.IsConclusive(err) {
+		return nil, err
+	}
 	if err == nil {
 		var voters []config.Server
 		for _, replica := range status.Replicas {
@@ -72,8 +75,8 @@ func (r *Reporter) getFirstStatus(ctx context.Context, addresses []string) (_ pr
 	}
 	for range addresses {
 		received := <-answers
-		if err = received.err; err == nil {
-			return received.status, nil
+		if err = received.err; protocol.IsConclusive(err) {
+			return received.status, err
 		}
 	}
 	return protocol.Status{}, err

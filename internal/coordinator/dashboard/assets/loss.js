@@ -22,7 +22,7 @@ function createScale(ticks, start, end) {
 export function renderLoss(run) {
   const points = run?.losses ?? [];
   if (points.length === 0) {
-    updateContent("loss", createPlaceholder("No member has reported a loss yet."));
+    updateContent("loss", createPlaceholder(run?.settings.privacy?.epsilon ? "Private members report no loss." : "No member has reported a loss yet."));
     return;
   }
   const { width, height } = document.getElementById("loss").getBoundingClientRect();
