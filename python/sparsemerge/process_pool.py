@@ -9,6 +9,11 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 
 
+def count_cores() -> int:
+    """Returns the number of cores on which this process may run."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
 def create_process_pool(process_count: int, initialize: Callable[[], None] | None = None) -> ProcessPoolExecutor:
     """Returns a pool that forks all its processes at its first job. Each of them calls `initialize`."""
     return ProcessPoolExecutor(process_count, multiprocessing.get_context("fork"), _initialize_process, (initialize,))

@@ -15,8 +15,7 @@ from tqdm import tqdm
 from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import list_files
-from sparsemerge.process_pool import create_process_pool
-from sparsemerge.training.hardware import count_cores
+from sparsemerge.process_pool import count_cores, create_process_pool
 
 logger = logging.getLogger(__name__)
 
