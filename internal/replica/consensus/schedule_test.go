@@ -107,6 +107,9 @@ func (s *schedule) startOutage(fault faultFunc) {
 		s.blockedLinks[link{leader.id, lagging.id}] = true
 	}
 	s.scheduleEvent(s.drawDuration(time.Second), func() {
+		if s.isOver {
+			return
+		}
 		leader.crashProcess(false)
 		leader.isDown = true
 		for _, current := range others[len(s.peers)/2:] {
