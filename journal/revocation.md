@@ -1,0 +1,17 @@
+# Revoking the certificates of nodes, operator and monitor
+
+**Problem.** An aggregator that kept running after `remove-aggregator` merged the next round.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What is revoked | A serial number: every renewal and every added node reissues all certificates, and nothing records the earlier serials. A name: `operator` must stay usable, and aggregator ids are reused | A name and a cutoff for the start of validity. Certificates have a resolution of one second, so each issue starts later than every certificate in the cluster directory |
+| Where the list lives | Gossiped files need no quorum, but have no audit record, backup or acknowledgement | The replicated state. It only grows, also across a restore |
+| How aggregators learn it | Polling leaves a window after each restart, unless they store the list | A header on every coordinator response to a node, so the list arrives before any payload. A recovering coordinator learns it from its peers in the same way |
+| Established connections | A check per request misses Raft's endless responses | Connections are tracked through weak pointers, and closed |
+| When a replaced coordinator is revoked | At the command: a quorum may need it until its successor has caught up | The leader revokes each retired ID |
+
+A request cannot revoke its own certificate, so a stolen operator key cannot lock out its replacement. It can still revoke
+the nodes, as it can already replace them.
+
+Not solved: members do not check revocations, and the signing key cannot be rotated. A stolen coordinator directory still needs a
+new cluster.
