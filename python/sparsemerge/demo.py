@@ -14,10 +14,10 @@ from transformers import AutoModelForCausalLM
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.documents.sample_contracts import write_contracts
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.process_pool import count_cores
 from sparsemerge.simulation.dataset import load_dataset
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.runner import run_simulation
-from sparsemerge.training.hardware import count_cores
 from sparsemerge.training.models import load_tokenizer
 
 MEMBER_COUNT, ROUND_COUNT, SAMPLE_CONTRACT_COUNT = 16, 24, 400

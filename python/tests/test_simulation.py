@@ -78,8 +78,15 @@ def test_classification_learns_the_labels(base_directory, tmp_path):
                 _, label, text = clause.split(". ", 2)
                 print(json.dumps({"id": f"{contract.identifier}#{index}", "label": label, "text": text}), file=file)
     flags = ["--task=classification", "--members=6", "--rounds=6", "--size-spread=2", "--batch-size=4"]
-    report = json.loads(read_output(start_simulator(base_directory, tmp_path, *flags, "--baseline=diloco")))
+    report = json.loads(
+        read_output(start_simulator(base_directory, tmp_path, *flags, "--baseline=diloco", "--baseline=alone"))
+    )
     assert max(report["final_loss"], report["diloco_loss"]) < report["initial_loss"] - 0.2
+    alone = report["alone"]
+    assert alone["adapted_loss"] < alone["consortium_loss"] < alone["base_loss"]
+    assert alone["alone_loss"] < alone["base_loss"] - 0.2
+    better_count = sum(member["adapted_loss"] < member["alone_loss"] for member in alone["members"].values())
+    assert report["better_than_alone_fraction"] == better_count / 6
 
 
 def test_demo_exports_an_adapter_that_reproduces_its_loss(base_directory, tmp_path):

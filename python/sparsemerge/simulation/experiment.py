@@ -34,6 +34,11 @@ class Experiment:
     workers: WorkerPool
     machines: MachineGroup
 
+    @property
+    def final_path(self) -> Path:
+        """The file in which the sparse arm leaves its last version."""
+        return self.directory / "final.f32"
+
     def evaluate_examples(self, adapter_path: Path, examples: Examples) -> np.ndarray:
         """Returns the loss of each example. Each machine evaluates its share, with its own copy of the adapter."""
         rows = np.arange(self.machines.index, len(examples), self.machines.count)

@@ -10,9 +10,10 @@ import torch
 from peft import PeftModel
 from torch.optim.adamw import adamw
 
+from sparsemerge.simulation.dataset import Examples
+from sparsemerge.training.language_model import ADAM_BETAS
 from sparsemerge.training.layout import AdapterLayout
 
-ADAM_BETAS = (0.8, 0.99)
 ADAM_EPSILON = 1e-8
 
 
@@ -26,6 +27,14 @@ class Batch:
     tokens: torch.Tensor
     attention_mask: torch.Tensor | None = None
     labels: torch.Tensor | None = None
+
+    @classmethod
+    def from_examples(cls, examples: Examples) -> "Batch":
+        return cls(
+            torch.from_numpy(examples.tokens).long(),
+            None if examples.attention_mask is None else torch.from_numpy(examples.attention_mask),
+            None if examples.labels is None else torch.from_numpy(examples.labels),
+        )
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,6 +67,10 @@ class BatchedTrainer:
 
         More than one row requires a model whose trainable layers accept a leading member dimension.
         """
+        self.apply_gradients(adapters, states, self.compute_gradients(adapters, batch), [learning_rate] * len(states))
+
+    def compute_gradients(self, adapters: torch.Tensor, batch: Batch) -> torch.Tensor:
+        """Returns the gradient of each member's mean loss with respect to its row of `adapters`."""
         leaf = adapters.detach().requires_grad_()
         logits, targets = self._compute_logits(leaf.squeeze(0), batch)
         with torch.no_grad():
@@ -67,22 +80,29 @@ class BatchedTrainer:
             gradient.scatter_(-1, targets, gradient.gather(-1, targets) - 1)
         logits.backward(gradient)
         assert leaf.grad is not None
-        adamw(
-            list(adapters),
-            list(leaf.grad.mul_(len(adapters) / len(targets))),
-            [state.first_moment for state in states],
-            [state.second_moment for state in states],
-            [],
-            [state.step_count for state in states],
-            fused=True,
-            amsgrad=False,
-            beta1=ADAM_BETAS[0],
-            beta2=ADAM_BETAS[1],
-            lr=learning_rate,
-            weight_decay=0.0,
-            eps=ADAM_EPSILON,
-            maximize=False,
-        )
+        return leaf.grad.mul_(len(adapters) / len(targets))
+
+    def apply_gradients(
+        self, adapters: torch.Tensor, states: list[OptimizerState], gradients: torch.Tensor, learning_rates: list[float]
+    ) -> None:
+        """Applies the step of torch.optim.AdamW to each row, with a state that can be in shared memory."""
+        for adapter, state, gradient, learning_rate in zip(adapters, states, gradients, learning_rates, strict=True):
+            adamw(
+                [adapter],
+                [gradient],
+                [state.first_moment],
+                [state.second_moment],
+                [],
+                [state.step_count],
+                fused=True,
+                amsgrad=False,
+                beta1=ADAM_BETAS[0],
+                beta2=ADAM_BETAS[1],
+                lr=learning_rate,
+                weight_decay=0.0,
+                eps=ADAM_EPSILON,
+                maximize=False,
+            )
 
     @torch.no_grad()
     def evaluate_batch(self, adapter: torch.Tensor, batch: Batch) -> torch.Tensor:

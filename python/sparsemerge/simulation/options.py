@@ -45,7 +45,7 @@ class SimulationOptions:
     attack_start_round: int = define_option(1, "first round in which they attack; they are honest before", 1)
 
     baseline: list[str] | None = define_option(
-        None, "also train this baseline; repeatable", action="append", choices=BASELINE_NAMES
+        None, "also train this baseline; repeatable", action="append", choices=(*BASELINE_NAMES, "alone")
     )
     baseline_only: bool = define_option(False, "train only the baselines, without a cluster", action="store_true")
     baseline_learning_rate: float | None = define_option(None, "overrides the baseline's AdamW rate", 0, type=float)
@@ -75,6 +75,8 @@ class SimulationOptions:
             raise SparsemergeError(f"--hostile is {self.hostile}, expected less than 0.5")
         if self.baseline_only and not self.baseline:
             raise SparsemergeError("--baseline-only needs --baseline, such as --baseline dense")
+        if self.baseline_only and "alone" in (self.baseline or []):
+            raise SparsemergeError("--baseline alone adapts the cluster's final version, so omit --baseline-only")
         if not self.machine_index < self.machine_count <= self.members:
             raise SparsemergeError(
                 f"expected --machine-index ({self.machine_index}) < --machine-count ({self.machine_count}) "

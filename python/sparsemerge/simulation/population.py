@@ -53,15 +53,21 @@ def create_members(options: SimulationOptions, example_count: int) -> list[Simul
     ]
 
 
-def compute_member_losses(
-    members: list[SimulatedMember], train: Examples, held_out: Examples, losses: np.ndarray
-) -> np.ndarray:
-    """Returns each member's loss on its own held-out contracts, given the loss of each held-out example.
+def compute_held_out_weights(member: SimulatedMember, train: Examples, held_out: Examples) -> np.ndarray:
+    """Returns each held-out example's weight in the loss on the member's own held-out contracts.
 
     Each training example is represented by the held-out contract with the closest position, which has the same
     type whenever that type has a held-out contract.
     """
-    positions, contract_indices = np.unique(held_out.positions, return_inverse=True)
-    contract_losses = np.bincount(contract_indices, losses) / np.bincount(contract_indices)
-    example_losses = contract_losses[np.searchsorted((positions[:-1] + positions[1:]) // 2, train.positions)]
-    return np.array([example_losses[member.rows.start : member.rows.stop].mean() for member in members])
+    positions, contract_indices, example_counts = np.unique(held_out.positions, return_inverse=True, return_counts=True)
+    own_positions = train.positions[member.rows.start : member.rows.stop]
+    closest_indices = np.searchsorted((positions[:-1] + positions[1:]) // 2, own_positions)
+    contract_weights = np.bincount(closest_indices, minlength=len(positions)) / len(member.rows)
+    return (contract_weights / example_counts)[contract_indices]
+
+
+def compute_member_losses(
+    members: list[SimulatedMember], train: Examples, held_out: Examples, losses: np.ndarray
+) -> np.ndarray:
+    """Returns each member's loss on its own held-out contracts, given the loss of each held-out example."""
+    return np.array([compute_held_out_weights(member, train, held_out) @ losses for member in members])

@@ -14,11 +14,12 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.agent.tensor_files import write_tensor
 from sparsemerge.initial_adapter import save_initial_adapter
+from sparsemerge.simulation.alone import compare_with_training_alone
 from sparsemerge.simulation.baselines import run_baseline
 from sparsemerge.simulation.dataset import Dataset, load_dataset
 from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.machines import MachineGroup
-from sparsemerge.simulation.options import TASK_TYPES, SimulationOptions
+from sparsemerge.simulation.options import BASELINE_NAMES, TASK_TYPES, SimulationOptions
 from sparsemerge.simulation.population import create_members
 from sparsemerge.simulation.report import create_report, get_report_key, read_baselines
 from sparsemerge.simulation.shared_model import choose_shared_dtype, prepare_shared_model
@@ -74,9 +75,13 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
             *(len(initial_values), workers.worker_count, workers.dtype, initial["validation_loss"]),
         )
         sparse = None if options.baseline_only else run_sparse_arm(experiment, directory / "adapter", base_losses)
-        for name in options.baseline or []:
-            baselines[get_report_key(name)] = run_baseline(experiment, name)
+        for name in BASELINE_NAMES:
+            if name in (options.baseline or []):
+                baselines[get_report_key(name)] = run_baseline(experiment, name)
         report = create_report(experiment, initial, sparse, baselines)
+        if "alone" in (options.baseline or []):
+            alone = compare_with_training_alone(experiment, initial_path, experiment.final_path)
+            report |= {"better_than_alone_fraction": alone.pop("better_than_alone_fraction"), "alone": alone}
     if options.output_directory:
         (options.output_directory / "report.json").write_text(json.dumps(report, indent=1))
     return report if options.machine_index == 0 else None

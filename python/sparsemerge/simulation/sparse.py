@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -95,6 +96,7 @@ class _SparseRun:
             )
             if losses is not None:
                 self._report_evaluations(losses)
+        shutil.copyfile(version_path, experiment.final_path)
         return {
             **experiment.evaluate_test_split(version_path),
             "validation_loss": curve.points[-1]["validation_loss"],

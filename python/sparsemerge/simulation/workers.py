@@ -1,6 +1,7 @@
 """Single-threaded worker processes that share one frozen base model and the optimizer states of many members."""
 
 import dataclasses
+import functools
 import math
 import mmap
 import os
@@ -9,16 +10,18 @@ from pathlib import Path
 import numpy as np
 import torch
 from peft import PeftModel
+from tqdm import tqdm
 
 from sparsemerge.agent.tensor_files import read_tensor, write_tensor
-from sparsemerge.process_pool import create_process_pool
+from sparsemerge.process_pool import count_cores, create_process_pool
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.member_learner import MemberLearner
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.shared_model import pack_frozen_layers
-from sparsemerge.training.hardware import choose_device, configure_allocator, count_cores
+from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.layout import AdapterLayout
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
@@ -105,6 +108,14 @@ class WorkerPool:
         parts = [examples.select_rows(rows) for rows in np.array_split(np.arange(len(examples)), part_count)]
         return np.concatenate(list(self._executor.map(_evaluate_examples, [adapter_path] * part_count, parts)))
 
+    def compare_members(
+        self, members: list[SimulatedMember], initial_path: Path, final_path: Path
+    ) -> list[tuple[SimulatedMember, list[float]]]:
+        """Returns each member with its result of MemberLearner.compare_models."""
+        members = sorted(members, key=lambda member: -member.step_count)
+        results = self._executor.map(functools.partial(_compare_models, initial_path, final_path), members)
+        return list(zip(members, tqdm(results, "alone", len(members), unit="member", disable=None), strict=True))
+
 
 def _initialize_worker(gpu_count: int) -> None:
     torch.set_num_threads(1)
@@ -114,14 +125,6 @@ def _initialize_worker(gpu_count: int) -> None:
         torch.cuda.set_device(os.getpid() % gpu_count)
         model = _state.trainer.model.to(choose_device())
         _state.trainer = BatchedTrainer(model, AdapterLayout(model))
-
-
-def _create_batch(examples: Examples) -> Batch:
-    return Batch(
-        torch.from_numpy(examples.tokens).long(),
-        None if examples.attention_mask is None else torch.from_numpy(examples.attention_mask),
-        None if examples.labels is None else torch.from_numpy(examples.labels),
-    )
 
 
 def _train_members(jobs: list[TrainingJob]) -> None:
@@ -141,7 +144,7 @@ def _train_members(jobs: list[TrainingJob]) -> None:
             for job, generator in zip(jobs, generators, strict=True)
             if step < job.member.step_count
         ]
-        batch = _create_batch(_state.dataset.train.select_rows(np.concatenate(rows)))
+        batch = Batch.from_examples(_state.dataset.train.select_rows(np.concatenate(rows)))
         states = [OptimizerState.from_vector(vector) for vector in vectors[: len(rows)]]
         trainer.run_step(adapters[: len(rows)], states, batch, jobs[0].learning_rate)
 
@@ -153,7 +156,14 @@ def _train_members(jobs: list[TrainingJob]) -> None:
         write_tensor(job.result_path, deltas[index])
 
 
+def _read_adapter(path: Path) -> torch.Tensor:
+    return read_tensor(path, torch.empty(_state.trainer.layout.parameter_count)).to(_state.trainer.device)
+
+
+def _compare_models(initial_path: Path, final_path: Path, member: SimulatedMember) -> list[float]:
+    learner = MemberLearner(_state.trainer, _state.dataset, _state.options, member)
+    return learner.compare_models(_read_adapter(initial_path), _read_adapter(final_path))
+
+
 def _evaluate_examples(adapter_path: Path, examples: Examples) -> np.ndarray:
-    trainer = _state.trainer
-    adapter = read_tensor(adapter_path, torch.empty(trainer.layout.parameter_count)).to(trainer.device)
-    return trainer.evaluate_batch(adapter, _create_batch(examples)).numpy()
+    return _state.trainer.evaluate_batch(_read_adapter(adapter_path), Batch.from_examples(examples)).numpy()

@@ -1,0 +1,61 @@
+"""Runs the procedures of `sparsemerge-adapt` for one simulated member."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import torch
+
+from sparsemerge.simulation.dataset import Dataset, Examples
+from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.population import SimulatedMember, compute_held_out_weights
+from sparsemerge.training.adaptation import adapt_version, train_alone
+
+MODEL_NAMES = ("base", "alone", "consortium", "adapted")
+EVALUATION_TOKENS_PER_PASS = 256
+
+
+class MemberLearner:
+    """An adaptation.Learner on a member's training rows and its own held-out contracts."""
+
+    def __init__(
+        self, trainer: BatchedTrainer, dataset: Dataset, options: SimulationOptions, member: SimulatedMember
+    ) -> None:
+        self.trainer = trainer
+        self.dataset = dataset
+        self.options = options
+        self.member = member
+        self._adapter = torch.empty(trainer.layout.parameter_count, device=trainer.device)
+
+    def compare_models(self, initial: torch.Tensor, final: torch.Tensor) -> list[float]:
+        """Returns the member's test loss for each of MODEL_NAMES."""
+        run_step_count = self.options.rounds * self.member.step_count
+        adapted, adaptation_step_count = adapt_version(self, final, run_step_count)
+        alone = train_alone(self, initial, run_step_count + adaptation_step_count)
+        return [
+            self._compute_loss(values, self.dataset.test) for values in (initial, alone.values, final, adapted.values)
+        ]
+
+    def iterate_steps(self, start: torch.Tensor, learning_rates: list[float]) -> Iterator[None]:
+        self._adapter.copy_(start)
+        state = OptimizerState.from_vector(self._adapter.new_zeros(2 * len(start) + 1))
+        generator = np.random.default_rng([self.options.seed, self.member.index, self.options.rounds + 1])
+        for learning_rate in learning_rates:
+            rows = generator.integers(self.member.rows.start, self.member.rows.stop, self.options.batch_size)
+            batch = Batch.from_examples(self.dataset.train.select_rows(rows))
+            self.trainer.run_step(self._adapter[None], [state], batch, learning_rate)
+            yield
+
+    def get_values(self) -> torch.Tensor:
+        return self._adapter.clone()
+
+    def compute_validation_loss(self) -> float:
+        return self._compute_loss(self._adapter, self.dataset.validation)
+
+    def _compute_loss(self, values: torch.Tensor, held_out: Examples) -> float:
+        weights = compute_held_out_weights(self.member, self.dataset.train, held_out)
+        rows = np.flatnonzero(weights)
+        pass_size = max(1, EVALUATION_TOKENS_PER_PASS // self.options.sequence_length)
+        parts = [held_out.select_rows(rows[start : start + pass_size]) for start in range(0, len(rows), pass_size)]
+        losses = torch.cat([self.trainer.evaluate_batch(values, Batch.from_examples(part)) for part in parts])
+        return float(weights[rows] @ losses.numpy())

@@ -1,0 +1,69 @@
+"""The learning sweeps of research/, and the baselines that only they use."""
+
+import math
+import subprocess
+import sys
+
+import pytest
+import torch
+from consortium import REPOSITORY, TIMEOUT_SECONDS
+
+from sparsemerge.simulation.quantization import BLOCK_SIZE, TwoBitChannel
+from sparsemerge.simulation.report import compute_modeled_seconds
+
+sys.path.append(str(REPOSITORY))
+
+from research.cases import Case, read_results
+from research.report import find_shortest_run, find_tuned_case
+from research.search import GRIDS, SEEDS, list_next_cases
+
+
+def test_search_finds_the_optimum_without_a_test_loss():
+    optimum, results = dict(zip(GRIDS, (3.3e-4, 1.15, 0.65, 0.7, 1), strict=True)), {}
+    while cases := list_next_cases(results, "many", "diloco"):
+        for case in cases:
+            offsets = [
+                grid.index(float(case.get_value(name))) - grid.index(optimum[name]) for name, grid in GRIDS.items()
+            ]
+            results[case] = {"validation_loss": 1 + math.hypot(*offsets)}
+    best = find_tuned_case(results, "many", "diloco")
+    assert {name: float(best.get_value(name)) for name in GRIDS} == optimum
+    assert all(best.replace_value("seed", seed) in results for seed in SEEDS)
+
+
+def test_shortest_run_needs_every_seed_and_the_loss_of_diloco():
+    results = {Case.from_text("few rounds=3 seed=1"): {"loss": 1, "modeled_seconds": 1}}
+    for seed in SEEDS:
+        results[Case.from_text(f"few baseline=diloco seed={seed}")] = {"validation_loss": 3, "loss": 3}
+        for count, loss in ((4, 3.01), (5, 2.99), (6, 2.9)):
+            results[Case.from_text(f"few rounds={count} seed={seed}")] = {"loss": loss, "modeled_seconds": 80 * count}
+    assert find_shortest_run(results, "few") == (5, 8 * 92 / 400)
+
+
+def test_sweep_runs_each_case_once_and_reports_failures(base_directory, contracts_directory, tmp_path):
+    case = (
+        f"few baseline=diloco-2bit rounds=3 local-steps=8 rank=8 precision=float32 base-model={base_directory} data=."
+    )
+    command = [sys.executable, "-m", "research.sweep", "--results", tmp_path / "results.jsonl", "--workers=1"]
+    command += ["--data-directory", contracts_directory]
+    for cases, expected_status in ((f"{case}\n{case}", 0), (f"{case}\n{case} members=0", 1)):
+        process = subprocess.run(command, input=cases, text=True, cwd=REPOSITORY, timeout=TIMEOUT_SECONDS)
+        assert process.returncode == expected_status
+        assert (tmp_path / "results.jsonl").read_text().count("\n") == 1
+    row = read_results([tmp_path / "results.jsonl"])[Case.from_text(case)]
+    assert row["loss"] < row["initial_loss"] - 0.05
+
+
+def test_two_bit_channel_sends_four_values_and_carries_the_error():
+    torch.manual_seed(0)
+    channel, errors = TwoBitChannel(), []
+    for delta in torch.randn(100, 3 * BLOCK_SIZE + 5):
+        channel.quantize_delta(quantized := delta.clone())
+        assert all(len(block.unique()) <= 4 for block in quantized.split(BLOCK_SIZE))
+        errors.append(quantized - delta)
+    assert errors[0].square().mean() < 0.14  # The best 2-bit scalar quantizer of a unit Gaussian has 0.1175.
+    assert sum(errors).norm() < 1.5 * errors[0].norm()
+
+
+def test_modeled_round_with_two_bits_each_way_takes_93_seconds():
+    assert compute_modeled_seconds([{"upload_bytes_max": 250, "delta_bytes": 250}] * 10, 1000) == pytest.approx(930)
