@@ -1,0 +1,70 @@
+# Choosing document extractors
+
+## Problem
+
+Version 0.1.0 read `.docx` with one XPath and PDF with PDFium's plain text. It trained on hidden and redacted text, lost
+clause numbers, left page numbers inside sentences and refused most formats.
+
+The test files were the 209 Word templates of `open-agreements/open-agreements`, their conversions by LibreOffice, the
+726 PDF files of `applicaai/kleister-nda`, and small generated files with one feature each.
+
+## Word, OpenDocument and RTF
+
+The reference is LibreOffice's text export, which has 6,846 numbered clauses. A number counts if it has the displayed form.
+
+| Extractor | Right numbers | ms per file | Hidden text | Struck text | Other formats |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 (python-docx) | 82 | 13 | returned | returned | none |
+| mammoth 1.13 | 82 | 109 | returned | returned | none |
+| docx2python 3.7 | 82; it writes `1)` for 1.1 | 147 | returned | returned | none |
+| kreuzberg 4.10 | 1 | 6 | returned | returned | doc, odt, rtf |
+| office-oxide 0.1.15 | 82 | 4 | removed | marked | doc |
+| anydoc 0.2.5 | 6,319 | 5 | returned | marked | doc, odt, rtf |
+| anydoc after our XML pass (chosen) | 6,846 | 14 | removed | removed | doc, odt, rtf |
+
+Numbering is the hard part and hiding the easy one, so anydoc does the first. Its wrong numbers came from numbering an
+empty paragraph that holds a section break, and from counting lists with one definition separately; the two were fixed
+together. In `.odt` it counted the wrapper items of a resumed list (610 wrong, 34 after the fix). 48 remain wrong in `.rtf`.
+It also drops `noBreakHyphen`, which only a generated test showed.
+
+For `.doc`, office-oxide was adopted first. It leaked text that a style hides, and had no numbers. anydoc has every number
+but returns hidden and deleted text, so a file with the bytes of such a property is refused. None of the 209 was.
+
+## PDF
+
+Agreement is the recall of word triples against `pdftotext -layout` (GPL, so not a candidate), on 40 files.
+
+| Extractor | Agreement | ms per file | Columns drawn by row | Rotated page | Headers, redactions |
+| --- | --- | --- | --- | --- | --- |
+| PDFium (chosen) | 0.996 | 30 | wrong | wrong | kept |
+| anydoc | 0.979 | 44 | wrong | right | kept |
+| kreuzberg | 0.996 | 59 | wrong | right | kept |
+| pdf-oxide 0.3 | 0.983 | 59 | right | wrong | kept |
+| liteparse 2.26 | 1.000 | 149 | wrong | right | kept |
+| pdftext 0.7 | 0.996 | 202 | wrong | wrong | kept |
+| pdfminer.six | 0.988 | 688 | right | loses spaces | kept |
+
+With default settings none does the job, and the two that separate columns agree less on real files. We keep PDFium's
+drawing order unless the geometry contradicts it. Files in which a page number interrupts a sentence fell from 260 to 1.
+Of 253 line-end hyphens, 249 now stay. The layout and the search for covering shapes raise the time from 23 to 34 ms per file.
+
+Wrong guesses:
+
+- Rendering every page that has a filled shape took 142 ms per file, because browsers draw a white background. Only dark
+  shapes and those drawn after their text are candidates now (43 ms). Raw addresses in the object loop gave the rest.
+- "A glyph whose box has one color is covered" removed the letter l from 100 of 209 files.
+- A rule for headers that ignored the distance between pages removed a clause that opens a page of each of ten amendments.
+
+## Encodings
+
+On CUAD's 510 contracts saved as Windows-1252, charset-normalizer misread 45, chardet 3, and chardet without the other
+Latin code pages none. Unrestricted, chardet also misread "Fee: £100".
+
+## The sample
+
+Keeping the k smallest digests cannot stay uniform after a removal without reading every file again. The limit is now a
+function of the passage count, and each contract stores its smallest omitted digest, which names the files to read again.
+
+MinHash over five-word shingles grouped all 510 CUAD contracts with a draft that had 3% of its words replaced or a quarter
+cut off, 482 at 5% and 3 at 10%. CUAD itself forms 503 groups. It is written with NumPy because sketches are stored and
+must not change with a library's version.
