@@ -20,11 +20,6 @@ LONGEST_EAGER_SEQUENCE = 512
 NVIDIA_PCI_VENDOR = "0x10de"
 
 
-def count_cores() -> int:
-    """Returns the number of cores on which this process may run."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-
-
 def choose_device(device_type: str = "auto") -> torch.device:
     """Returns this process's GPU, or the CPU. `device_type` is "auto", "cuda" or "cpu"."""
     if device_type == "cpu":
