@@ -9,9 +9,8 @@ import functools
 import math
 import warnings
 
-from opacus.accountants.analysis import rdp
-
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy.library import rdp
 
 DEFAULT_DELTA = 1e-7
 ORDERS = (1.5, 2, 2.5, 3, 3.5, 4, 4.5, 5, 6, 7, 8, 10, 12, 16, 20, 24, 32, 48, 64, 128, 256, 512, 1024)

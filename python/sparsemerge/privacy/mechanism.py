@@ -5,7 +5,8 @@ from collections.abc import Callable, Sequence
 
 import numpy
 import torch
-from opacus.optimizers import DPOptimizer
+
+from sparsemerge.privacy.library import DPOptimizer
 
 # Far below any gradient's norm, so every contract contributes a vector of this length. AdamW ignores the scale, so no
 # threshold has to be tuned on private text.

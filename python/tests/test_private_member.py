@@ -1,0 +1,117 @@
+"""Private members on a real cluster."""
+
+import shutil
+
+import pytest
+import torch
+from consortium import TIMEOUT_SECONDS, wait_until
+from tiny_models import create_model
+from transformers import AutoTokenizer
+
+import sparsemerge
+from sparsemerge.agent.client import AgentClient
+from sparsemerge.privacy.ledger import FILE_NAME, Ledger
+
+PRIVATE_RUN = {"privacy.epsilon": 8}
+
+
+@pytest.fixture(scope="module")
+def adapter_directory(base_directory, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("private")
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, directory, sequence_length=32)
+    return directory
+
+
+@pytest.fixture
+def train_privately(base_directory):
+    """Returns a function that trains until the run finishes, or until `stop_round` starts."""
+
+    def train_rounds(directory, stop_round=None, run_step=None, **options):
+        model = create_model(base_directory)
+        optimizer = torch.optim.AdamW(model.parameters())
+        contracts = torch.randint(50, (40, 3, 1, 16))
+        privacy = sparsemerge.PrivateTraining(
+            optimizer, contracts, lambda tokens: model(tokens, labels=tokens).loss, batch_size=2, **options
+        )
+        with sparsemerge.Member(directory) as member:
+            for current_round in member.iterate_rounds(model, privacy=privacy):
+                if current_round.number == stop_round:
+                    break
+                for _ in current_round.iterate_steps():
+                    run_step(optimizer) if run_step else privacy.run_step(current_round.learning_rate)
+
+    return train_rounds
+
+
+def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, adapter_directory, contracts_directory):
+    consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=15, **PRIVATE_RUN)
+    trainer = consortium.start_trainer("firm", contracts_directory, "--epsilon=3")
+    wait_until(lambda: trainer.poll() is not None or consortium.get_run()["version"] >= 1)
+    trainer.kill()
+    trainer.wait()
+    trainer = consortium.start_trainer("firm", contracts_directory, "--follow")
+    wait_until(lambda: trainer.poll() is not None or "waiting for the next run" in consortium.read_log("firm"))
+    assert "held-out loss" in consortium.read_log("firm") and not consortium.get_run().get("losses")
+
+    consortium.create_run(adapter_directory, rounds=2)
+    assert trainer.wait(TIMEOUT_SECONDS) == 1
+    assert "the privacy budget is used up" in consortium.read_log("firm")
+    status = consortium.run_command("member", "status", "--directory=firm")
+    assert 2.99 < status["privacy"]["spent_epsilon"] <= 3 and not status["accepted_sequence"]
+    consortium.start_process("audit", consortium.binary, "audit").wait()
+    assert "privacy budget is used up" in consortium.read_log("audit")
+
+
+def test_ledger_precedes_each_release_and_its_loss_stops_training(
+    consortium, adapter_directory, train_privately, monkeypatch
+):
+    directory, recorded_rounds = consortium.enroll_member("firm"), []
+    path, backup_directory = directory / FILE_NAME, directory.with_name("backup")
+    submit_delta = AgentClient.submit_delta
+
+    def record_submission(client, task, *arguments):
+        recorded_rounds.append((task.round, Ledger.read_file(directory).runs[task.run_id].last_round))
+        submit_delta(client, task, *arguments)
+
+    monkeypatch.setattr(AgentClient, "submit_delta", record_submission)
+    consortium.create_run(adapter_directory, rounds=9, **PRIVATE_RUN)
+    train_privately(directory, stop_round=2)
+    shutil.copytree(directory, backup_directory)
+    train_privately(directory, stop_round=3)
+    newest_ledger = path.read_bytes()
+    for damage_ledger in (path.unlink, lambda: shutil.copy(backup_directory / FILE_NAME, path)):
+        damage_ledger()
+        with pytest.raises(sparsemerge.SparsemergeError, match="lost or rolled back"):
+            train_privately(directory, epsilon=20)
+    path.write_bytes(newest_ledger)
+    train_privately(directory, stop_round=4)
+
+    shutil.rmtree(directory)
+    backup_directory.rename(directory)
+    with pytest.raises(sparsemerge.SparsemergeError, match="lacks round 3"):
+        train_privately(directory)
+    assert consortium.run_command("member", "status", "--directory=firm")["privacy"]["is_lost"]
+    assert recorded_rounds == [(1, 1), (2, 2), (3, 3)]
+
+
+def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_directory, train_privately, monkeypatch):
+    def train_without_privacy():
+        with sparsemerge.Member(directory) as member:
+            for _ in member.iterate_rounds(create_model(base_directory)):
+                pass
+
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=9)
+    train_privately(directory, stop_round=2, epsilon=5)
+    with pytest.raises(sparsemerge.SparsemergeError, match="step is not private"):
+        train_privately(directory, run_step=lambda optimizer: optimizer.step())
+    with pytest.raises(sparsemerge.SparsemergeError, match="0 calls of PrivateTraining"):
+        train_privately(directory, run_step=lambda optimizer: None)
+    with pytest.raises(sparsemerge.SparsemergeError, match="ledger requires differential privacy"):
+        train_without_privacy()
+    monkeypatch.setattr("sparsemerge.member.check_training_without_privacy", lambda run, status: None)
+    with pytest.raises(sparsemerge.SparsemergeError, match="has no entry for the delta"):
+        train_without_privacy()
+    assert consortium.get_run()["version"] == 1
