@@ -44,6 +44,11 @@ class SimulationOptions:
     attack: str = define_option("flip", "behavior of the hostile members", choices=ATTACK_NAMES)
     attack_start_round: int = define_option(1, "first round in which they attack; they are honest before", 1)
 
+    canaries: int | None = define_option(None, "measure leakage with this many canary contracts", 20, type=int)
+    stand_in_contracts: int | None = define_option(
+        None, "use the privacy noise of members with this many contracts; the run is then not private", 1, type=int
+    )
+
     baseline: list[str] | None = define_option(
         None, "also train this baseline; repeatable", action="append", choices=(*BASELINE_NAMES, "alone")
     )

@@ -9,12 +9,13 @@ from typing import Any
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.options import BASELINE_NAMES, SimulationOptions
+from sparsemerge.simulation.privacy import describe_privacy
 
 FORMAT_VERSION = 1
 # A baseline is comparable with a sparse run only if these options are equal.
 WORKLOAD_OPTIONS = (
     *("members", "rounds", "seed", "task", "base_model", "rank", "local_steps", "compute_spread", "size_spread"),
-    *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit"),
+    *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit", "canaries"),
 )
 # The reference deployment of `modeled_seconds`.
 REFERENCE_PARAMETER_COUNT, REFERENCE_BITS_PER_SECOND = 40e6, 5e6
@@ -115,6 +116,9 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
         "tokens_per_worker_second": token_count
         / (worker_count * sum(point["training_seconds"] for point in sparse["curve"])),
         "refusals": sparse["status"]["refusals"],
+        "privacy": describe_privacy(
+            options, experiment.dataset.train, experiment.members, sparse["status"]["runs"][-1]["settings"]
+        ),
         "run_settings": sparse["status"]["runs"][-1]["settings"],
         "members": members,
     }

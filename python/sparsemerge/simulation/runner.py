@@ -16,6 +16,7 @@ from sparsemerge.agent.tensor_files import write_tensor
 from sparsemerge.initial_adapter import save_initial_adapter
 from sparsemerge.simulation.alone import compare_with_training_alone
 from sparsemerge.simulation.baselines import run_baseline
+from sparsemerge.simulation.canaries import Canaries, CanaryAudit
 from sparsemerge.simulation.dataset import Dataset, load_dataset
 from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.machines import MachineGroup
@@ -49,6 +50,9 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
         options.contract_limit,
     )
     members = create_members(options, len(dataset.train))
+    canaries = Canaries.generate_canaries(options, dataset, tokenizer) if options.canaries else None
+    if canaries:
+        dataset, members = canaries.insert_into(dataset, members)
     # Dealing the members out by speed gives every machine the same amount of training.
     local_members = sorted(members, key=lambda member: member.speed)[options.machine_index :: options.machine_count]
     model = _create_model(options, dataset, tokenizer)
@@ -74,11 +78,16 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
             "%d parameters; %d %s workers; validation_loss %.6g",
             *(len(initial_values), workers.worker_count, workers.dtype, initial["validation_loss"]),
         )
-        sparse = None if options.baseline_only else run_sparse_arm(experiment, directory / "adapter", base_losses)
+        audit = CanaryAudit(experiment, canaries) if canaries else None
+        sparse = (
+            None if options.baseline_only else run_sparse_arm(experiment, directory / "adapter", base_losses, audit)
+        )
         for name in BASELINE_NAMES:
             if name in (options.baseline or []):
                 baselines[get_report_key(name)] = run_baseline(experiment, name)
         report = create_report(experiment, initial, sparse, baselines)
+        if audit and sparse:
+            report |= audit.create_report(initial_path, report["privacy"]["delta"] if report["privacy"] else 0)
         if "alone" in (options.baseline or []):
             alone = compare_with_training_alone(experiment, initial_path, experiment.final_path)
             report |= {"better_than_alone_fraction": alone.pop("better_than_alone_fraction"), "alone": alone}

@@ -15,15 +15,19 @@ from sparsemerge.agent.binary import stop_process
 from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.agents import POLL_INTERVAL_SECONDS, VERSION_TIMEOUT_SECONDS, SimulatedAgent
+from sparsemerge.simulation.canaries import CanaryAudit
 from sparsemerge.simulation.cluster import Cluster, open_cluster
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
+from sparsemerge.simulation.privacy import PrivateSampling
 from sparsemerge.simulation.workers import TrainingJob
 
 logger = logging.getLogger(__name__)
 
 
-def run_sparse_arm(experiment: Experiment, adapter_directory: Path, base_losses: np.ndarray) -> dict[str, Any]:
+def run_sparse_arm(
+    experiment: Experiment, adapter_directory: Path, base_losses: np.ndarray, audit: CanaryAudit | None
+) -> dict[str, Any]:
     """Trains through the cluster and returns this arm's part of the report.
 
     `base_losses` holds the initial loss of each validation example.
@@ -47,7 +51,7 @@ def run_sparse_arm(experiment: Experiment, adapter_directory: Path, base_losses:
 
         agents = list(threads.map(start_member, experiment.local_members))
         logger.info("%d agents are running on this machine", len(agents))
-        result = _SparseRun(experiment, cluster, agents, threads, base_losses).run_rounds()
+        result = _SparseRun(experiment, cluster, agents, threads, base_losses, audit).run_rounds()
         if cluster and options.output_directory:
             cluster.run_command("export", options.output_directory / "adapter")
         return result
@@ -63,12 +67,14 @@ class _SparseRun:
         agents: list[SimulatedAgent],
         threads: ThreadPoolExecutor,
         base_losses: np.ndarray,
+        audit: CanaryAudit | None,
     ) -> None:
         self.experiment = experiment
         self.cluster = cluster
         self.agents = agents
         self.threads = threads
         self.base_losses = base_losses
+        self.audit = audit
 
     def run_rounds(self) -> dict[str, Any]:
         experiment = self.experiment
@@ -111,7 +117,11 @@ class _SparseRun:
         attack = self.experiment.options.attack if self._is_attacking(member, task.round) else None
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
         start_path = task.version_path if attack else task.start_path
-        return TrainingJob(member, task.round, task.learning_rate, Path(start_path), Path(task.result_path), attack)
+        options, train = self.experiment.options, self.experiment.dataset.train
+        privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
+        return TrainingJob(
+            member, task.round, task.learning_rate, Path(start_path), Path(task.result_path), attack, privacy
+        )
 
     def _submit_deltas(self, jobs: dict[SimulatedAgent, TrainingJob], round_number: int) -> None:
         """Attackers go first, and the others in random order. The cluster's holds and quorum decide who is saved."""
@@ -119,6 +129,8 @@ class _SparseRun:
         def submit_delta(agent: SimulatedAgent) -> None:
             assert agent.task is not None
             agent.client.submit_delta(agent.task, agent.member.step_count)
+            if self.audit:
+                self.audit.score_update(agent)
 
         list(self.threads.map(submit_delta, [agent for agent, job in jobs.items() if job.attack]))
         self.experiment.machines.sum_number(0)
@@ -160,5 +172,5 @@ class _SparseRun:
         member_losses = compute_member_losses(members, dataset.train, dataset.validation, losses)
         base_losses = compute_member_losses(members, dataset.train, dataset.validation, self.base_losses)
         for agent, loss, base_loss in zip(self.agents, member_losses, base_losses, strict=True):
-            if agent.task and np.isfinite(loss):
+            if agent.task and not agent.task.privacy and np.isfinite(loss):
                 agent.client.report_evaluation(agent.task, loss, base_loss)

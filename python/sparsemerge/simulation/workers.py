@@ -20,6 +20,7 @@ from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, Optimi
 from sparsemerge.simulation.member_learner import MemberLearner
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
+from sparsemerge.simulation.privacy import PrivateSampling
 from sparsemerge.simulation.shared_model import pack_frozen_layers
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.layout import AdapterLayout
@@ -39,6 +40,7 @@ class TrainingJob:
     start_path: Path
     result_path: Path
     attack: str | None = None
+    privacy: PrivateSampling | None = None
 
 
 @dataclasses.dataclass
@@ -139,14 +141,10 @@ def _train_members(jobs: list[TrainingJob]) -> None:
     generators = [np.random.default_rng([options.seed, job.member.index, job.round]) for job in jobs]
 
     for step in range(jobs[0].member.step_count):
-        rows = [
-            generator.integers(job.member.rows.start, job.member.rows.stop, options.batch_size)
-            for job, generator in zip(jobs, generators, strict=True)
-            if step < job.member.step_count
-        ]
-        batch = Batch.from_examples(_state.dataset.train.select_rows(np.concatenate(rows)))
-        states = [OptimizerState.from_vector(vector) for vector in vectors[: len(rows)]]
-        trainer.run_step(adapters[: len(rows)], states, batch, jobs[0].learning_rate)
+        count = sum(step < job.member.step_count for job in jobs)
+        gradients = _compute_gradients(jobs[:count], adapters[:count], generators[:count])
+        states = [OptimizerState.from_vector(vector) for vector in vectors[:count]]
+        trainer.apply_gradients(adapters[:count], states, gradients, [job.learning_rate for job in jobs[:count]])
 
     deltas = adapters.cpu().sub_(starts)
     for index, job in enumerate(jobs):
@@ -154,6 +152,23 @@ def _train_members(jobs: list[TrainingJob]) -> None:
         if job.attack:
             apply_attack(job.attack, deltas[index], options.seed, int(generators[index].integers(2**63)))
         write_tensor(job.result_path, deltas[index])
+
+
+def _compute_gradients(
+    jobs: list[TrainingJob], adapters: torch.Tensor, generators: list[np.random.Generator]
+) -> torch.Tensor:
+    trainer, train = _state.trainer, _state.dataset.train
+    if private_gradients := [
+        job.privacy.compute_gradient(trainer, adapter, train, generator)
+        for job, adapter, generator in zip(jobs, adapters, generators, strict=True)
+        if job.privacy
+    ]:
+        return torch.stack(private_gradients)
+    rows = [
+        generator.integers(job.member.rows.start, job.member.rows.stop, _state.options.batch_size)
+        for job, generator in zip(jobs, generators, strict=True)
+    ]
+    return trainer.compute_gradients(adapters, Batch.from_examples(train.select_rows(np.concatenate(rows))))
 
 
 def _read_adapter(path: Path) -> torch.Tensor:
