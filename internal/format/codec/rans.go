@@ -1,6 +1,9 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // Tokens are coded with range asymmetric numeral systems (rANS). Symbol i uses state i mod
 // laneCount, and all states share one stream of 16-bit words.
@@ -12,8 +15,8 @@ const (
 	minimumState   = 1 << 15
 	reciprocalBits = 31 + precisionBits
 	statesSize     = 4 * laneCount
-	// wordPaddingSize is how far beyond the words a coder may address. It lets an 8-bit offset go without a bounds check.
-	wordPaddingSize = 1<<8 + 1
+	// wordPaddingSize is how far beyond the words a coder may address.
+	wordPaddingSize = 2 * laneCount
 )
 
 // tokenEncoding holds what encoding one symbol needs.
@@ -65,20 +68,26 @@ func (e *tokenEncoder) encodeTokens(output []byte, symbols []uint16) int {
 }
 
 // encodeLanes returns the number of bytes that it has written at the end of output.
+//
+// A word lasts for several tokens. So this loop and that of decodeLanes only mark the lanes that need one in a bit mask.
+// They then have neither an unpredictable branch nor a store whose address depends on the data; on a host that disables
+// speculative store bypass, such a store would make each lane wait for the one before.
 func (e *tokenEncoder) encodeLanes(output *[wordPaddingSize]byte, symbols *[laneCount]uint16) int {
-	const lastOffset = wordPaddingSize - 2
-	_, _, _ = e.states[0], output[0], symbols[0] // Moves the nil checks out of the loop.
-	offset := uint8(lastOffset)
-	for lane := laneCount - 1; lane >= 0; lane-- {
-		state, entry := e.states[lane], &e.table[symbols[lane]]
-		// The word is always stored, and the offset decides whether it stays, so that there is no branch.
-		binary.LittleEndian.PutUint16(output[offset:int(offset)+2], uint16(state))
-		shift := (entry.maximumState - state) >> 27 & 16
-		state, offset = state>>shift, offset-uint8(shift/8)
+	previousStates := e.states
+	var fullLanes uint32 // Lane 0 is the highest bit.
+	for lane, symbol := range symbols[:] {
+		state, entry := e.states[lane], &e.table[symbol]
+		isFull := (entry.maximumState - state) >> 31
+		state, fullLanes = state>>(16*isFull%32), 2*fullLanes+isFull
 		quotient := uint32(uint64(state) * entry.reciprocal >> reciprocalBits)
 		e.states[lane] = state + quotient*uint32(entry.complement) + uint32(entry.start)
 	}
-	return lastOffset - int(offset)
+	offset := len(output)
+	for ; fullLanes != 0; fullLanes &= fullLanes - 1 {
+		offset -= 2
+		binary.LittleEndian.PutUint16(output[offset&(wordPaddingSize-2):], uint16(previousStates[^bits.TrailingZeros32(fullLanes)&(laneCount-1)]))
+	}
+	return len(output) - offset
 }
 
 // decodeTokens replaces each symbol, which holds a context, by one whose low byte is the token, and returns the number
@@ -92,19 +101,19 @@ func (d *tokenDecoder) decodeTokens(symbols []uint16, input []byte) int {
 }
 
 func (d *tokenDecoder) decodeLanes(symbols *[laneCount]uint16, input *[wordPaddingSize]byte) int {
-	_, _, _ = d.states[0], input[0], symbols[0] // Moves the nil checks out of the loop.
-	// A word lasts for several tokens, so the lanes that need one are collected without a branch and refilled afterwards.
-	var emptyLanes [laneCount]uint8
-	var emptyCount uint32
-	for lane, symbol := range symbols {
+	_, _ = d.states[0], symbols[0] // Moves the nil checks out of the loop.
+	var emptyLanes uint32          // Lane 0 is the lowest bit.
+	for lane := laneCount - 1; lane >= 0; lane-- {
 		state := d.states[lane]
-		entry := d.table[uint32(symbol>>8)<<precisionBits+state%slotCount]
+		entry := d.table[uint32(symbols[lane])>>8<<precisionBits+state%slotCount]
 		state -= state>>precisionBits*entry.getComplement() + entry.getStart()
-		d.states[lane], symbols[lane], emptyLanes[emptyCount%laneCount] = state, uint16(entry), uint8(lane)
-		emptyCount += (state - minimumState) >> 31
+		d.states[lane], symbols[lane], emptyLanes = state, uint16(entry), 2*emptyLanes+(state-minimumState)>>31
 	}
-	for index, lane := range emptyLanes[:emptyCount] {
-		d.states[lane%laneCount] = d.states[lane%laneCount]<<16 | uint32(binary.LittleEndian.Uint16(input[2*index:2*index+2]))
+	offset := 0
+	for ; emptyLanes != 0; emptyLanes &= emptyLanes - 1 {
+		state := &d.states[bits.TrailingZeros32(emptyLanes)%laneCount]
+		*state = *state<<16 | uint32(binary.LittleEndian.Uint16(input[offset&(wordPaddingSize-2):]))
+		offset += 2
 	}
-	return 2 * int(emptyCount)
+	return offset
 }

@@ -123,10 +123,16 @@ type SegmentDecoder struct {
 // returns their count. A malformed segment leaves sums unchanged.
 func (d *SegmentDecoder) AddSegment(sums []int32, update *Update, partition int) (int, error) {
 	entries, err := d.decodeSegment(update, partition)
+	count := len(entries)
+	for ; len(entries) >= 4; entries = entries[4:] {
+		// Loading all four first keeps the loads from waiting for the stores' addresses. The indices are distinct.
+		sum0, sum1, sum2, sum3 := &sums[entries[0].index], &sums[entries[1].index], &sums[entries[2].index], &sums[entries[3].index]
+		*sum0, *sum1, *sum2, *sum3 = *sum0+entries[0].level, *sum1+entries[1].level, *sum2+entries[2].level, *sum3+entries[3].level
+	}
 	for _, entry := range entries {
 		sums[entry.index] += entry.level
 	}
-	return len(entries), err
+	return count, err
 }
 
 // decodeSegment returns valid entries, which the next call overwrites.
