@@ -6,11 +6,16 @@ import (
 	"sync"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/parallel"
 )
 
-// payloadCacheSize bounds the payload bytes that one merge keeps in memory.
-const payloadCacheSize = 64 << 20
+const (
+	// payloadCacheSize bounds the payload bytes that one merge keeps in memory.
+	payloadCacheSize = 96 << 20
+	// minimumCachedCount takes precedence, so that the current and the next batch fit however large the adapter is.
+	minimumCachedCount = 3 * shard.GroupSize
+)
 
 // payloadCache lets the sessions of a merge, which read the same payloads at about the same time,
 // share one verified read of each. It evicts the oldest payload first.
@@ -62,7 +67,7 @@ func (c *payloadCache) loadPayload(update digest.Digest) ([]byte, error) {
 		return nil, fmt.Errorf("read update %s: %w", update, err)
 	}
 	c.loaded, c.size = append(c.loaded, loadedPayload{update, len(payload)}), c.size+len(payload)
-	for c.size > payloadCacheSize {
+	for c.size > payloadCacheSize && len(c.loaded) > minimumCachedCount {
 		delete(c.loaders, c.loaded[0].update)
 		c.loaded, c.size = c.loaded[1:], c.size-c.loaded[0].size
 	}

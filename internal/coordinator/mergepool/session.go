@@ -154,5 +154,7 @@ func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (
 			break
 		}
 	}
+	// The next batch is read into the cache while this one is merged. A failed read is repeated, and reported, on use.
+	go func() { _, _ = s.payloads.readPayloads(updates[len(batch):min(2*len(batch), len(updates))]) }()
 	return len(batch), s.merger.mergeBatch(ctx, batch)
 }
