@@ -9,14 +9,14 @@ import (
 	"sparsemerge/internal/learning/screening"
 )
 
-// screenMembers judges the oldest published round that is not yet judged and whose updates are retained.
+// screenMembers screens the oldest published round that is not yet screened and whose updates are retained.
 func (c *coordinator) screenMembers(ctx context.Context) error {
 	var command *round.Screen
 	var parameterCount int
 	var updates []screening.Update
 	c.machine.read(func(state *round.State) {
 		run := state.GetLastRun()
-		if run == nil || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
+		if run == nil || !state.IsUpgraded() || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
 			return
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
@@ -37,11 +37,11 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		return err
 	}
 	// The seed is drawn after the round has closed, so no member can know which coordinates are examined.
-	scores, err := screening.Measure(partitioning, rand.Uint64(), updates)
+	scores, err := screening.ScoreUpdates(partitioning, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), updates)
 	if err != nil {
-		return fmt.Errorf("measure round %d: %w", command.Version, err)
+		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
-	command.State, command.Suspensions = screening.Judge(command.State, scores)
+	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
 	_, err = c.execute(ctx, &round.Command{Screen: command})
 	return err
 }

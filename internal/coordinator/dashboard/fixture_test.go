@@ -47,7 +47,7 @@ func (c *fakeCluster) setStatus(status protocol.Status, hasQuorum bool) {
 }
 
 const (
-	suspensionReason = "updates opposed those of the other members in several rounds: the last has 48210 sampled entries (median 47933) and sign agreement -0.061 (median 0.054)"
+	suspensionReason = "several updates opposed those of most other members; the last had a sign agreement of -6.1 standard errors, and the round's median was 5.4"
 	refusalMessage   = "the update's norm is 3.1, above the bound of 0.8"
 )
 

@@ -17,7 +17,7 @@ type Screening struct {
 }
 
 func (s *Screening) forgetMember(member uint32) {
-	s.State = s.State.ForgetMember(member)
+	s.State = s.State.RemoveMember(member)
 	s.Revision++
 }
 

@@ -14,56 +14,58 @@ import (
 )
 
 const (
-	testParameterCount = 20_000
-	testMemberCount    = 30
+	testParameterCount = 30_000
+	testMemberCount    = 60
 	testWeight         = 100
 )
 
-// behavior returns a member's value at a parameter whose true gradient is signal. Values beyond 2 in magnitude are sent.
-type behavior func(index int, signal float64, random *rand.Rand) float64
+// components are independent standard normal values at one parameter: of all members, of the cohort, and of one member.
+type components struct{ common, cohort, own float64 }
 
-func behaveHonestly(_ int, signal float64, random *rand.Rand) float64 {
-	return 0.15*signal + random.NormFloat64()
-}
+// behavior returns a member's value at one parameter. Values beyond 2 in magnitude are sent.
+type behavior func(components) float64
 
-func createUpdate(t testing.TB, p *codec.Partitioning, member uint32, entries codec.Entries) Update {
+func getHonestValue(c components) float64 { return 0.15*c.common + c.own }
+
+func createUpdate(t testing.TB, p *codec.Partitioning, member uint32, getValue func(index int) float64) Update {
+	var entries codec.Entries
+	for index := range p.GetParameterCount() {
+		if value := getValue(index); math.Abs(value) > 2 {
+			entries.Indices, entries.Levels = append(entries.Indices, uint32(index)), append(entries.Levels, int32(value/2))
+		}
+	}
 	payload, err := codec.EncodeUpdate(p, entries)
 	require.NoError(t, err)
 	return Update{Member: member, Weight: testWeight, ReadPayload: func() ([]byte, error) { return payload, nil }}
 }
 
-// runRounds lets members 0 to 2 follow deviant from firstRound on, and returns the first suspension of each member.
-func runRounds(t *testing.T, roundCount, firstRound int, deviant behavior) map[uint32]string {
+// runRounds lets the first cohortSize members follow cohortBehavior, and returns the first suspension of each member.
+func runRounds(t *testing.T, roundCount int, cohortSize uint32, cohortBehavior, otherBehavior behavior) map[uint32]string {
 	p, err := codec.NewPartitioning(testParameterCount)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 2))
 	reasons, state := map[uint32]string{}, State{}
-	for round := range roundCount {
-		signals := make([]float64, testParameterCount)
-		for index := range signals {
-			signals[index] = random.NormFloat64()
+	for range roundCount {
+		shared := make([]components, testParameterCount)
+		for index := range shared {
+			shared[index] = components{common: random.NormFloat64(), cohort: random.NormFloat64()}
 		}
 		var updates []Update
 		for member := range uint32(testMemberCount) {
-			getValue := behaveHonestly
-			if member < 3 && round >= firstRound {
-				getValue = deviant
-			}
-			var entries codec.Entries
-			for index, signal := range signals {
-				if value := getValue(index, signal, random); math.Abs(value) > 2 {
-					entries.Indices = append(entries.Indices, uint32(index))
-					entries.Levels = append(entries.Levels, int32(value/2))
-				}
+			getValue := otherBehavior
+			if member < cohortSize {
+				getValue = cohortBehavior
 			}
 			if reasons[member] == "" {
-				updates = append(updates, createUpdate(t, p, member, entries))
+				updates = append(updates, createUpdate(t, p, member, func(index int) float64 {
+					return getValue(components{common: shared[index].common, cohort: shared[index].cohort, own: random.NormFloat64()})
+				}))
 			}
 		}
-		scores, err := Measure(p, random.Uint64(), updates)
+		scores, err := ScoreUpdates(p, random, updates)
 		require.NoError(t, err)
 		var suspensions []Suspension
-		state, suspensions = Judge(state, scores)
+		state, suspensions = AccumulateEvidence(state, scores)
 		for _, suspension := range suspensions {
 			reasons[suspension.Member] = suspension.Reason
 		}
@@ -71,97 +73,123 @@ func runRounds(t *testing.T, roundCount, firstRound int, deviant behavior) map[u
 	return reasons
 }
 
-func TestAttackersAreSuspendedAlsoAfterAnHonestStart(t *testing.T) {
-	for expectedReason, attack := range map[string]behavior{
-		"opposed": func(index int, signal float64, random *rand.Rand) float64 {
-			return -behaveHonestly(index, signal, random)
-		},
-		"empty": func(index int, _ float64, _ *rand.Rand) float64 { return float64(max(0, 10-index)) },
-		"repeated": func(index int, _ float64, _ *rand.Rand) float64 {
-			return float64(8 * max(0, 1-index%100))
-		},
+func TestSixAttackersAmongSixtyAreSuspended(t *testing.T) {
+	for name, test := range map[string]struct {
+		attack         behavior
+		expectedReason string
+	}{
+		"sign flip":           {func(c components) float64 { return -getHonestValue(c) }, "opposed"},
+		"identical sign flip": {func(c components) float64 { return -0.15*c.common + c.cohort }, "opposed"},
+		"sign flip in noise":  {func(c components) float64 { return -0.05*c.common + c.own }, "opposed"},
+		"empty":               {func(components) float64 { return 0 }, "empty"},
 	} {
-		t.Run(expectedReason, func(t *testing.T) {
-			require.Empty(t, runRounds(t, 21, 20, attack), "one round must not suspend a member")
-			reasons := runRounds(t, 25, 20, attack)
-			require.Equal(t, []uint32{0, 1, 2}, slices.Sorted(maps.Keys(reasons)))
-			require.Contains(t, reasons[0], expectedReason)
+		t.Run(name, func(t *testing.T) {
+			require.Empty(t, runRounds(t, 2, 6, test.attack, getHonestValue), "two updates must not suspend a member")
+			reasons := runRounds(t, 12, 6, test.attack, getHonestValue)
+			require.Equal(t, []uint32{0, 1, 2, 3, 4, 5}, slices.Sorted(maps.Keys(reasons)))
+			require.Contains(t, reasons[0], test.expectedReason)
 		})
 	}
 }
 
-func TestMemberWithUnrelatedDataIsNotSuspended(t *testing.T) {
-	require.Empty(t, runRounds(t, 60, 0, func(_ int, _ float64, random *rand.Rand) float64 { return random.NormFloat64() }))
+func TestHonestCohortsAreNotSuspended(t *testing.T) {
+	getSimilarValue := func(c components) float64 { return 0.15*c.common + c.cohort + 0.2*c.own }
+	for name, behaviors := range map[string][2]behavior{
+		"similar contracts":             {getSimilarValue, getHonestValue},
+		"updates dominated by noise":    {func(c components) float64 { return c.own }, getHonestValue},
+		"labels opposed to the others'": {getSimilarValue, func(c components) float64 { return 0.3*c.common - 0.04*c.cohort + c.own }},
+	} {
+		require.Empty(t, runRounds(t, 15, 17, behaviors[0], behaviors[1]), name)
+	}
+}
+
+func accumulateRounds(state State, roundCount int, getScore func(member uint32) Score) (_ State, suspensions []Suspension) {
+	for range roundCount {
+		scores := make([]Score, 240)
+		for member := range uint32(len(scores)) {
+			scores[member] = getScore(member)
+			scores[member].Member = member
+		}
+		var added []Suspension
+		state, added = AccumulateEvidence(state, scores)
+		suspensions = append(suspensions, added...)
+	}
+	return state, suspensions
 }
 
 func TestRoundsWithoutEvidenceSuspendNobody(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
 	for name, getScore := range map[string]func(member uint32) Score{
-		"all empty":     func(uint32) Score { return Score{Weight: 1} },
-		"all identical": func(uint32) Score { return Score{Weight: 1, EntryCount: 5000, Margin: 5000} },
-		"converged":     func(uint32) Score { return Score{Weight: 1, EntryCount: 50_000, Margin: -5000} },
+		"all empty":  func(uint32) Score { return Score{Weight: 1} },
+		"only noise": func(uint32) Score { return Score{Weight: 1, EntryCount: 5000, Agreement: random.NormFloat64()} },
+		"converged":  func(member uint32) Score { return Score{Weight: 1, EntryCount: 5000, Agreement: -float64(member % 8)} },
 		"one very light member": func(member uint32) Score {
 			if member == 0 {
 				return Score{Weight: 1}
 			}
-			return Score{Weight: 1_000_000, EntryCount: 20_000, Margin: 1000}
+			return Score{Weight: 1_000_000, EntryCount: 20_000, Agreement: 5}
 		},
 	} {
-		var scores []Score
-		for member := range uint32(testMemberCount) {
-			scores = append(scores, getScore(member))
-			scores[member].Member = member
-		}
-		state, suspensions := Judge(State{}, scores)
+		_, suspensions := accumulateRounds(State{}, 300, getScore)
 		require.Empty(t, suspensions, name)
-		require.Empty(t, state.Suspicions, name)
 	}
 }
 
-func TestLongRunWithoutCommonSignalSuspendsNobody(t *testing.T) {
-	random, state := rand.New(rand.NewPCG(3, 4)), State{}
-	for range 1000 {
-		scores := make([]Score, 240)
-		for member := range scores {
-			scores[member] = Score{Member: uint32(member), Weight: 1, EntryCount: 10_000, Margin: int(85 * random.NormFloat64())}
+func TestReturningMemberIsSuspendedAgainOnlyIfItStillOpposes(t *testing.T) {
+	withFirstAgreement := func(agreement float64) func(uint32) Score {
+		return func(member uint32) Score {
+			if member == 0 {
+				return Score{Weight: 1, Agreement: agreement}
+			}
+			return Score{Weight: 1, Agreement: 4}
 		}
-		var suspensions []Suspension
-		state, suspensions = Judge(state, scores)
-		require.Empty(t, suspensions)
 	}
-}
+	suspended, suspensions := accumulateRounds(State{}, 3, withFirstAgreement(-4))
+	require.Len(t, suspensions, 1)
 
-// The z-scores follow the quantiles of one round of clause classification, in which every member was honest.
-func TestHonestConflictFromSkewedLabelsSuspendsNobody(t *testing.T) {
-	var scores []Score
-	for member, zScore := range []int{-37, -8, -1, 0, 2, 4, 6, 9, 13, 20, 38} {
-		scores = append(scores, Score{Member: uint32(member), Weight: 1, EntryCount: 40_000, Margin: 200 * zScore})
-	}
-	state, suspensions := Judge(State{}, scores)
+	recovered, suspensions := accumulateRounds(suspended, 1, withFirstAgreement(4))
 	require.Empty(t, suspensions)
-	require.Empty(t, state.Suspicions)
+	require.Empty(t, recovered.EvidenceSums)
+	require.Empty(t, suspended.RemoveMember(0).EvidenceSums)
+
+	_, suspensions = accumulateRounds(suspended, 1, withFirstAgreement(-4))
+	require.Len(t, suspensions, 1, "the calls above must not have modified the state")
 }
 
-func TestStateIsNotModified(t *testing.T) {
-	state := State{Suspicions: map[uint32]float64{0: 5, 1: 5}}
-	require.Equal(t, map[uint32]float64{1: 5}, state.ForgetMember(0).Suspicions)
-	next, _ := Judge(state, slices.Repeat([]Score{{Weight: 1, EntryCount: 100, Margin: 30}}, minimumUpdateCount))
-	require.Equal(t, map[uint32]float64{1: 5}, next.Suspicions)
-	require.Equal(t, map[uint32]float64{0: 5, 1: 5}, state.Suspicions)
-}
-
-func TestMeasureCountsOneVotePerOtherMember(t *testing.T) {
-	p, err := codec.NewPartitioning(3000)
+func TestScoresDependOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
+	p, err := codec.NewPartitioning(2500)
 	require.NoError(t, err)
-	updates := []Update{
-		createUpdate(t, p, 1, codec.Entries{Indices: []uint32{0, 1500, 2999}, Levels: []int32{1, 1, 1}}),
-		createUpdate(t, p, 2, codec.Entries{Indices: []uint32{0, 1500}, Levels: []int32{1, 1}}),
-		createUpdate(t, p, 3, codec.Entries{Indices: []uint32{0}, Levels: []int32{-30}}),
+	var updates []Update
+	for member, value := range []float64{-60, 3, 3, 3, 3} {
+		updates = append(updates, createUpdate(t, p, uint32(member), func(int) float64 { return value }))
 	}
-	scores, err := Measure(p, 7, updates)
+	random := rand.New(rand.NewPCG(5, 6))
+	scores, err := ScoreUpdates(p, random, updates)
 	require.NoError(t, err)
-	require.Equal(t, []Score{{1, testWeight, 3, 1}, {2, testWeight, 2, 1}, {3, testWeight, 1, -1}}, scores)
+	for _, score := range scores {
+		expected := math.Sqrt(2500*4) / minimumDeviation
+		if score.Member == 0 {
+			expected = -expected
+		}
+		require.InDelta(t, expected, score.Agreement, 1e-9)
+	}
 
-	updates[1].ReadPayload = func() ([]byte, error) { return nil, errors.New("blob is missing") }
-	_, err = Measure(p, 7, updates)
+	updates[2].ReadPayload = func() ([]byte, error) { return nil, errors.New("blob is missing") }
+	_, err = ScoreUpdates(p, random, updates)
 	require.ErrorContains(t, err, "member 2: blob is missing")
+}
+
+func BenchmarkScoreRoundOf240Updates(b *testing.B) {
+	p, err := codec.NewPartitioning(40_000_000)
+	require.NoError(b, err)
+	random := rand.New(rand.NewPCG(7, 8))
+	var distinct []Update
+	for member := range uint32(2) {
+		distinct = append(distinct, createUpdate(b, p, member, func(int) float64 { return random.NormFloat64() }))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := ScoreUpdates(p, random, slices.Repeat(distinct, 120))
+		require.NoError(b, err)
+	}
 }
