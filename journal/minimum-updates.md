@@ -14,10 +14,11 @@ merged, so the check has to precede the first `saved`.
 relative to the other updates was rejected, because three empty updates would satisfy it. The value is a judgement, not
 a measurement: a member at a tenth of the median weight sends about that many entries.
 
-Three deadlocks shaped the rules:
+Four deadlocks shaped the rules:
 
 - Nearly empty updates could fill the quorum, so they take no slot until the minimum is reached.
 - With a quorum of three, a light member would then never be saved. With a reservation it is saved above the quorum.
+- The lightest of three members could be too light ever to count, so the weight cap then follows its weight.
 - A step that is far too large makes every update nearly empty, and only statistics correct the step. Those of pending
   updates therefore count.
 

@@ -31,17 +31,19 @@ func (s *State) GetNextRoster(run *Run) map[uint32]uint32 {
 	if len(roster)+suspendedCount < run.Settings.MinimumUpdates {
 		return nil
 	}
-	capWeights(roster, run.Settings.WeightCapRatio)
+	capWeights(roster, run.Settings.WeightCapRatio, run.Settings.MinimumUpdates)
 	return roster
 }
 
-// capWeights limits each weight to ratio times the lower median. One product is rounded alike on every machine.
-func capWeights(roster map[uint32]uint32, ratio float64) {
+// capWeights limits each weight to ratio times the lower median, or times the weight that minimumUpdates members reach
+// if that is less. Otherwise the lightest of three members could send only nearly empty updates, and no round would
+// save any. The single product is rounded alike on every machine.
+func capWeights(roster map[uint32]uint32, ratio float64, minimumUpdates int) {
 	if ratio == 0 {
 		return
 	}
 	weights := slices.Sorted(maps.Values(roster))
-	limit := ratio * float64(weights[(len(weights)-1)/2])
+	limit := ratio * float64(weights[min((len(weights)-1)/2, max(0, len(weights)-minimumUpdates))])
 	for member, weight := range roster {
 		roster[member] = uint32(min(float64(weight), limit))
 	}
