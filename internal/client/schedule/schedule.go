@@ -3,6 +3,7 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,12 +19,17 @@ const (
 	initialSecondsPerByte = 8 / 5e6
 	// minimumTrainingFraction of training_seconds is left to a member that cannot meet the target.
 	minimumTrainingFraction = 0.1
+	// initialBackoff is the share of its training time that a member gives up after it has missed one reservation.
+	initialBackoff = 0.125
 )
 
 // Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
 type Planner struct {
 	mutex                           sync.Mutex
 	handOverSeconds, secondsPerByte window
+	// lastRound was planned last, after missedCount consecutive planned rounds without a saved update.
+	lastRound   protocol.Descriptor
+	missedCount int
 }
 
 // RecordHandOver records the time from the planned end of training until the update was ready to be sent.
@@ -62,8 +68,28 @@ func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Dur
 	if untilTarget := protocol.ConvertSeconds(view.TargetSeconds) - viewAge; untilTarget > 0 && budget > 0 {
 		budget = max(untilTarget-leadTime, protocol.ConvertSeconds(minimumTrainingFraction*view.Round.TrainingSeconds))
 	}
+	budget = time.Duration(float64(budget) * (1 - p.computeBackoff(view)))
 	untilDeadline := max(protocol.ConvertSeconds(view.RemainingSeconds)-viewAge, time.Millisecond)
 	return min(budget, max(untilDeadline*9/10-leadTime, untilDeadline/2))
+}
+
+// computeBackoff returns the share of the training time to give up. It doubles with each missed reservation, so a member
+// whose delays the medians do not predict is still saved within a few rounds.
+func (p *Planner) computeBackoff(view client.View) float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	round := *view.Round
+	if round.Run != p.lastRound.Run || view.Member.LastSavedRound >= p.lastRound.Round {
+		p.missedCount = 0
+	} else if round.Round != p.lastRound.Round {
+		p.missedCount++
+	}
+	p.lastRound = round
+	regularCount := (round.RosterCount - 1) / max(1, round.QuorumCount) // Members share the quorum's slots.
+	if p.missedCount <= regularCount || round.LocalSteps > 0 {
+		return 0
+	}
+	return min(1, math.Ldexp(initialBackoff, p.missedCount-regularCount-1))
 }
 
 // GetOverlapLimit returns how long a member may train on after its hand-over in a round, until it has the next task.

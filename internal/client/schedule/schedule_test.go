@@ -16,7 +16,7 @@ const byteLimit = 1_250_000 // 2 s at 5 Mbit/s
 func planSeconds(planner *Planner, targetSeconds, remainingSeconds float64, viewAge time.Duration) float64 {
 	return planner.PlanTraining(client.View{
 		View:  protocol.View{TargetSeconds: targetSeconds, RemainingSeconds: remainingSeconds},
-		Round: &protocol.Descriptor{TrainingSeconds: 60, Plan: recipe.Plan{ByteLimit: byteLimit}},
+		Round: &protocol.Descriptor{TrainingSeconds: 60, RosterCount: 1, QuorumCount: 1, Plan: recipe.Plan{ByteLimit: byteLimit}},
 	}, viewAge).Seconds()
 }
 
@@ -54,4 +54,18 @@ func TestSlowUploadLinkIsLearnedFromInterruptedUploads(t *testing.T) {
 	require.InDelta(t, 20, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
 	planner.RecordInterruptedUpload(byteLimit, time.Millisecond)
 	require.InDelta(t, 20, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
+}
+
+func TestMemberThatMissesItsReservationsHandsOverEarlierUntilItIsSaved(t *testing.T) {
+	var planner Planner
+	view := client.View{View: protocol.View{RemainingSeconds: 600}, Round: &protocol.Descriptor{TrainingSeconds: 80, RosterCount: 400, QuorumCount: 240}}
+	for _, expected := range []float64{80, 80, 70, 60, 40, 0, 0} {
+		view.Round.Round++
+		for range 2 { // A restarted trainer asks for the same round again.
+			require.InDelta(t, expected, planner.PlanTraining(view, 0).Seconds(), 1e-6)
+		}
+	}
+	view.Member.LastSavedRound = view.Round.Round
+	view.Round.Round++
+	require.InDelta(t, 80, planner.PlanTraining(view, 0).Seconds(), 1e-6)
 }
