@@ -88,7 +88,7 @@ func (p *publisher) advanceRound(ctx context.Context) (err error) {
 	}
 	if current.job.ID != p.prefetched.ID || len(current.job.Updates) != len(p.prefetched.Updates) {
 		p.prefetched = current.job
-		p.pool.Prefetch(ctx, current.job)
+		p.pool.PrefetchJob(ctx, current.job)
 	}
 	return nil
 }
@@ -132,7 +132,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version}}
 	var merged mergepool.Result
 	if len(manifest.Updates) > 0 {
-		if merged, err = p.pool.Merge(ctx, current.job); err != nil {
+		if merged, err = p.pool.MergeJob(ctx, current.job); err != nil {
 			return nil, err
 		}
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)

@@ -13,7 +13,7 @@ import (
 const localAddress = ""
 
 // assignment divides the entries of one job equally among aggregators. It lives from the job's
-// first Prefetch to the end of its Merge.
+// first PrefetchJob to the end of its MergeJob.
 type assignment struct {
 	pool         *Pool
 	jobID        string

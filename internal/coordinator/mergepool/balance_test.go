@@ -78,7 +78,7 @@ func TestMergeBalancesAnAdapterWithFewHotStripes(t *testing.T) {
 	require.NoError(t, err)
 	cluster.payloads.Store(digest.Compute(payload), payload)
 	job := Job{ID: "a", ParameterCount: testParameterCount, Updates: []digest.Digest{digest.Compute(payload)}, Checksum: summary.Checksum}
-	result, err := cluster.pool.Merge(t.Context(), job)
+	result, err := cluster.pool.MergeJob(t.Context(), job)
 	require.NoError(t, err)
 	require.Len(t, result.EntryCounts, 5)
 	require.LessOrEqual(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), 1.1)

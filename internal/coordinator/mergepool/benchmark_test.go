@@ -114,7 +114,7 @@ func createBenchmarkJob(b *testing.B, benchmark mergeCase) (Job, func(context.Co
 // prefetchAllButLast returns once every session holds all updates but the one that closes the round.
 func prefetchAllButLast(b *testing.B, pool *Pool, job Job) {
 	job.Updates = job.Updates[:len(job.Updates)-1]
-	pool.Prefetch(b.Context(), job)
+	pool.PrefetchJob(b.Context(), job)
 	waitForPrefetch(b, pool, len(job.Updates))
 }
 
@@ -134,7 +134,7 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 		}, waitTimeout, 10*time.Millisecond)
 	}
 	waitForAggregators()
-	result, err := pool.Merge(b.Context(), job) // The first merge pays for the page faults of every buffer.
+	result, err := pool.MergeJob(b.Context(), job) // The first merge pays for the page faults of every buffer.
 	require.NoError(b, err)
 	for b.Loop() {
 		b.StopTimer()
@@ -147,7 +147,7 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 			require.NoError(b, processes[0].Signal(syscall.SIGSTOP))
 		}
 		b.StartTimer()
-		result, err = pool.Merge(b.Context(), job)
+		result, err = pool.MergeJob(b.Context(), job)
 		require.NoError(b, err)
 		if benchmark.mode == "paused" {
 			require.NoError(b, processes[0].Signal(syscall.SIGCONT))
@@ -160,7 +160,7 @@ func runMergeBenchmark(b *testing.B, benchmark mergeCase) {
 	}
 }
 
-// BenchmarkMerge times Pool.Merge, from the close of a round to the verified and encoded delta, with
+// BenchmarkMerge times Pool.MergeJob, from the close of a round to the verified and encoded delta, with
 // aggregator processes on loopback. Run it with -cpu 4 -benchtime 5x, and one case at a time for
 // pool-MiB, which includes 126 MiB of generated payloads.
 func BenchmarkMerge(b *testing.B) {

@@ -188,7 +188,7 @@ func (c *testCluster) mergeAndCheck(job testJob) Result {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	result, err := c.pool.Merge(ctx, job.Job)
+	result, err := c.pool.MergeJob(ctx, job.Job)
 	require.NoError(c.t, err)
 	expectedDelta, err := codec.EncodeDelta(c.partitioning, job.sums)
 	require.NoError(c.t, err)

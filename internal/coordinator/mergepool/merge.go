@@ -39,7 +39,7 @@ var defaultTimeouts = timeouts{silent: 600 * time.Millisecond, busy: 1500 * time
 
 var errSessionLate = errors.New("aggregator is too slow")
 
-// merge is one call of Pool.Merge.
+// merge is one call of Pool.MergeJob.
 type merge struct {
 	*assignment
 	job      Job
@@ -82,7 +82,7 @@ func (m *merge) computeResult() (Result, error) {
 
 func addStatistics(results []shardResult) (total codec.SumStatistics) {
 	for _, result := range results {
-		total.Add(result.SumStatistics)
+		total.AddStatistics(result.SumStatistics)
 	}
 	return total
 }

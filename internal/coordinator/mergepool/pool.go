@@ -28,7 +28,7 @@ type Job struct {
 	TensorShapes [][]int
 	// Updates may be in any order.
 	Updates []digest.Digest
-	// Checksum is the sum of the updates' checksums mod 2^64. Prefetch ignores it.
+	// Checksum is the sum of the updates' checksums mod 2^64. PrefetchJob ignores it.
 	Checksum uint64
 }
 
@@ -61,9 +61,9 @@ type Pool struct {
 	registry registry
 
 	mutex sync.Mutex
-	// prefetched is the assignment of the job that Prefetch received last.
+	// prefetched is the assignment of the job that PrefetchJob received last.
 	prefetched *assignment
-	// mergedJobID makes a Prefetch that arrives after the Merge of its job a no-op.
+	// mergedJobID makes a PrefetchJob that arrives after the MergeJob of its job a no-op.
 	mergedJobID string
 
 	// mergeMutex serializes merges, which share flatSums to avoid the page faults of a new buffer.
@@ -107,9 +107,9 @@ func (p *Pool) ListAggregators() []Health {
 	return p.registry.listHealth(p.timeouts.liveness)
 }
 
-// Prefetch starts to merge the updates that job lists so far, so that Merge has little left to do.
-// It blocks only to read balanceSampleSize updates, and a failure only makes Merge slower.
-func (p *Pool) Prefetch(ctx context.Context, job Job) {
+// PrefetchJob starts to merge the updates that job lists so far, so that MergeJob has little left to do.
+// It blocks only to read balanceSampleSize updates, and a failure only makes MergeJob slower.
+func (p *Pool) PrefetchJob(ctx context.Context, job Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if job.ID == p.mergedJobID || len(job.Updates) < balanceSampleSize {
@@ -135,9 +135,9 @@ func (p *Pool) Prefetch(ctx context.Context, job Job) {
 	p.prefetched.prefetchUpdates(slices.Clone(job.Updates))
 }
 
-// Merge returns the sum of exactly job.Updates, verified against job.Checksum. Slow, dead or faulty
+// MergeJob returns the sum of exactly job.Updates, verified against job.Checksum. Slow, dead or faulty
 // aggregators cost time only; an error means that ctx ended or that this process cannot merge the job.
-func (p *Pool) Merge(ctx context.Context, job Job) (Result, error) {
+func (p *Pool) MergeJob(ctx context.Context, job Job) (Result, error) {
 	if len(job.Updates) > codec.MaximumUpdateCount {
 		return Result{}, fmt.Errorf("job %s has %d updates, more than %d", job.ID, len(job.Updates), codec.MaximumUpdateCount)
 	}

@@ -45,7 +45,7 @@ func TestMergeUsesValidTensorShapesAndIgnoresOthers(t *testing.T) {
 	cluster.mergeAndCheck(job)
 
 	job.TensorShapes = [][]int{{15, 10_000}, {1}}
-	result, err := cluster.pool.Merge(t.Context(), job.Job)
+	result, err := cluster.pool.MergeJob(t.Context(), job.Job)
 	require.NoError(t, err)
 	expected, err := codec.EncodeDelta(cluster.partitioning, job.sums, job.TensorShapes...)
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 		},
 		"aggregator added": func(cluster *testCluster, _ *testAggregator) testJob {
 			cluster.startAggregators(1)
-			cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", 25).Job)
+			cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", 25).Job)
 			return cluster.createJob("a", 30)
 		},
 	}
@@ -78,7 +78,7 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 			cluster := newTestCluster(t)
 			worker := cluster.startAggregators(2)[0]
 			for updateCount := range 21 {
-				cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", updateCount).Job)
+				cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", updateCount).Job)
 			}
 			waitForPrefetch(t, cluster.pool, 20)
 			result := cluster.mergeAndCheck(createFinalJob(cluster, worker))
@@ -150,7 +150,7 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 				for _, worker := range aggregators[:faultyCount] {
 					worker.interceptRequests(testCase.intercept)
 				}
-				cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
 				for index, worker := range aggregators {
 					problem := cluster.getHealth(worker).Problem
@@ -211,7 +211,7 @@ func TestMergeReassignsShardsOfUnresponsiveAggregators(t *testing.T) {
 						worker.stopHeartbeats()
 					}
 				}
-				cluster.pool.Prefetch(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
 				for _, worker := range faulty {
 					require.NotContains(t, result.EntryCounts, worker.address)
@@ -263,16 +263,16 @@ func TestMergeReportsErrors(t *testing.T) {
 
 	job := cluster.createJob("a", 3).Job
 	job.Checksum++
-	_, err := cluster.pool.Merge(t.Context(), job)
+	_, err := cluster.pool.MergeJob(t.Context(), job)
 	require.ErrorContains(t, err, "also when merged in this process")
 	require.NotContains(t, cluster.getHealth(worker).Problem, "excluded")
 
 	job.Updates = []digest.Digest{{1}}
-	_, err = cluster.pool.Merge(t.Context(), job)
+	_, err = cluster.pool.MergeJob(t.Context(), job)
 	require.ErrorContains(t, err, "no payload")
 
 	job.Updates = make([]digest.Digest, codec.MaximumUpdateCount+1)
-	_, err = cluster.pool.Merge(t.Context(), job)
+	_, err = cluster.pool.MergeJob(t.Context(), job)
 	require.ErrorContains(t, err, "65537 updates")
 
 	worker.interceptRequests(blockRequest)
@@ -282,7 +282,7 @@ func TestMergeReportsErrors(t *testing.T) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	_, err = cluster.pool.Merge(ctx, cluster.createJob("b", 3).Job)
+	_, err = cluster.pool.MergeJob(ctx, cluster.createJob("b", 3).Job)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 

@@ -30,13 +30,13 @@ func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatisti
 	var statistics SumStatistics
 	for position, stripeHash := range p.partitionHashes[partition] {
 		dotProduct, squaredNorm := measureStripe(getStripe(sums, position))
-		statistics.Add(SumStatistics{Checksum: dotProduct * stripeHash, SquaredNorm: squaredNorm})
+		statistics.AddStatistics(SumStatistics{Checksum: dotProduct * stripeHash, SquaredNorm: squaredNorm})
 	}
 	return statistics
 }
 
-// Add includes the statistics of other indices.
-func (s *SumStatistics) Add(other SumStatistics) {
+// AddStatistics includes the statistics of other indices.
+func (s *SumStatistics) AddStatistics(other SumStatistics) {
 	s.Checksum += other.Checksum
 	s.SquaredNorm += other.SquaredNorm
 }

@@ -104,7 +104,7 @@ func DecodeSums(partitioning *codec.Partitioning, partitions Range, encoded []by
 	})
 	summary := Summary{EntryCount: int64(binary.LittleEndian.Uint64(encoded))}
 	for _, partitionStatistics := range statistics {
-		summary.Add(partitionStatistics)
+		summary.AddStatistics(partitionStatistics)
 	}
 	return summary, err
 }
