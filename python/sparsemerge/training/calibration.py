@@ -1,0 +1,158 @@
+"""Chooses a run's coordinates so that a unit step changes the predictions about equally in every direction and model.
+
+docs/learning.md explains the rule for each kind of tensor.
+"""
+
+import contextlib
+import dataclasses
+import math
+import statistics
+
+import torch
+from peft import PeftModel
+from peft.tuners.lora import LoraLayer
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.predictions import compute_predictions, disable_dropout
+from sparsemerge.training.second_moments import SecondMoment, Whitening
+
+PASS_COUNT = 3
+TOKENS_PER_BATCH = 256
+# The trace of the divergence's curvature over the run's vector, at version 0.
+TOTAL_SENSITIVITY = 333.0
+# The mean square of A x, as with PEFT's initialization and inputs of unit variance.
+PROJECTION_VARIANCE = 1 / 3
+# The root mean square, in the run's coordinates, of a tensor that has no effect until its other factor has grown.
+INACTIVE_FACTOR_SIZE = 0.02
+
+
+@dataclasses.dataclass(frozen=True)
+class Calibration:
+    """A map, and version 0 as a flat vector of plain PEFT tensors. Version 0 gives the model's own predictions."""
+
+    coordinate_map: CoordinateMap
+    plain_values: torch.Tensor
+
+
+class _Layer:
+    """The moments of a linear layer's input and output gradient. `factors` are LoRA's A and B, or one whole weight."""
+
+    def __init__(self, module: torch.nn.Module, factors: list[torch.Tensor], scaling: float) -> None:
+        self.module = module
+        self.factors = factors
+        self.scaling = scaling
+        self.is_untrained_lora = len(factors) == 2 and not factors[1].any()
+        first = factors[0]
+        self.inputs = SecondMoment(first.shape[1], first.device, len(first) if self.is_untrained_lora else 0)
+        self.gradients = SecondMoment(len(factors[-1]), first.device)
+
+    def record_call(self, _: torch.nn.Module, arguments: tuple[torch.Tensor, ...], output: torch.Tensor) -> None:
+        if output.requires_grad:
+            self.inputs.add_samples(arguments[0])
+            output.register_hook(lambda gradient: self.gradients.add_samples(gradient * self.scaling))
+
+
+def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch.Tensor) -> Calibration:
+    """Calibrates on public tokens [sequence, position], and leaves the model unchanged."""
+    layers = _list_layers(model, layout)
+    sensitivities = _measure_moments(model, layout, layers, tokens)
+    layers = [layer for layer in layers if layer.inputs.has_samples() and layer.gradients.has_samples()]
+    names = dict(zip(layout.tensors, layout.names, strict=True))
+    plain_values = layout.get_values()
+    plain_tensors = dict(layout.split_values(plain_values))
+    maps: dict[torch.Tensor, TensorMap] = {}
+
+    def add_map(tensor: torch.Tensor, whitening: Whitening, scale: float) -> None:
+        parts = whitening.diagonal * scale, whitening.vectors, whitening.coefficients
+        maps[tensor] = TensorMap(names[tensor], tensor.shape, *(part.cpu() for part in parts))
+
+    shares = {layer: _compute_share(layer) for layer in layers}
+    total_share = sum(shares.values())
+    for layer in layers:
+        first, last = layer.factors[0], layer.factors[-1]
+        inputs, gradients = layer.inputs.compute_whitening(), layer.gradients.compute_whitening()
+        variance = TOTAL_SENSITIVITY * shares[layer] / total_share / last.numel()
+        if first is last:
+            add_map(first, inputs, math.sqrt(variance / layer.gradients.compute_mean_square()))
+            continue
+        add_map(first, inputs, 1)
+        if layer.is_untrained_lora:
+            projection = _create_projection(inputs.whiten_rows(layer.inputs.combinations))
+            plain_tensors[first].copy_(maps[first](projection.cpu().double()))
+            balance = 1.0
+        else:
+            squared_norm = maps[first].invert_values(plain_tensors[first]).square().sum(1).mean().item()
+            balance = math.sqrt(squared_norm / PROJECTION_VARIANCE) or 1.0
+            add_map(first, inputs, balance)
+        add_map(last, gradients, math.sqrt(variance / PROJECTION_VARIANCE) / balance)
+
+    for tensor, sensitivity in sensitivities.items():
+        if tensor not in maps:
+            scale = _compute_scale(tensor, sensitivity * len(sensitivities) / TOTAL_SENSITIVITY)
+            maps[tensor] = TensorMap.from_scale(names[tensor], tensor.shape, scale)
+    return Calibration(CoordinateMap({names[tensor]: item for tensor, item in maps.items()}), plain_values)
+
+
+def _list_layers(model: PeftModel, layout: AdapterLayout) -> list[_Layer]:
+    adapter, layers = model.active_adapters[0], []
+    whole_weights = {tensor for name, tensor in zip(layout.names, layout.tensors, strict=True) if "lora_" not in name}
+    for module in model.modules():
+        # PEFT's layers for attention modules and for bare parameters have linear factors too, but other inputs.
+        if isinstance(module, LoraLayer) and "Linear" in type(module).__name__ and adapter in module.lora_A:
+            factors = [module.lora_A[adapter].weight, module.lora_B[adapter].weight]
+            layers.append(_Layer(module, factors, module.scaling[adapter]))
+        elif isinstance(module, torch.nn.Linear) and module.weight in whole_weights:
+            layers.append(_Layer(module, [module.weight], 1.0))
+    return layers
+
+
+def _measure_moments(
+    model: PeftModel, layout: AdapterLayout, layers: list[_Layer], tokens: torch.Tensor
+) -> dict[torch.Tensor, float]:
+    """Fills the layers' moments, and returns the trace of the curvature over each parameter tensor."""
+    tensors = [tensor for tensor in layout.tensors if isinstance(tensor, torch.nn.Parameter)]
+    traces: dict[torch.Tensor, list[float]] = {tensor: [] for tensor in tensors}
+    with contextlib.ExitStack() as stack, disable_dropout(model), torch.enable_grad():
+        for tensor in tensors:  # PeftModel.from_pretrained freezes the adapter.
+            stack.callback(tensor.requires_grad_, tensor.requires_grad)
+            tensor.requires_grad_()
+        for layer in layers:
+            stack.enter_context(layer.module.register_forward_hook(layer.record_call))
+        for pass_index in range(PASS_COUNT):
+            for layer in layers if pass_index else ():
+                layer.inputs.start_next_pass()
+                layer.gradients.start_next_pass()
+            for batch in tokens.split(max(1, TOKENS_PER_BATCH // tokens.shape[1])):
+                gradients = torch.autograd.grad(
+                    compute_predictions(model, batch).sample_loss(), tensors, allow_unused=True
+                )
+                for tensor, gradient in zip(tensors, gradients, strict=True):
+                    traces[tensor].append(
+                        0 if gradient is None else gradient.float().square().sum().item() / batch.numel()
+                    )
+            if not math.isfinite(sum(map(sum, traces.values()))):
+                raise SparsemergeError(f"the model's gradients in {model.dtype} are not finite; load it in float32")
+    return {tensor: statistics.fmean(values) for tensor, values in traces.items()}
+
+
+def _compute_share(layer: _Layer) -> float:
+    """Returns the layer's relative part of TOTAL_SENSITIVITY: the width of its wider side."""
+    input_width = layer.factors[0].shape[1]
+    return max(input_width, len(layer.factors[1])) if len(layer.factors) == 2 else input_width
+
+
+def _create_projection(rows: torch.Tensor) -> torch.Tensor:
+    """Returns a new A that spans `rows`. It has few distinct values, exact in bfloat16, so version 0 compresses well."""
+    left, _, right = torch.linalg.svd(rows, full_matrices=False)
+    orthogonal = left @ right
+    mantissa, exponent = math.frexp(math.sqrt(PROJECTION_VARIANCE / rows.shape[1]))
+    levels = (orthogonal / orthogonal.square().mean().sqrt()).floor().clamp(-4, 3) + 0.5
+    return levels * math.ldexp(round(32 * mantissa) / 32, exponent)
+
+
+def _compute_scale(tensor: torch.Tensor, relative_sensitivity: float) -> float:
+    """Returns the uniform scale of a tensor that is not the weight of a linear layer which the text reaches."""
+    limit = max(1.0, tensor.detach().float().square().mean().sqrt().item() / INACTIVE_FACTOR_SIZE)
+    return min(limit, relative_sensitivity**-0.5) if relative_sensitivity else limit

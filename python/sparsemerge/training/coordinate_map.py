@@ -1,0 +1,124 @@
+"""The fixed linear map from a run's vector to an ordinary PEFT adapter. docs/encoding.md defines its file."""
+
+import contextlib
+import functools
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+from safetensors.torch import load_file, save_file
+from torch.nn.utils import parametrize
+
+from sparsemerge.training.layout import AdapterLayout
+
+FILE_NAME = "coordinate_map.safetensors"
+PART_NAMES = ("diagonal", "vectors", "coefficients")
+
+
+def is_output_factor(name: str) -> bool:
+    """Returns whether the adapter tensor `name` is a LoRA B factor, whose map acts on its columns."""
+    return "lora_B" in name or "lora_embedding_B" in name
+
+
+class TensorMap(torch.nn.Module):
+    """Maps each row x of one tensor to (x + (x @ vectors * coefficients) @ vectors.T) * diagonal."""
+
+    def __init__(self, name: str, shape: torch.Size, *parts: torch.Tensor) -> None:
+        super().__init__()
+        self.shape = shape
+        self.maps_columns = is_output_factor(name) and len(shape) > 1
+        # Unlike buffers, attributes stay out of the state dict and are not rounded by a cast of the model.
+        self.parts = [part.float() for part in parts]
+
+    @classmethod
+    def from_scale(cls, name: str, shape: torch.Size, scale: float) -> "TensorMap":
+        """Returns the map that multiplies the whole tensor by `scale`."""
+        width = shape[0] if is_output_factor(name) or len(shape) == 1 else math.prod(shape[1:])
+        return cls(name, shape, torch.full((width,), scale), torch.zeros(width, 0), torch.zeros(0))
+
+    def invert_values(self, plain: torch.Tensor) -> torch.Tensor:
+        """Returns the run's coordinates of a plain tensor."""
+        diagonal, vectors, coefficients = (part.to(plain.device, torch.float64) for part in self.parts)
+        rows = (plain.flatten(1).T if self.maps_columns else plain.reshape(-1, len(diagonal))) / diagonal
+        inner = torch.eye(len(coefficients)).to(vectors) + vectors.T @ vectors * coefficients
+        rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
+        return (rows.T if self.maps_columns else rows).reshape(plain.shape).to(plain.dtype)
+
+    def forward(self, values: torch.Tensor) -> torch.Tensor:
+        """Returns the plain tensor. Leading dimensions of `values` are preserved."""
+        self.parts = [part.to(values.device) for part in self.parts]
+        diagonal, vectors, coefficients = (part.to(values.dtype) for part in self.parts)
+        with torch.autocast(values.device.type, enabled=False):
+            if self.maps_columns:
+                columns = values.reshape(-1, len(diagonal), math.prod(self.shape[1:]))
+                plain = (columns + vectors @ (coefficients[:, None] * (vectors.T @ columns))) * diagonal[:, None]
+            else:
+                rows = values.reshape(-1, len(diagonal))
+                plain = torch.addmm(rows, rows @ vectors * coefficients, vectors.T) * diagonal
+        return plain.reshape(values.shape)
+
+
+class CoordinateMap:
+    """The maps of an adapter's tensors, by saved name. A tensor without one is the same in both coordinates."""
+
+    def __init__(self, tensor_maps: dict[str, TensorMap]) -> None:
+        self.tensor_maps = tensor_maps
+
+    @classmethod
+    def read_file(cls, path: str | Path, layout: AdapterLayout) -> "CoordinateMap":
+        """Reads the map of an adapter with the given layout."""
+        tensors = load_file(path)
+        return cls(
+            {
+                name: TensorMap(name, tensor.shape, *(tensors.pop(f"{name}.{part}") for part in PART_NAMES))
+                for name, tensor in zip(layout.names, layout.tensors, strict=True)
+                if f"{name}.diagonal" in tensors
+            }
+        )
+
+    def write_file(self, path: Path) -> None:
+        """Writes the map. Its vectors, which are nearly all of the file, must be exact in float16."""
+        tensors = {
+            f"{name}.{part_name}": (part.half() if part_name == "vectors" else part).cpu().contiguous()
+            for name, tensor_map in self.tensor_maps.items()
+            for part_name, part in zip(PART_NAMES, tensor_map.parts, strict=True)
+        }
+        save_file(tensors, path)
+
+    def map_tensor(self, name: str, values: torch.Tensor) -> torch.Tensor:
+        """Returns the plain form of the tensor `name`. It is differentiable and preserves leading dimensions."""
+        return self.tensor_maps[name](values) if name in self.tensor_maps else values
+
+    def invert_values(self, layout: AdapterLayout, plain_values: torch.Tensor) -> torch.Tensor:
+        """Returns the run's vector for a flat vector of plain tensors."""
+        values = plain_values.clone()
+        for name, (_, part) in zip(layout.names, layout.split_values(values), strict=True):
+            if name in self.tensor_maps:
+                part.copy_(self.tensor_maps[name].invert_values(part))
+        return values
+
+    @contextlib.contextmanager
+    def attach_to_model(self, model: torch.nn.Module, layout: AdapterLayout) -> Iterator[None]:
+        """Makes `layout.tensors` hold the run's coordinates, and converts them to plain weights on exit.
+
+        The Parameter objects stay the same, so any optimizer steps in the run's coordinates. The model's state dict,
+        and so `save_pretrained`, still has the plain weights under their usual names.
+        """
+        with contextlib.ExitStack() as stack:
+            for name, model_name in zip(layout.names, layout.model_names, strict=True):
+                if name not in self.tensor_maps:
+                    continue
+                module_name, _, attribute = model_name.rpartition(".")
+                module = model.get_submodule(module_name)
+                parametrize.register_parametrization(module, attribute, self.tensor_maps[name], unsafe=True)
+                stack.callback(parametrize.remove_parametrizations, module, attribute)
+                hook = module.register_state_dict_post_hook(functools.partial(_store_plain_tensor, attribute))
+                stack.callback(hook.remove)
+            yield
+
+
+def _store_plain_tensor(attribute: str, module: torch.nn.Module, state: dict[str, Any], prefix: str, _: Any) -> None:
+    del state[f"{prefix}parametrizations.{attribute}.original"]
+    state[prefix + attribute] = getattr(module, attribute).detach()

@@ -1,0 +1,79 @@
+"""A model's predictions on public text, and the divergence by which calibration and step-size control compare them.
+
+A language model is compared by the KL divergence per token. Any other model may have a new head, whose output says
+nothing about damage to the features below it, so the relative change of its last hidden state counts as well.
+"""
+
+import contextlib
+import dataclasses
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import torch
+
+# The nats per token that a change of the hidden state by its own size counts for.
+FEATURE_DIVERGENCE = 2.0
+
+
+@dataclasses.dataclass(frozen=True)
+class Predictions:
+    """Logits [prediction, class] and last hidden states [token, feature]. A model has at least one of them."""
+
+    logits: torch.Tensor | None
+    features: torch.Tensor | None
+
+    def compute_divergence(self, other: "Predictions") -> float:
+        """Returns the divergence of `other` from these predictions, in nats per prediction."""
+        divergence = 0.0
+        if self.logits is not None and other.logits is not None:
+            expected, actual = (logits.log_softmax(-1, torch.float32) for logits in (self.logits, other.logits))
+            divergence += torch.nn.functional.kl_div(actual, expected, reduction="batchmean", log_target=True).item()
+        if self.features is not None and other.features is not None:
+            change = (other.features.float() - self.features.float()) / _compute_feature_size(self.features)
+            divergence += FEATURE_DIVERGENCE * change.square().sum(-1).mean().item()
+        return divergence
+
+    def sample_loss(self) -> torch.Tensor:
+        """Returns the summed loss for random targets. Its gradient's second moment is the divergence's curvature."""
+        losses = []
+        if self.logits is not None:
+            targets = torch.distributions.Categorical(logits=self.logits.detach().float()).sample()
+            losses.append(torch.nn.functional.cross_entropy(self.logits.float(), targets, reduction="sum"))
+        if self.features is not None:
+            scaled = self.features.float() * (2 * FEATURE_DIVERGENCE) ** 0.5 / _compute_feature_size(self.features)
+            losses.append((scaled * torch.randn_like(scaled)).sum())
+        return torch.stack(losses).sum()
+
+
+def accepts_text(model: Any) -> bool:
+    """Returns whether token ids alone are a valid input of the model."""
+    return getattr(model, "main_input_name", None) == "input_ids"
+
+
+def compute_predictions(model: Any, tokens: torch.Tensor, call_model: Callable[..., Any] | None = None) -> Predictions:
+    """Runs `model`, or `call_model` in its place, on tokens [sequence, position]."""
+    has_features = model.get_output_embeddings() is None
+    inputs: dict[str, Any] = {"input_ids": tokens.to(model.device), "output_hidden_states": has_features}
+    if model.config.is_encoder_decoder:
+        inputs["decoder_input_ids"] = inputs["input_ids"]
+    output = (call_model or model)(**inputs, return_dict=True)
+    logits, hidden_states = output.get("logits"), output.get("decoder_hidden_states") or output.get("hidden_states")
+    return Predictions(
+        None if logits is None else logits.flatten(0, -2), hidden_states[-1].flatten(0, -2) if has_features else None
+    )
+
+
+@contextlib.contextmanager
+def disable_dropout(model: torch.nn.Module) -> Iterator[None]:
+    """Puts the model in evaluation mode, and restores each module's mode on exit."""
+    modes = {module: module.training for module in model.modules()}
+    model.eval()
+    try:
+        yield
+    finally:
+        for module, is_training in modes.items():
+            module.training = is_training
+
+
+def _compute_feature_size(features: torch.Tensor) -> torch.Tensor:
+    return features.detach().float().var(0).sum().sqrt()

@@ -1,0 +1,74 @@
+"""Measures on a few public tokens how far local training, or a new version, moves a model's predictions."""
+
+from typing import Any
+
+import torch
+
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
+
+PROBE_COUNT, PROBE_LENGTH = 8, 32
+
+
+def select_probe_tokens(public_tokens: torch.Tensor) -> torch.Tensor:
+    """Returns the beginnings of evenly spaced sequences."""
+    rows = torch.linspace(0, len(public_tokens) - 1, PROBE_COUNT).long().unique()
+    return public_tokens[rows, :PROBE_LENGTH]
+
+
+class ModelChange:
+    """The step_size.LocalChange of a model since it held the flat vector `reference`."""
+
+    def __init__(self, model: Any, layout: AdapterLayout, reference: torch.Tensor, tokens: torch.Tensor) -> None:
+        self._model = model
+        self._layout = layout
+        self._reference = reference
+        self._tokens = tokens
+
+    def compute_rms(self) -> float:
+        """Implements LocalChange."""
+        norms = torch.stack([change.norm() for change in self._layout.iterate_changes(self._reference)])
+        return norms.norm().item() / self._layout.parameter_count**0.5
+
+    def measure_divergence(self) -> float:
+        """Implements LocalChange."""
+        self._swap_values()
+        try:
+            start = _probe_model(self._model, self._tokens)
+        finally:
+            self._swap_values()
+        return start.compute_divergence(_probe_model(self._model, self._tokens))
+
+    @torch.no_grad()
+    def scale_values(self, factor: float) -> None:
+        """Implements LocalChange."""
+        for tensor, part in self._layout.split_values(self._reference):
+            tensor.lerp_(part.to(tensor), 1 - factor)
+
+    @torch.no_grad()
+    def _swap_values(self) -> None:
+        """Swaps the model's values with the reference, which needs no third copy of the adapter."""
+        for tensor, part in self._layout.split_values(self._reference):
+            values = tensor.clone()
+            tensor.copy_(part)
+            part.copy_(values)
+
+
+class VersionProbe:
+    """Compares each version with the one before it."""
+
+    def __init__(self, model: Any, tokens: torch.Tensor) -> None:
+        self._model = model
+        self._tokens = tokens
+        self._predictions: dict[int, Predictions] = {}
+
+    def measure_divergence(self, version: int) -> float:
+        """Returns the divergence of `version`, which the model holds, or 0 if it did not see the previous one."""
+        previous = self._predictions.get(version - 1)
+        self._predictions = {version: _probe_model(self._model, self._tokens)}
+        return max(0.0, previous.compute_divergence(self._predictions[version])) if previous else 0.0
+
+
+def _probe_model(model: Any, tokens: torch.Tensor) -> Predictions:
+    with torch.no_grad(), disable_dropout(model):
+        return compute_predictions(model, tokens)
