@@ -23,6 +23,13 @@ func CheckBounds(partitioning *codec.Partitioning, plan recipe.Plan, weight uint
 	if err != nil {
 		return summary, Refuse(CodeMalformed, "decode payload: %v", err)
 	}
+	partitions, _ := codec.ListOccupiedPartitions(partitioning, payload) // InspectUpdate has parsed the same frame.
+	for _, partition := range partitions {
+		if !plan.AdmitsPartition(partition) {
+			return summary, Refuse(CodeMalformed, "update has entries in partition %d, but the round admits only partitions %d modulo %d",
+				partition, plan.PartitionPhase, plan.PartitionPeriod)
+		}
+	}
 	maximumLevel, maximumSquaredNorm := plan.GetLevelLimits(weight)
 	switch {
 	case summary.EntryCount > plan.EntryLimit:

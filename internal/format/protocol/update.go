@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 )
 
 const (
-	updateMagic          = "SMU1"
+	updateMagic = "SMU1"
+	// divergenceMagic marks a header that has VersionDivergence in the place of CycleSeconds.
+	divergenceMagic      = "SMU2"
 	updateSigningContext = "sparsemerge update\n"
 	updateSignedSize     = len(updateMagic) + 16 + 4*4 + 3*4 + ed25519.PublicKeySize + 4 + len(digest.Digest{})
 
@@ -32,6 +35,9 @@ type UpdateHeader struct {
 	Norm      float32
 	// CycleSeconds is how long the member needs to download a version, train and upload.
 	CycleSeconds float32
+	// VersionDivergence is the divergence of version Round-1 from its predecessor on the run's public tokens, or 0 if
+	// the member has not measured it. It replaces CycleSeconds, and is only for a plan with a VersionDivergence.
+	VersionDivergence float32
 
 	// SignUpdate sets the remaining fields.
 	PublicKey     [ed25519.PublicKeySize]byte
@@ -39,15 +45,33 @@ type UpdateHeader struct {
 	PayloadDigest digest.Digest
 }
 
+// listFields returns the fields that follow magic, in order.
+func (h *UpdateHeader) listFields(magic string) []any {
+	statistic := &h.CycleSeconds
+	if magic == divergenceMagic {
+		statistic = &h.VersionDivergence
+	}
+	return []any{
+		&h.Run, &h.Member, &h.Round, &h.PreviousRound, &h.Weight, &h.Magnitude, &h.Norm, statistic,
+		&h.PublicKey, &h.PayloadSize, &h.PayloadDigest,
+	}
+}
+
 // SignUpdate returns the wire form of an update. The digest of these bytes identifies the update.
 func SignUpdate(key ed25519.PrivateKey, header UpdateHeader, payload []byte) ([]byte, error) {
 	copy(header.PublicKey[:], key[ed25519.SeedSize:])
 	header.PayloadSize = uint32(len(payload))
 	header.PayloadDigest = digest.Compute(payload)
-	content := append(make([]byte, 0, UpdateOverhead+len(payload)), updateMagic...)
-	content, err := binary.Append(content, binary.LittleEndian, &header)
-	if err != nil {
-		return nil, fmt.Errorf("encode update header: %w", err)
+	magic := updateMagic
+	if header.VersionDivergence != 0 {
+		magic = divergenceMagic
+	}
+	content := append(make([]byte, 0, UpdateOverhead+len(payload)), magic...)
+	for _, field := range header.listFields(magic) {
+		var err error
+		if content, err = binary.Append(content, binary.LittleEndian, field); err != nil {
+			return nil, fmt.Errorf("encode update header: %w", err)
+		}
 	}
 	content = append(content, ed25519.Sign(key, append([]byte(updateSigningContext), content...))...)
 	return append(content, payload...), nil
@@ -60,20 +84,23 @@ func ParseUpdateHeader(content []byte) (UpdateHeader, error) {
 	if len(content) < UpdateOverhead {
 		return header, Refuse(CodeMalformed, "update has %d bytes, fewer than its %d-byte header", len(content), UpdateOverhead)
 	}
-	if magic := content[:len(updateMagic)]; string(magic) != updateMagic {
-		return header, Refuse(CodeMalformed, "update format is %q, expected %q", magic, updateMagic)
+	magic, fields := string(content[:len(updateMagic)]), bytes.NewReader(content[len(updateMagic):])
+	if magic != updateMagic && magic != divergenceMagic {
+		return header, Refuse(CodeMalformed, "update format is %q, expected %q or %q", magic, updateMagic, divergenceMagic)
 	}
-	if _, err := binary.Decode(content[len(updateMagic):], binary.LittleEndian, &header); err != nil {
-		return header, Refuse(CodeMalformed, "decode update header: %v", err)
+	for _, field := range header.listFields(magic) {
+		if err := binary.Read(fields, binary.LittleEndian, field); err != nil {
+			return header, Refuse(CodeMalformed, "decode update header: %v", err)
+		}
 	}
 	message := append([]byte(updateSigningContext), content[:updateSignedSize]...)
 	if !ed25519.Verify(header.PublicKey[:], message, content[updateSignedSize:UpdateOverhead]) {
 		return header, Refuse(CodeBadSignature, "update signature does not match its header")
 	}
-	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds} {
+	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence} {
 		if !isFiniteAndNonNegative(float64(value)) {
-			return header, Refuse(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g",
-				header.Magnitude, header.Norm, header.CycleSeconds)
+			return header, Refuse(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, version_divergence %g",
+				header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence)
 		}
 	}
 	return header, nil

@@ -10,25 +10,13 @@ const (
 	levelLimit = 32767
 	// normPerMagnitude is the typical root mean square of the selected entries over their median magnitude.
 	normPerMagnitude = 1.1
-	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has reported.
-	initialStepCount = 4
-
-	// referenceGain is the best gain for referenceMemberCount members at referenceDensity and referenceDecay.
-	// minimumLossRate keeps the gain at decay 1 at a third of that. See journal/learning-defaults.md.
-	referenceGain, referenceMemberCount, referenceDensity, referenceDecay = 21, 200, 0.012, 0.85
-	minimumLossRate                                                       = 0.02
-	// maximumGainMemberCount ends the growth of the gain: beyond it, curvature and not noise limits the step.
-	maximumGainMemberCount = 300
+	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has
+	// reported. It is a low estimate, because too coarse a grid empties the updates; the bounds have initialMargin on top.
+	initialStepCount, initialMargin = 2, 4
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
 	minimumReportingDivisor = 4
-
-	learningRatePerRMS = 0.25
-	// maximumLearningRate caps the derived rate, and is the rate of a run whose version 0 is all zeros.
-	maximumLearningRate = 4e-3
-	// fullModuleRateFactor applies to State.HasFullModules. At the full rate a classifier collapses to the class frequencies.
-	fullModuleRateFactor = 0.2
 )
 
 // Statistics are a roster member's weight and its latest signed statistics.
@@ -37,6 +25,8 @@ type Statistics struct {
 	Reported bool
 	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries, unweighted and unclipped.
 	Magnitude, Norm float64
+	// VersionDivergence is the member's report in the round that has just closed, or 0.
+	VersionDivergence float64
 }
 
 // RoundInput is what PlanRound knows about the run.
@@ -45,6 +35,12 @@ type RoundInput struct {
 	// TrainedRoundCount counts the earlier rounds that had a saved update, out of TotalRoundCount.
 	TrainedRoundCount, TotalRoundCount int
 	Members                            []Statistics
+	// PreviousGain is the gain of the last round, or 0.
+	PreviousGain float64
+}
+
+func (i RoundInput) hasEnoughReports(reportCount int) bool {
+	return reportCount > len(i.Members)/minimumReportingDivisor
 }
 
 // Plan holds the learning settings of one round. It is part of the signed descriptor.
@@ -64,9 +60,19 @@ type Plan struct {
 	Gain   float64 `json:"gain"`
 	Anneal float64 `json:"anneal"`
 	Decay  float64 `json:"decay"`
+	// DecaysAfterSave limits Decay to the first delta after each of the member's saved updates.
+	DecaysAfterSave bool `json:"decays_after_save,omitzero"`
 	// Local training starts at version + StepAhead*residual/Gain.
 	StepAhead    float64 `json:"step_ahead"`
 	LearningRate float64 `json:"learning_rate"`
+	// LocalDivergence is the set point by which a member adjusts its learning rate, and VersionDivergence that by which
+	// the leader adjusts the gain. 0 fixes the value.
+	LocalDivergence   float64 `json:"local_divergence,omitzero"`
+	VersionDivergence float64 `json:"version_divergence,omitzero"`
+
+	// An update has entries only in the partitions whose index is PartitionPhase modulo PartitionPeriod. 0 admits all.
+	PartitionPeriod int `json:"partition_period,omitzero"`
+	PartitionPhase  int `json:"partition_phase,omitzero"`
 
 	EntryLimit int `json:"entry_limit"`
 	// ByteLimit covers the whole signed update.
@@ -76,21 +82,17 @@ type Plan struct {
 // PlanRound returns the plan of the next round. settings must be valid. The step and the bounds depend only on the
 // members' latest statistics, which do not depend on the previous step or bounds, so a poor plan lasts one round.
 func PlanRound(settings Settings, state State, input RoundInput) Plan {
-	plan := Plan{
-		Gain: settings.Gain, Anneal: 1, Decay: settings.Decay, StepAhead: settings.StepAhead, LearningRate: settings.LearningRate,
+	plan := Plan{Anneal: 1, Decay: settings.Decay, DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead}
+	period := choosePartitionPeriod(settings, state, input)
+	if period > 1 {
+		plan.PartitionPeriod, plan.PartitionPhase = period, input.TrainedRoundCount%period
 	}
-	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, len(input.Members))
-	if plan.Gain == 0 {
-		plan.Gain = computeGain(len(input.Members), float64(plan.EntryLimit)/float64(max(1, input.ParameterCount)), settings.Decay)
-	}
-	if plan.LearningRate == 0 {
-		plan.LearningRate = computeLearningRate(state)
-	}
+	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, period)
 	if settings.AnnealFraction > 0 && input.TotalRoundCount > 0 {
 		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
 		plan.Anneal = min(1, remainingFraction/settings.AnnealFraction)
 	}
-
+	plan.setStepSizes(settings, state, input)
 	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.EntryLimit))
@@ -103,38 +105,21 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 			magnitudes, norms = append(magnitudes, member.Magnitude), append(norms, member.Norm)
 		}
 	}
-	if len(magnitudes) > len(input.Members)/minimumReportingDivisor {
+	margin := 1.0
+	if input.hasEnoughReports(len(magnitudes)) {
 		magnitude, norm = computeMedian(magnitudes), computeMedian(norms)
+	} else {
+		margin = initialMargin
 	}
 	magnitude = clamp(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
 	norm = clamp(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
 	plan.Step = settings.StepRatio * magnitude * max(1, computeMedian(weights))
-	if state.Revision >= revisionExactBounds {
+	if state.Revision >= currentRevision {
 		plan.ReferenceWeight = plan.Step / (2 * magnitude)
 	}
-	plan.NormBound = settings.NormBoundRatio * norm
-	plan.EntryBound = settings.EntryBoundRatio * magnitude
+	plan.NormBound = settings.NormBoundRatio * margin * norm
+	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
 	return plan
-}
-
-// computeGain keeps the norm of the merged delta about constant. That norm is mostly noise, which falls with the square
-// root of the member count and grows with the square roots of the density and of the residual's lifetime.
-func computeGain(memberCount int, density, decay float64) float64 {
-	relativeCount := float64(min(memberCount, maximumGainMemberCount)) / referenceMemberCount
-	relativeLoss := (minimumLossRate + 1 - decay) / (minimumLossRate + 1 - referenceDecay)
-	return max(1, referenceGain*math.Sqrt(relativeCount*relativeLoss*referenceDensity/density))
-}
-
-// computeLearningRate follows the size of the initial adapter, which falls with the width of the base model.
-func computeLearningRate(state State) float64 {
-	if state.InitialRMS == 0 {
-		return maximumLearningRate
-	}
-	learningRate := min(learningRatePerRMS*state.InitialRMS, maximumLearningRate)
-	if state.HasFullModules {
-		learningRate *= fullModuleRateFactor
-	}
-	return learningRate
 }
 
 // computeMedian sorts values and returns the lower median, or 0 if there are none.

@@ -15,30 +15,34 @@ func createInput(memberCount int, magnitude float64) RoundInput {
 	return RoundInput{ParameterCount: 40_000_000, TotalRoundCount: 60, Members: slices.Repeat([]Statistics{member}, memberCount)}
 }
 
-func TestUploadLimitsFollowTheMemberCount(t *testing.T) {
-	for memberCount, expectedBytes := range map[int]int{1: 1_600_000, 20: 1_600_000, 125: 800_000, 200: 533_333, 10_000: 533_333} {
-		plan := PlanRound(GetDefaultSettings(), State{}, createInput(memberCount, 0))
-		require.Equal(t, expectedBytes, plan.ByteLimit, memberCount)
-		require.InDelta(t, 8, float64(8*plan.ByteLimit)/float64(plan.EntryLimit), 1.2, "bits per entry")
-	}
+var calibrated = CreateState(nil, nil, true)
+
+func TestUploadLimits(t *testing.T) {
+	plan := PlanRound(GetDefaultSettings(), State{}, createInput(400, 0))
+	require.Equal(t, 1_600_000, plan.ByteLimit)
+	require.InDelta(t, 7.2, float64(8*plan.ByteLimit)/float64(plan.EntryLimit), 0.1, "bits per entry")
 	settings := GetDefaultSettings()
 	settings.Density = 0.01
 	require.Equal(t, 400_000, PlanRound(settings, State{}, createInput(400, 0)).EntryLimit)
 }
 
-func TestDerivedValuesYieldToSettings(t *testing.T) {
-	state, settings := NewState([]float32{0.02, 0, 0, 0}, []string{"q.lora_A.weight"}), GetDefaultSettings()
-	plan := PlanRound(settings, state, createInput(200, 0))
-	require.InEpsilon(t, 0.0025, plan.LearningRate, 1e-6)
-	require.InEpsilon(t, referenceGain, plan.Gain, 0.02)
-	require.Less(t, PlanRound(settings, state, createInput(20, 0)).Gain, plan.Gain/3)
-	classifier := NewState([]float32{0.02, 0, 0, 0}, []string{"q.lora_A.weight", "classifier.weight"})
-	require.InEpsilon(t, 0.0005, PlanRound(settings, classifier, createInput(200, 0)).LearningRate, 1e-6)
-
-	settings.Gain, settings.LearningRate, settings.Decay = 2, 1e-4, 1
-	require.NoError(t, settings.Validate())
-	plan = PlanRound(settings, state, createInput(200, 0))
-	require.Equal(t, []float64{2, 1e-4, 1}, []float64{plan.Gain, plan.LearningRate, plan.Decay})
+func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
+	for memberCount, period := range map[int]int{4: 2, 400: 4} {
+		input, counts := createInput(memberCount, 0), make([]int, 306)
+		for input.TrainedRoundCount = range period {
+			for partition := range counts {
+				if PlanRound(GetDefaultSettings(), calibrated, input).AdmitsPartition(partition) {
+					counts[partition]++
+				}
+			}
+		}
+		require.Equal(t, []int{1}, slices.Compact(counts))
+	}
+	require.Zero(t, PlanRound(GetDefaultSettings(), State{Revision: currentRevision}, createInput(400, 0)).PartitionPeriod,
+		"a run without a map may have members that do not know the period")
+	settings := GetDefaultSettings()
+	settings.Compression = 4
+	require.Zero(t, PlanRound(settings, calibrated, createInput(400, 0)).PartitionPeriod, "a dense update needs all partitions")
 }
 
 func TestAnnealingShrinksTheGainAndTheDeltaBound(t *testing.T) {
@@ -57,7 +61,7 @@ func TestStepAndBoundsFollowOneRoundOfStatistics(t *testing.T) {
 		input := createInput(400, 0)
 		copy(input.Members, createInput(240, magnitude).Members)
 		plan := PlanRound(GetDefaultSettings(), State{}, input)
-		require.InEpsilon(t, 2*1000*magnitude, plan.Step, 1e-9)
+		require.InEpsilon(t, GetDefaultSettings().StepRatio*1000*magnitude, plan.Step, 1e-9)
 		require.InEpsilon(t, 4*magnitude, plan.EntryBound, 1e-9)
 		require.InEpsilon(t, 1.5*700*magnitude, plan.NormBound, 1e-9)
 	}

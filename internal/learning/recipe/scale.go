@@ -1,38 +1,5 @@
 package recipe
 
-import (
-	"math"
-	"slices"
-	"strings"
-)
-
-// revisionExactBounds is the first State.Revision whose plans have a ReferenceWeight.
-const revisionExactBounds = 1
-
-// State is what the recipe knows about a run besides its settings.
-type State struct {
-	// Revision is 0 in a run created by 0.1.0, which keeps the rules that its members know.
-	Revision int `json:"revision,omitzero"`
-	// InitialRMS is the root mean square of version 0. It is the unit of the learning rate and of the delta limit,
-	// which makes both independent of the base model's width. 0 disables the delta limit.
-	InitialRMS float64 `json:"initial_rms"`
-	// HasFullModules is true if the adapter trains a whole module beside its LoRA factors, such as a classification head.
-	HasFullModules bool `json:"has_full_modules,omitempty"`
-}
-
-// NewState returns the state of a run whose version 0 is initialValues, in tensors with the given PEFT names.
-func NewState(initialValues []float32, tensorNames []string) State {
-	var squaredNorm float64
-	for _, value := range initialValues {
-		squaredNorm += float64(value) * float64(value)
-	}
-	return State{
-		Revision:       revisionExactBounds,
-		InitialRMS:     math.Sqrt(squaredNorm / float64(max(1, len(initialValues)))),
-		HasFullModules: slices.ContainsFunc(tensorNames, func(name string) bool { return !strings.Contains(name, "lora_") }),
-	}
-}
-
 // MergeOutcome describes a closed round after its merge.
 type MergeOutcome struct {
 	Plan                                       Plan

@@ -6,14 +6,16 @@ package recipe
 
 import "fmt"
 
+const defaultDecay = 0.5
+
 // Settings are the operator's learning settings. The defaults derive from the adapter and the roster.
 type Settings struct {
 	// Compression is how many times smaller than float32 a signed update is at least.
-	// 0 derives it from Density if that is set, and otherwise from the member count (100 to 300).
+	// 0 derives it from Density if that is set, and is otherwise 100.
 	Compression float64 `json:"compression" toml:"compression"`
 	// Density is the largest fraction of the parameters in one update. 0 derives it from Compression.
 	Density float64 `json:"density" toml:"density"`
-	// Gain multiplies a local delta before it enters the residual. 0 derives it from the member count, Density and Decay.
+	// Gain multiplies a local delta before it enters the residual. 0 steers it to VersionDivergence.
 	Gain float64 `json:"gain" toml:"gain"`
 	// Decay multiplies the residual in each round. 1 keeps all gradient mass, and 0 disables error feedback.
 	Decay float64 `json:"decay" toml:"decay"`
@@ -21,8 +23,15 @@ type Settings struct {
 	StepAhead float64 `json:"step_ahead" toml:"step_ahead"`
 	// AnnealFraction is the final fraction of the run over which the gain falls linearly to 0.
 	AnnealFraction float64 `json:"anneal_fraction" toml:"anneal_fraction"`
-	// LearningRate is the members' AdamW learning rate. 0 derives it from the root mean square of version 0.
+	// LearningRate is the members' AdamW learning rate. 0 lets each member steer it to LocalDivergence.
 	LearningRate float64 `json:"learning_rate" toml:"learning_rate"`
+	// LocalDivergence and VersionDivergence are the changes of the predictions, in nats per token, that one member's
+	// round and one version should make. 0 derives them.
+	LocalDivergence   float64 `json:"local_divergence,omitzero" toml:"local_divergence"`
+	VersionDivergence float64 `json:"version_divergence,omitzero" toml:"version_divergence"`
+	// PartitionPeriod restricts each round to one in this many partitions, in turn, which shrinks the download.
+	// 0 derives it; a run without a coordinate map then uses all partitions.
+	PartitionPeriod int `json:"partition_period,omitzero" toml:"partition_period"`
 
 	// StepRatio is the grid step over the median weighted magnitude. A larger value shrinks the download.
 	StepRatio float64 `json:"step_ratio" toml:"step_ratio"`
@@ -30,7 +39,7 @@ type Settings struct {
 	NormBoundRatio float64 `json:"norm_bound_ratio" toml:"norm_bound_ratio"`
 	// EntryBoundRatio is the bound of one entry over the median magnitude.
 	EntryBoundRatio float64 `json:"entry_bound_ratio" toml:"entry_bound_ratio"`
-	// DeltaBoundRatio is the largest norm of a published delta over that of version 0, before annealing.
+	// DeltaBoundRatio is the largest root mean square of a published delta over State.InitialRMS, before annealing.
 	// It prevents divergence when the gain, the learning rate or the local step count is too high. 0 disables it.
 	DeltaBoundRatio float64 `json:"delta_bound_ratio" toml:"delta_bound_ratio"`
 	// MinimumMagnitude and MaximumMagnitude clamp the median magnitude, and with it the step and both bounds.
@@ -41,8 +50,8 @@ type Settings struct {
 // GetDefaultSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultSettings() Settings {
 	return Settings{
-		Decay: referenceDecay, StepAhead: 0.6, AnnealFraction: 0.6,
-		StepRatio: 2, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
+		Decay: defaultDecay, StepAhead: 0.5, AnnealFraction: 0.6,
+		StepRatio: 1, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
 
@@ -60,6 +69,9 @@ func (s Settings) Validate() error {
 		{"step_ahead", s.StepAhead, 0, 2, false},
 		{"anneal_fraction", s.AnnealFraction, 0, 1, false},
 		{"learning_rate", s.LearningRate, 1e-9, 1, true},
+		{"local_divergence", s.LocalDivergence, 1e-4, 10, true},
+		{"version_divergence", s.VersionDivergence, 1e-4, 10, true},
+		{"partition_period", float64(s.PartitionPeriod), 1, 16, true},
 		{"step_ratio", s.StepRatio, 1e-3, 100, false},
 		{"norm_bound_ratio", s.NormBoundRatio, 0.1, 1e3, false},
 		{"entry_bound_ratio", s.EntryBoundRatio, 0.1, 1e3, false},

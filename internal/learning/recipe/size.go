@@ -1,13 +1,20 @@
 package recipe
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	float32Bits = 32
 
-	// A small consortium averages fewer updates, so each one must carry more entries.
-	smallMemberCount, smallCompression = 50, 100
-	largeMemberCount, largeCompression = 200, 300
+	defaultCompression = 100
+	// From largeMemberCount members on, the shorter download of the longer period outweighs its delay.
+	smallPartitionPeriod, largePartitionPeriod, largeMemberCount = 2, 4, 64
+	// minimumPhaseLength is the fewest parameters, 16 stripes, that a round may be restricted to.
+	minimumPhaseLength = 1 << 14
+	// maximumPhaseDensity is the density within a round's partitions beyond which further entries add little.
+	maximumPhaseDensity = 0.4
 
 	// minimumByteLimit leaves room for the header, the signature and the offset table of a tiny adapter's update.
 	minimumByteLimit = 2048
@@ -17,18 +24,38 @@ const (
 	levelBits = 1.2
 )
 
+// choosePartitionPeriod returns the number of rounds over which the partitions take turns. The download grows with the
+// number of parameters that any member touches, but only with the logarithm of the number of members that touch each.
+func choosePartitionPeriod(settings Settings, state State, input RoundInput) int {
+	period := smallPartitionPeriod
+	if len(input.Members) >= largeMemberCount {
+		period = largePartitionPeriod
+	}
+	period = max(1, min(cmp.Or(settings.PartitionPeriod, period), input.ParameterCount/minimumPhaseLength))
+	if settings.PartitionPeriod != 0 {
+		return period
+	}
+	for ; state.IsCalibrated && period > 1; period-- {
+		if entryLimit, _ := computeUploadLimits(settings, input.ParameterCount, period); float64(entryLimit*period) <= maximumPhaseDensity*float64(input.ParameterCount) {
+			return period
+		}
+	}
+	return 1
+}
+
+// AdmitsPartition reports whether an update of this round may have entries in partition.
+func (p Plan) AdmitsPartition(partition int) bool {
+	return p.PartitionPeriod <= 1 || partition%p.PartitionPeriod == p.PartitionPhase
+}
+
 // computeUploadLimits returns the largest entry count and the largest signed size of one update.
-func computeUploadLimits(settings Settings, parameterCount, memberCount int) (entryLimit, byteLimit int) {
-	density, compression := settings.Density, settings.Compression
-	if compression == 0 && density == 0 {
-		ratio := float64(largeCompression-smallCompression) / (largeMemberCount - smallMemberCount)
-		compression = clamp(smallCompression+ratio*float64(memberCount-smallMemberCount), smallCompression, largeCompression)
-	}
-	if compression == 0 {
-		compression = float32Bits / computeBitsPerParameter(density, explicitDensityLevelBits)
-	}
+func computeUploadLimits(settings Settings, parameterCount, partitionPeriod int) (entryLimit, byteLimit int) {
+	density, compression, period := settings.Density, settings.Compression, float64(partitionPeriod)
 	if density == 0 {
-		density = findDensity(float32Bits / compression)
+		compression = cmp.Or(compression, defaultCompression)
+		density = findDensity(period*float32Bits/compression) / period
+	} else if compression == 0 {
+		compression = float32Bits / computeBitsPerParameter(density, explicitDensityLevelBits)
 	}
 	entryLimit = max(1, int(density*float64(parameterCount)))
 	return entryLimit, max(minimumByteLimit, int(float64(parameterCount)*float32Bits/8/compression))

@@ -20,7 +20,7 @@ func planGaussianRound(t *testing.T) ([]float32, recipe.Plan) {
 	random := rand.New(rand.NewPCG(4, 4))
 	residual := generateValues(1_000_000, func(int) float64 { return random.NormFloat64() })
 	input := recipe.RoundInput{ParameterCount: len(residual), Members: slices.Repeat([]recipe.Statistics{{Weight: medianWeight}}, 20)}
-	state := recipe.NewState(residual, nil)
+	state := recipe.CreateState(residual, nil, false)
 	update, err := BuildUpdate(newPartitioning(t, len(residual)), residual, recipe.PlanRound(recipe.GetDefaultSettings(), state, input), medianWeight, random)
 	require.NoError(t, err)
 	input.Members = slices.Repeat([]recipe.Statistics{
@@ -60,5 +60,28 @@ func TestLightMembersCountInProportionToTheirWeight(t *testing.T) {
 	expected := math.Pow(computeNorm(selectLargest(residual, plan.EntryLimit).values, math.Inf(1)), 2)
 	for _, weight := range []uint32{medianWeight / 100, medianWeight / 6} {
 		require.InEpsilon(t, expected, computeProjection(weight), 0.2, "weight %d", weight)
+	}
+}
+
+func TestUpdateHasTheLargestEntriesOfTheAdmittedPartitions(t *testing.T) {
+	residual, _ := planGaussianRound(t)
+	partitioning, plan := newPartitioning(t, len(residual)), newUnboundedPlan(5000)
+	plan.PartitionPeriod = 4
+	for plan.PartitionPhase = range plan.PartitionPeriod {
+		update, err := BuildUpdate(partitioning, residual, plan, 1, rand.New(rand.NewPCG(6, 6)))
+		require.NoError(t, err)
+		masked := make([]float32, len(residual))
+		for partition := plan.PartitionPhase; partition < partitioning.GetPartitionCount(); partition += plan.PartitionPeriod {
+			for localIndex := range uint32(partitioning.GetPartitionLength(partition)) {
+				index := partitioning.GetFlatIndex(partition, localIndex)
+				masked[index] = residual[index]
+			}
+		}
+		require.Equal(t, findLargest(masked, plan.EntryLimit), update.Entries.Indices)
+
+		nextPlan := plan
+		nextPlan.PartitionPhase = (plan.PartitionPhase + 1) % plan.PartitionPeriod
+		_, err = protocol.CheckBounds(partitioning, nextPlan, 1, update.Payload)
+		require.ErrorContains(t, err, "admits only partitions")
 	}
 }

@@ -21,12 +21,32 @@ type Update struct {
 	Magnitude, Norm float32
 }
 
-// BuildUpdate selects the plan's EntryLimit largest entries of residual, clips them to the plan's bounds, rounds them
-// to the grid, and drops the smallest until the update passes the coordinator's admission check.
+// BuildUpdate selects the plan's EntryLimit largest entries of residual in its partitions, clips them to its bounds,
+// rounds them to the grid, and drops the smallest until the update passes the coordinator's admission check.
 // It does not modify residual, whose values must be finite.
 func BuildUpdate(partitioning *codec.Partitioning, residual []float32, plan recipe.Plan, weight uint32, random *rand.Rand) (Update, error) {
-	selected := selectLargest(residual, plan.EntryLimit)
+	selected := selectAdmitted(partitioning, residual, plan)
 	return BuildUpdateFromSelection(partitioning, selected.indices, selected.values, plan, weight, random)
+}
+
+// selectAdmitted returns the plan's EntryLimit largest entries in the partitions that it admits.
+func selectAdmitted(partitioning *codec.Partitioning, residual []float32, plan recipe.Plan) selection {
+	if plan.PartitionPeriod <= 1 {
+		return selectLargest(residual, plan.EntryLimit)
+	}
+	var stripeStarts []uint32
+	admitted := make([]float32, 0, len(residual)/plan.PartitionPeriod+2*codec.MaximumPartitionLength)
+	for start := 0; start < len(residual); start += codec.StripeLength {
+		if plan.AdmitsPartition(partitioning.GetStripePartition(start / codec.StripeLength)) {
+			stripeStarts = append(stripeStarts, uint32(start))
+			admitted = append(admitted, residual[start:min(start+codec.StripeLength, len(residual))]...)
+		}
+	}
+	selected := selectLargest(admitted, plan.EntryLimit)
+	for position, index := range selected.indices {
+		selected.indices[position] = stripeStarts[index/codec.StripeLength] + index%codec.StripeLength
+	}
+	return selected
 }
 
 // BuildUpdateFromSelection is BuildUpdate for at most EntryLimit entries that are already selected, by ascending index.
@@ -39,7 +59,7 @@ func BuildUpdateFromSelection(
 	if len(selected.values) > 0 {
 		update.Magnitude = math.Float32frombits(medianKey)
 	}
-	entries, values := quantize(selected, plan, weight, random)
+	entries, values := quantizeEntries(selected, float64(update.Magnitude), plan, weight, random)
 	for update.Entries = entries; ; {
 		var err error
 		if update.Payload, err = codec.EncodeUpdate(partitioning, update.Entries); err != nil {
@@ -70,31 +90,4 @@ func computeNorm(values []float32, entryBound float64) float64 {
 		squaredNorm += magnitude * magnitude
 	}
 	return math.Sqrt(squaredNorm)
-}
-
-// quantize returns the non-zero levels of selected, and the unclipped value of each. Entries below half a step are
-// rounded stochastically, because rounding to nearest would always discard a light member's entries.
-func quantize(selected selection, plan recipe.Plan, weight uint32, random *rand.Rand) (codec.Entries, []float32) {
-	levelsPerUnit := 1 / GetLevelValue(plan, weight)
-	if norm := computeNorm(selected.values, plan.EntryBound); norm > plan.NormBound {
-		levelsPerUnit *= plan.NormBound / norm
-	}
-	maximumLevel, _ := plan.GetLevelLimits(weight)
-	count := len(selected.values)
-	entries := codec.Entries{Indices: make([]uint32, 0, count), Levels: make([]int32, 0, count)}
-	values := make([]float32, 0, count)
-	for position, value := range selected.values {
-		magnitude := min(math.Abs(float64(value)), plan.EntryBound) * levelsPerUnit
-		level := min(math.Floor(magnitude+0.5), float64(maximumLevel))
-		if level == 0 {
-			if random.Float64() >= magnitude {
-				continue
-			}
-			level = 1
-		}
-		entries.Indices = append(entries.Indices, selected.indices[position])
-		entries.Levels = append(entries.Levels, int32(math.Copysign(level, float64(value))))
-		values = append(values, value)
-	}
-	return entries, values
 }

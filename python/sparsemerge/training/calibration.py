@@ -144,7 +144,7 @@ def _compute_share(layer: _Layer) -> float:
 
 
 def _create_projection(rows: torch.Tensor) -> torch.Tensor:
-    """Returns a new A that spans `rows`. It has few distinct values, exact in bfloat16, so version 0 compresses well."""
+    """Returns a new A that spans `rows`. Its few distinct values, exact in bfloat16, let version 0 compress."""
     left, _, right = torch.linalg.svd(rows, full_matrices=False)
     orthogonal = left @ right
     mantissa, exponent = math.frexp(math.sqrt(PROJECTION_VARIANCE / rows.shape[1]))

@@ -1,0 +1,98 @@
+package recipe
+
+import (
+	"cmp"
+	"math"
+)
+
+// journal/step-size-control.md has the measurements behind these values.
+const (
+	// The set points, in nats per token. That of the versions is for a run of referenceRoundCount rounds.
+	defaultLocalDivergence, defaultVersionDivergence = 0.06, 0.05
+	referenceRoundCount                              = 20
+	// The same learning rate changes the predictions this much more in round 1, where all steps point the same way.
+	firstRoundExcess = 1.5
+
+	calibratedLearningRate = 1.5e-3
+	learningRatePerRMS     = 0.25
+	maximumLearningRate    = 4e-3
+	// fullModuleRateFactor applies to State.HasFullModules without a map, where a classifier collapses at the full rate.
+	fullModuleRateFactor = 0.2
+
+	// referenceGain suits referenceMemberCount members at defaultCompression and defaultDecay.
+	referenceGain, referenceMemberCount = 7, 20
+	memberExponent, compressionExponent = 0.3, 0.6
+	// minimumLossRate keeps the gain above 0 at decay 1.
+	minimumLossRate = 0.02
+	// maximumGainMemberCount ends the growth of the gain: beyond it, curvature and not noise limits the step.
+	maximumGainMemberCount = 100
+
+	// The divergence grows with the square of the gain and is reported one round late. A larger exponent oscillates.
+	correctionExponent                       = 0.15
+	minimumCorrection, maximumCorrection     = 0.5, 1.25
+	minimumRelativeGain, maximumRelativeGain = 0.05, 2
+)
+
+// setStepSizes sets the learning rate, the gain and their set points. An explicit value has no set point.
+func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
+	p.LearningRate, p.Gain = settings.LearningRate, settings.Gain
+	isControlled := state.Revision >= currentRevision
+	excess := 1 + firstRoundExcess/float64(input.TrainedRoundCount+1)
+	if p.LearningRate == 0 {
+		p.LearningRate = computeLearningRate(state)
+		if isControlled {
+			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
+		}
+	}
+	if p.Gain == 0 {
+		p.Gain = computeGain(len(input.Members), float64(input.ParameterCount)*float32Bits/8/float64(p.ByteLimit), settings.Decay)
+		if isControlled {
+			// A longer run can afford smaller steps, which leave less noise.
+			lengthFactor := clamp(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
+			p.VersionDivergence = cmp.Or(settings.VersionDivergence, defaultVersionDivergence*lengthFactor) * excess
+			p.Gain = p.correctGain(input)
+		}
+	}
+}
+
+// correctGain moves the previous gain towards the set point by the median of the members' reports, within limits around
+// p.Gain. Annealing makes the versions move less on purpose, so from then on the gain only falls.
+func (p Plan) correctGain(input RoundInput) float64 {
+	var divergences []float64
+	for _, member := range input.Members {
+		if member.VersionDivergence > 0 {
+			divergences = append(divergences, member.VersionDivergence)
+		}
+	}
+	correction := 1.0
+	if input.hasEnoughReports(len(divergences)) {
+		correction = clamp(math.Pow(p.VersionDivergence/computeMedian(divergences), correctionExponent), minimumCorrection, maximumCorrection)
+	}
+	if p.Anneal < 1 {
+		correction = min(correction, 1)
+	}
+	return clamp(cmp.Or(input.PreviousGain, p.Gain)*correction, p.Gain*minimumRelativeGain, p.Gain*maximumRelativeGain)
+}
+
+// computeGain returns the gain before any report. More members average more noise away, and a smaller update or a shorter
+// residual lifetime carries less of a delta.
+func computeGain(memberCount int, compression, decay float64) float64 {
+	relativeCount := float64(min(memberCount, maximumGainMemberCount)) / referenceMemberCount
+	relativeLoss := (minimumLossRate + 1 - decay) / (minimumLossRate + 1 - defaultDecay)
+	return max(1, referenceGain*math.Pow(relativeCount, memberExponent)*math.Pow(compression/defaultCompression, compressionExponent)*math.Sqrt(relativeLoss))
+}
+
+// computeLearningRate returns the rate from which each member's own control starts.
+func computeLearningRate(state State) float64 {
+	switch {
+	case state.IsCalibrated:
+		return calibratedLearningRate
+	case state.InitialRMS == 0:
+		return maximumLearningRate
+	}
+	learningRate := min(learningRatePerRMS*state.InitialRMS, maximumLearningRate)
+	if state.HasFullModules {
+		learningRate *= fullModuleRateFactor
+	}
+	return learningRate
+}
