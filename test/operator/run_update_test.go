@@ -39,8 +39,8 @@ func TestSmallConsortiumIsToldWhatToSetAndWhatThatReveals(t *testing.T) {
 	const disclosure = "each of two members' updates to the other"
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(2)
-	c.writeAdapter("initial")
-	created := c.runCommand("run", "create", "--adapter", "initial")
+	c.writeAdapter("adapter")
+	created := c.runCommand("run", "create", "--adapter", "adapter")
 	for _, output := range []string{created, c.runCommand("status")} {
 		require.Contains(t, output, "not private")
 		require.Contains(t, output, disclosure)
@@ -50,7 +50,7 @@ func TestSmallConsortiumIsToldWhatToSetAndWhatThatReveals(t *testing.T) {
 	require.Contains(t, c.runCommand("status", "--strict"), disclosure)
 
 	c.runCommand("run", "stop")
-	for _, output := range []string{c.runCommand("run", "create", "--adapter", "initial", "--set", "privacy.epsilon=8"), c.runCommand("status")} {
+	for _, output := range []string{c.runCommand("run", "create", "--adapter", "adapter", "--set", "privacy.epsilon=8"), c.runCommand("status")} {
 		require.Contains(t, output, "epsilon 8 and delta 1e-07")
 	}
 }

@@ -58,8 +58,8 @@ func (l *Losses) ListPoints() []protocol.LossPoint {
 	return points
 }
 
-// finalize fixes the aggregate of every version below limit.
-func (l *Losses) finalize(limit uint32) {
+// finalizeVersions fixes the aggregate of every version below limit.
+func (l *Losses) finalizeVersions(limit uint32) {
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		if version < limit {
 			l.Final = append(l.Final, l.aggregateReports(version))
@@ -77,7 +77,7 @@ func (s *State) advanceLosses(run *Run, rosterCount int) {
 			losses.Trend = losses.Trend.AddVersion(version, losses.Reports[version], rosterCount)
 		}
 	}
-	losses.finalize(run.GetVersion() - 1)
+	losses.finalizeVersions(run.GetVersion() - 1)
 }
 
 // getRegression extends Trend with the recent versions that most of the roster has evaluated. It returns nil if the
@@ -167,3 +167,5 @@ func (c *Evaluate) decide(s *State, _ *Command) (decision, error) {
 		}
 	}), nil
 }
+
+func (l *Losses) finalize(limit uint32) { l.finalizeVersions(limit) }

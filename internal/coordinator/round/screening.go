@@ -16,7 +16,7 @@ type Screening struct {
 	Revision uint64 `json:"revision"`
 }
 
-func (s *Screening) forgetMember(member uint32) {
+func (s *Screening) clearEvidence(member uint32) {
 	s.State = s.State.RemoveMember(member)
 	s.Revision++
 }
@@ -82,3 +82,5 @@ func (s *State) upgradeScreening() {
 		}
 	}
 }
+
+func (s *Screening) forgetMember(member uint32) { s.clearEvidence(member) }

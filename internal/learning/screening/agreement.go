@@ -17,6 +17,7 @@ import (
 
 const (
 	// sampleLength is the number of parameters that one round's measurement covers, if the adapter has that many.
+	// That is at least 16 consecutive partitions, so it includes one that the round admits at any partition period.
 	sampleLength = 1 << 21
 	// referenceLimit is the number of randomly chosen updates with which each update is compared.
 	referenceLimit = 64
