@@ -23,6 +23,8 @@ type DeltaRequest struct {
 	Round     uint32         `json:"round"`
 	Sequence  uint64         `json:"sequence"`
 	StepCount int            `json:"step_count"`
+	// VersionDivergence is the divergence of the task's version from its predecessor, or 0 if it was not measured.
+	VersionDivergence float32 `json:"version_divergence,omitempty"`
 }
 
 // DeltaResponse confirms that the delta is durable in the residual.
@@ -32,6 +34,9 @@ type DeltaResponse struct {
 
 // acceptDelta adds a delta to the residual exactly once. Unless its round has closed, the same commit fills the outbox.
 func (a *agent) acceptDelta(request DeltaRequest) error {
+	if request.VersionDivergence < 0 {
+		return protocol.Refuse(protocol.CodeMalformed, "version_divergence is %g, expected at least 0", request.VersionDivergence)
+	}
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
 	run := &a.state.Load().Run
@@ -60,10 +65,11 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	defer release()
 
 	startTime := time.Now()
+	plan := run.getAccumulationPlan()
 	var residual *residualFile
 	var update *createdUpdate
 	if err := a.useResidual(func(run *runState, reader *residualReader) (err error) {
-		residual, update, err = a.writeResidual(run, reader, delta, values)
+		residual, update, err = a.writeResidual(run, reader, delta, values, request.VersionDivergence)
 		return err
 	}); errors.Is(err, sparsify.ErrNotFinite) {
 		return protocol.Refuse(protocol.CodeMalformed, "%v; the residual is unchanged", err)
@@ -71,7 +77,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		return err
 	}
 
-	next, plan := *a.state.Load(), task.Descriptor.Plan
+	next := *a.state.Load()
 	next.Run.AcceptedSequence, next.Run.Residual, next.Run.Update = task.Sequence, residual, update
 	next.PrivacySequence = privacySequence
 	record := LedgerRecord{
@@ -109,7 +115,7 @@ func openDelta(path string, parameterCount int) (*os.File, error) {
 
 // writeResidual computes the open task's residual in values and makes its file durable. The disk is the bottleneck,
 // so it receives each extent as soon as that is computed, and the update is built during the fsync.
-func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os.File, values []float32) (*residualFile, *createdUpdate, error) {
+func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os.File, values []float32, versionDivergence float32) (*residualFile, *createdUpdate, error) {
 	file, err := durable.CreateTemporary(a.tensorDirectory)
 	if err != nil {
 		return nil, nil, err
@@ -121,7 +127,7 @@ func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os
 		if err := errors.Join(previous.readChunk(chunk, start), readValues(delta, deltaValues, start)); err != nil {
 			return err
 		}
-		if err := sparsify.Accumulate(chunk, deltaValues, run.Task.Descriptor.Plan); err != nil {
+		if err := sparsify.Accumulate(chunk, deltaValues, run.getAccumulationPlan()); err != nil {
 			return err
 		}
 		residual.Checksums[start/chunkLength] = computeChecksum(chunk)
@@ -145,12 +151,12 @@ func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os
 		}
 		return durable.SyncDirectory(a.tensorDirectory)
 	})
-	update, err := a.createUpdate(run, values)
+	update, err := a.createUpdate(run, values, versionDivergence)
 	return residual, update, errors.Join(err, group.Wait())
 }
 
 // createUpdate returns the signed update for the open task's round, or nil if that round is known to have closed.
-func (a *agent) createUpdate(run *runState, residual []float32) (*createdUpdate, error) {
+func (a *agent) createUpdate(run *runState, residual []float32, versionDivergence float32) (*createdUpdate, error) {
 	descriptor, weight := run.Task.Descriptor, run.Task.Weight
 	if view := a.view.Load(); view != nil && (view.Run != run.ID || view.Version != descriptor.BaseVersion || !view.RoundOpen) {
 		return nil, nil //nolint:nilnil // No update is a regular result.
@@ -168,9 +174,12 @@ func (a *agent) createUpdate(run *runState, residual []float32) (*createdUpdate,
 	if a.preparedTask == run.Task {
 		trainingSeconds = time.Since(a.taskTime).Seconds()
 	}
+	if descriptor.Plan.VersionDivergence == 0 {
+		versionDivergence = 0
+	}
 	content, err := protocol.SignUpdate(a.key, protocol.UpdateHeader{
 		Run: run.ID, Member: run.Member, Round: descriptor.Round, PreviousRound: run.LastSavedRound, Weight: weight,
-		Magnitude: built.Magnitude, Norm: built.Norm,
+		Magnitude: built.Magnitude, Norm: built.Norm, VersionDivergence: versionDivergence,
 		CycleSeconds: float32(trainingSeconds + (time.Duration(a.downloadDuration.Load()) + a.planner.GetLeadTime(descriptor.Plan.ByteLimit)).Seconds()),
 	}, built.Payload)
 	return &createdUpdate{

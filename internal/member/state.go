@@ -5,6 +5,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 )
 
 // state is the agent's durable state. A committed state is immutable, including what its pointers refer to.
@@ -91,6 +92,15 @@ func (r *runState) getOpenTask() *issuedTask {
 		return nil
 	}
 	return r.Task
+}
+
+// getAccumulationPlan returns the open task's plan, with the decay that applies to its delta.
+func (r *runState) getAccumulationPlan() recipe.Plan {
+	plan := r.Task.Descriptor.Plan
+	if isPreviousSaved := r.Update != nil && r.Update.IsSaved; plan.DecaysAfterSave && !isPreviousSaved && plan.Decay > 0 {
+		plan.Decay = 1
+	}
+	return plan
 }
 
 // fileKind is the first part of the name of a file in the tensor directory.

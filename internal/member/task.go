@@ -46,6 +46,9 @@ type Task struct {
 	OverlapSeconds  float64 `json:"overlap_seconds"`
 	LocalSteps      int     `json:"local_steps"`
 	LearningRate    float64 `json:"learning_rate"`
+	// LocalDivergence is 0 for a fixed learning rate, and VersionDivergence is 0 if the round needs no such report.
+	LocalDivergence   float64 `json:"local_divergence"`
+	VersionDivergence float64 `json:"version_divergence"`
 }
 
 func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
@@ -114,6 +117,7 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	trainingTime := a.planner.PlanTraining(view.View, time.Since(view.receiveTime))
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
+	task.LocalDivergence, task.VersionDivergence = view.Round.Plan.LocalDivergence, view.Round.Plan.VersionDivergence
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil
 }

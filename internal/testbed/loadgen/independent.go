@@ -125,8 +125,10 @@ func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err err
 // contributeUpdate trains and uploads, unless the round of view closes first. It returns the newest view.
 func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-chan timedView) (timedView, error) {
 	descriptor, startTime, trainingTime := view.Round, time.Now(), m.fixedTrainingTime
-	if m.isScheduled {
-		trainingTime = m.planner.PlanTraining(view.View, time.Since(view.receiveTime))
+	if planned := m.planner.PlanTraining(view.View, time.Since(view.receiveTime)); m.isScheduled {
+		trainingTime = planned
+	} else if m.workload.config.ScheduledPercent > 0 { // Beside scheduled members, the others are never the later ones.
+		trainingTime = min(trainingTime, planned)
 	}
 	update, err := m.prepareUpload(view.View)
 	if err != nil {
