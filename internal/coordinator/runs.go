@@ -60,13 +60,13 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var tensorNames []string
+	shapes := map[string][]int{}
 	for _, tensor := range specification.Tensors {
-		tensorNames = append(tensorNames, tensor.Name)
+		shapes[tensor.Name] = tensor.Shape
 	}
 	create := &round.CreateRun{
 		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
-		Manifest: signed.Digest, Recipe: recipe.NewState(values, tensorNames), LevelFeatures: levelFeatures,
+		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()), LevelFeatures: levelFeatures,
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.

@@ -220,7 +220,7 @@ func (c *ChangeMember) decide(s *State, _ *Command) (decision, error) {
 			s.excludeMember(member.ID)
 		}
 		if run := s.GetLastRun(); run != nil && c.Action == protocol.ActionReinstate {
-			run.Screening.forgetMember(member.ID)
+			run.Screening.clearEvidence(member.ID)
 		}
 		log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: strings.TrimSuffix(detail+": "+c.Reason, ": ")})
 	}), nil

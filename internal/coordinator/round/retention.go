@@ -59,7 +59,7 @@ func (r *Run) retainRound(round *Round, delta protocol.BlobReference) {
 
 // archiveRun drops everything that a finished run does not need to export its last and its best version.
 func (r *Run) archiveRun() {
-	r.Losses.finalize(r.GetVersion() + 1)
+	r.Losses.finalizeVersions(r.GetVersion() + 1)
 	clear(r.Retained.Payloads)
 	clear(r.Participants)
 	r.Screening = Screening{}

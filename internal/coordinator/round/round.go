@@ -48,15 +48,22 @@ func (r *Round) ListUpdates() []protocol.SavedUpdate {
 // if it has an update. It returns false if no round may open.
 func (s *State) GetNextRoundInput(run *Run) (recipe.RoundInput, bool) {
 	input := recipe.RoundInput{ParameterCount: run.ParameterCount, TrainedRoundCount: run.TrainedRoundCount, TotalRoundCount: run.Settings.Rounds}
-	if run.Round != nil && len(run.Round.Saved) > 0 {
-		input.TrainedRoundCount++
+	input.PreviousGain = run.LastGain
+	lastRound := run.GetVersion()
+	if run.Round != nil {
+		lastRound++
+		input.TrainedRoundCount += min(1, len(run.Round.Saved))
 	}
 	roster := s.GetNextRoster(run)
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		participant := run.Participants[member]
+		if participant.LastSavedRound != lastRound {
+			participant.Statistics.VersionDivergence = 0
+		}
 		input.Members = append(input.Members, recipe.Statistics{
 			Weight: roster[member], Reported: participant.SavedCount > 0 || participant.Statistics != Statistics{},
 			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),
+			VersionDivergence: float64(participant.Statistics.VersionDivergence),
 		})
 	}
 	return input, roster != nil && input.TrainedRoundCount < input.TotalRoundCount
@@ -80,6 +87,7 @@ func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, e
 	}
 	run.Round = &Round{Descriptor: descriptor, Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed}
 	if s.IsUpgraded() {
+		run.LastGain = plan.Gain
 		run.scheduleRound()
 	} else {
 		run.Round.Reservations = run.planAdvisoryOrder(roster, plan, elapsed)

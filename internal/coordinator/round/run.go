@@ -39,6 +39,8 @@ type Run struct {
 	Recipe       recipe.State           `json:"recipe"`
 	Screening    Screening              `json:"screening"`
 	Losses       Losses                 `json:"losses"`
+	// LastGain is the gain of the round that opened last, or 0 if the learning settings have changed since.
+	LastGain float64 `json:"last_gain,omitzero"`
 }
 
 // Participant is what a run remembers about a member.
@@ -64,9 +66,10 @@ type Participant struct {
 
 // Statistics are the self-reported values of an update header.
 type Statistics struct {
-	Magnitude    float32 `json:"magnitude"`
-	Norm         float32 `json:"norm"`
-	CycleSeconds float32 `json:"cycle_seconds"`
+	Magnitude         float32 `json:"magnitude"`
+	Norm              float32 `json:"norm"`
+	CycleSeconds      float32 `json:"cycle_seconds"`
+	VersionDivergence float32 `json:"version_divergence,omitzero"`
 }
 
 // GetVersion returns the newest published version.

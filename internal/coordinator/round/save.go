@@ -81,8 +81,12 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 		result = round.deferAsPending(missingCount)
 	}
 	return decision{result: result, effect: func(auditor) {
+		statistics := c.Statistics
+		if !s.IsUpgraded() {
+			statistics.VersionDivergence = 0
+		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
-		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
+		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
 		hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
 		delete(round.Reservations.Awaited, c.Member)
 		if missingCount > 0 {

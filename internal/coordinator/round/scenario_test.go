@@ -204,7 +204,7 @@ func (s *scenario) createRun() string {
 
 func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 	// An upload takes 2 s on the slowest link, and an update with fewer than 50 entries is nearly empty.
-	plan, revision := recipe.Plan{EntryLimit: 1000, ByteLimit: 1_250_000}, s.getNumber("settings-revision", run.SettingsRevision)
+	plan, revision := recipe.Plan{EntryLimit: 1000, ByteLimit: 1_250_000, Gain: 5}, s.getNumber("settings-revision", run.SettingsRevision)
 	switch s.step.Cmd {
 	case "open":
 		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number, Plan: plan, SettingsRevision: revision}})
@@ -214,7 +214,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 				Run: run.ID, Round: number, Member: member, Weight: s.getNumber("weight", 100),
 				PreviousRound: s.getNumber("previous", run.Participants[member].LastSavedRound),
 				Update:        round.SavedUpdate{Digest: computeDigest(number, member, s.getText("content", ""))},
-				Statistics:    round.Statistics{CycleSeconds: float32(s.getFloat("cycle", 10))},
+				Statistics:    round.Statistics{CycleSeconds: float32(s.getFloat("cycle", 10)), VersionDivergence: float32(s.getFloat("divergence", 0))},
 				EntryCount:    int(s.getNumber("entries", 1000)),
 			}}
 		})
@@ -274,6 +274,12 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		fmt.Fprintf(&text, "target %s, reserved %v until %s, deadline %s, pending %v\n", current.Target.Round(time.Millisecond),
 			slices.Sorted(maps.Keys(current.Reservations.Awaited)), current.Reservations.Until.Round(time.Millisecond), current.GetDeadline(),
 			slices.Sorted(maps.Keys(current.Pending)))
+	case "show-recipe-input":
+		input, _ := s.state.GetNextRoundInput(run)
+		fmt.Fprintf(&text, "previous gain %g, divergences", input.PreviousGain)
+		for _, member := range input.Members {
+			fmt.Fprintf(&text, " %g", member.VersionDivergence)
+		}
 	case "show-updates":
 		for _, record := range s.state.Audit.Pending {
 			if record.Event == protocol.EventRunUpdated {

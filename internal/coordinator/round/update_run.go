@@ -32,6 +32,9 @@ func (c *UpdateRun) decide(s *State, _ *Command) (decision, error) {
 		for _, change := range listChanges("", reflect.ValueOf(run.Settings), reflect.ValueOf(c.Update.Settings)) {
 			log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
 		}
+		if c.Update.Settings.Learning != run.Settings.Learning {
+			run.LastGain = 0
+		}
 		run.Settings, run.Ending = c.Update.Settings, ""
 		run.SettingsRevision++
 	}), nil
@@ -53,6 +56,8 @@ func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 	case settings.MinimumUpdates < r.Settings.MinimumUpdates && hasSavedUpdates:
 		return protocol.Refuse(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
 			r.Settings.MinimumUpdates, settings.MinimumUpdates, alternative)
+	case settings.Learning.PartitionPeriod > 1 && r.getProtocolLevel() == protocol.BaseLevel:
+		return protocol.Refuse(protocol.CodeConflict, "learning.partition_period cannot exceed 1 in run %q, whose members may not support it; %s", r.Name, alternative)
 	case settings.Rounds <= r.TrainedRoundCount:
 		return protocol.Refuse(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
 	}

@@ -9,7 +9,7 @@ import (
 const (
 	// BaseLevel is the level of a client that does not send HeaderProtocol.
 	BaseLevel = 1
-	// CurrentLevel adds coordinate maps, required privacy and objectives other than plain text.
+	// CurrentLevel adds coordinate maps, partition periods, required privacy and objectives other than plain text.
 	CurrentLevel = 2
 )
 
@@ -35,6 +35,9 @@ func ListLevelFeatures(settings RunSettings, specification Specification) (featu
 	}
 	if specification.HasCoordinateMap() {
 		features = append(features, "a coordinate map")
+	}
+	if settings.Learning.PartitionPeriod > 1 {
+		features = append(features, "a partition period")
 	}
 	if settings.Privacy.IsRequired() {
 		features = append(features, "differential privacy")

@@ -88,7 +88,7 @@ func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
 		Rounds: 60, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
 		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: recipe.GetDefaultSettings(),
-		MinimumUpdates: 3, WeightCapRatio: 2, Privacy: Privacy{Delta: defaultPrivacyDelta},
+		MinimumUpdates: 3, WeightCapRatio: 1, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}
 }
 
