@@ -12,7 +12,7 @@ merged, so the check has to precede the first `saved`.
 
 **Nearly empty** is below 5% of the entry limit. Levels are integers, so entries cannot be made small. A threshold
 relative to the other updates was rejected, because three empty updates would satisfy it. The value is a judgement, not
-a measurement: a member at a tenth of the median weight sends about that many entries.
+a measurement: at `step_ratio` 2, a member with a tenth of the median weight sends about that many entries.
 
 Four deadlocks shaped the rules:
 
@@ -28,6 +28,8 @@ fraction of the indices of a member with 40 times the others' contracts:
 
 | Cap | 1 | 1.5 | 2 | 2.5 | 3 | 4 | 8 | none |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Fraction | 0.17 | 0.20 | 0.21 | 0.30 | 0.62 | 0.79 | 0.99 | 1.00 |
+| `step_ratio` 2 | 0.17 | 0.20 | 0.21 | 0.30 | 0.62 | 0.79 | 0.99 | 1.00 |
+| `step_ratio` 1 | 0.19 | 0.56 | 0.68 | 0.76 | 0.91 | 0.98 | 1.00 | 1.00 |
 
 The rise is where that member's entries begin to round to level 2, so the cap should not exceed `learning.step_ratio`.
+Both default to 1.
