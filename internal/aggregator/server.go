@@ -135,8 +135,8 @@ func (s *Server) addUpdates(writer http.ResponseWriter, request *http.Request, s
 	return nil
 }
 
-func writeSums(writer http.ResponseWriter, _ *http.Request, session serverSession) error {
-	encoded := session.accumulator.EncodeSums()
+func writeSums(writer http.ResponseWriter, request *http.Request, session serverSession) error {
+	encoded := session.accumulator.EncodeSums(request.URL.Query().Has(shard.OmitEmptyParameter))
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	_, _ = writer.Write(encoded) // A pool that stops reading has the sums from elsewhere.

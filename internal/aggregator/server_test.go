@@ -86,6 +86,16 @@ func TestServerHoldsAtMostOneAdapter(t *testing.T) {
 	}
 }
 
+// A 0.1.0 coordinator does not send the parameter, and would exclude an aggregator that returns an empty frame.
+func TestServerOmitsEmptyPartitionsOnlyOnRequest(t *testing.T) {
+	for parameter, expectsEmpty := range map[string]bool{"": false, "&omit_empty=1": true} {
+		response := postToHandler(newTestServer().NewHandler(), shard.SumsPath+"?parameters=9&first=0&end=1&updates=0"+parameter, nil)
+		frames, err := shard.SplitFrames(response.Body.Bytes()[8:], 1)
+		require.NoError(t, err)
+		require.Equal(t, expectsEmpty, len(frames[0]) == 0)
+	}
+}
+
 // handlerTransport serves requests without a socket, so that it works under a fake clock.
 type handlerTransport struct{ http.HandlerFunc }
 

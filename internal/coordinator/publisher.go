@@ -37,8 +37,6 @@ type unpublishedRound struct {
 	isClosed    bool
 	job         mergepool.Job
 	manifest    protocol.Manifest
-	settings    recipe.Settings
-	recipe      recipe.State
 	outcome     recipe.MergeOutcome
 	uploadBytes int
 }
@@ -46,8 +44,8 @@ type unpublishedRound struct {
 func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	descriptor := run.Round.Descriptor
 	current := &unpublishedRound{
-		isClosed: run.Round.Closed, settings: run.Settings.Learning, recipe: run.Recipe,
-		job: mergepool.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount},
+		isClosed: run.Round.Closed,
+		job:      mergepool.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount, IsSparse: descriptor.Plan.PartitionPeriod > 1},
 		manifest: protocol.Manifest{
 			FormatVersion: protocol.ManifestFormatVersion, Run: run.ID, Version: descriptor.Round, Specification: run.Specification,
 			Previous: descriptor.BaseManifest, Plan: descriptor.Plan, Scale: 1, Updates: run.Round.ListUpdates(),
@@ -136,7 +134,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 			return nil, err
 		}
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
-		manifest.Scale, _ = recipe.ComputeScale(current.settings, current.recipe, current.outcome)
+		manifest.Scale, _ = recipe.ComputeScale(recipe.Settings{}, recipe.State{}, current.outcome)
 		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
 		// The delta travels to the other replicas' disks while this one applies it.
 		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})

@@ -32,7 +32,7 @@ func (m *localMerger) mergeBatch(_ context.Context, payloads [][]byte) error {
 }
 
 func (m *localMerger) finishSums(context.Context) ([]byte, error) {
-	return m.accumulator.EncodeSums(), nil
+	return m.accumulator.EncodeSums(true), nil
 }
 
 // remoteMerger merges a shard in a Server.

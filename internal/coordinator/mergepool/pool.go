@@ -26,6 +26,8 @@ type Job struct {
 	ParameterCount int
 	// TensorShapes, in flat order, make the delta smaller. They are optional.
 	TensorShapes [][]int
+	// IsSparse selects the delta format that omits all-zero stripes. Clients of protocol level 1 cannot decode it.
+	IsSparse bool
 	// Updates may be in any order.
 	Updates []digest.Digest
 	// Checksum is the sum of the updates' checksums mod 2^64. PrefetchJob ignores it.

@@ -52,6 +52,19 @@ func TestMergeUsesValidTensorShapesAndIgnoresOthers(t *testing.T) {
 	require.Equal(t, expected, result.Delta)
 }
 
+func TestSparseMergeClearsThePreviousJobsSums(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startAggregators(2)
+	cluster.mergeAndCheck(cluster.createJob("a", 3))
+	job := cluster.createJob("b", 0)
+	job.IsSparse = true
+	result, err := cluster.pool.MergeJob(t.Context(), job.Job)
+	require.NoError(t, err)
+	expected, err := codec.EncodeSparseDelta(cluster.partitioning, job.sums)
+	require.NoError(t, err)
+	require.Equal(t, expected, result.Delta)
+}
+
 func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 	cases := map[string]func(*testCluster, *testAggregator) testJob{
 		"more updates": func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("a", 30) },

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	deltaFormatVersion = 1
+	deltaFormatVersion       = 1
+	sparseDeltaFormatVersion = 2
 	// blockHeaderSize is the size of a block's sum count and byte count.
 	blockHeaderSize = 8
 )
@@ -24,8 +25,8 @@ const (
 // EncodeDelta returns the lossless encoding of sums, which are in flat order. tensorShapes, if given,
 // are the shapes of all tensors in flat order; they make the delta smaller, and decoders do not need them.
 func EncodeDelta(p *Partitioning, sums []int32, tensorShapes ...[]int) ([]byte, error) {
-	if len(sums) != p.parameterCount {
-		return nil, fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
+	if err := checkSumCount(p, sums); err != nil {
+		return nil, err
 	}
 	matrices, err := planMatrices(p.parameterCount, tensorShapes)
 	if err != nil {
@@ -35,23 +36,45 @@ func EncodeDelta(p *Partitioning, sums []int32, tensorShapes ...[]int) ([]byte, 
 	blocks := make([][]byte, len(plans))
 	parallel.RunLoop(len(plans), func(index int) {
 		plan := plans[index]
-		block := appendBlock(make([]byte, blockHeaderSize), sums[plan.start:plan.end], plan.matrices)
-		binary.LittleEndian.PutUint32(block, uint32(plan.end-plan.start))
-		binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderSize))
-		blocks[index] = block
+		blocks[index] = fillBlockHeader(appendBlock(make([]byte, blockHeaderSize), sums[plan.start:plan.end], plan.matrices), plan.end-plan.start)
 	})
 	return bytes.Join(slices.Insert(blocks, 0, appendHeader(nil, deltaFormatVersion, p)), nil), nil
 }
 
+func checkSumCount(p *Partitioning, sums []int32) error {
+	if len(sums) != p.parameterCount {
+		return fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
+	}
+	return nil
+}
+
+// fillBlockHeader overwrites the first blockHeaderSize bytes of block, and returns block.
+func fillBlockHeader(block []byte, sumCount int) []byte {
+	binary.LittleEndian.PutUint32(block, uint32(sumCount))
+	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderSize))
+	return block
+}
+
 // ReadDelta reads delta to its end and decodes its blocks on all cores while later ones arrive. It
 // calls visit concurrently with disjoint parts that cover the sums, each with its first flat index;
-// visit must not retain a part. An error can follow calls of visit, and no call follows the return.
+// visit must neither change nor retain a part. An error can follow calls of visit, and no call follows the return.
 func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []int32)) error {
+	header, err := readExactly(delta, headerSize)
+	if err != nil {
+		return err
+	}
+	formatVersion, decode := byte(deltaFormatVersion), decodeBlock
+	if header[0] == sparseDeltaFormatVersion {
+		formatVersion, decode = sparseDeltaFormatVersion, decodeSparseBlock
+	}
+	if _, err := removeHeader(header, "delta", formatVersion, p); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	readError := readBlocks(p, delta, func(start, length int, block []byte) bool {
 		group.Go(func() error {
-			if err := decodeBlock(block, length, func(offset int, sums []int32) { visit(start+offset, sums) }); err != nil {
+			if err := decode(block, length, func(offset int, sums []int32) { visit(start+offset, sums) }); err != nil {
 				return fmt.Errorf("delta block at index %d: %w", start, err)
 			}
 			return nil
@@ -63,15 +86,9 @@ func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []in
 
 // readBlocks passes each block to handle until that returns false.
 func readBlocks(p *Partitioning, delta io.Reader, handle func(start, length int, block []byte) bool) error {
-	header, err := readExactly(delta, headerSize)
-	if err != nil {
-		return err
-	}
-	if _, err := removeHeader(header, "delta", deltaFormatVersion, p); err != nil {
-		return err
-	}
 	for start := 0; start < p.parameterCount; {
-		if header, err = readExactly(delta, blockHeaderSize); err != nil {
+		header, err := readExactly(delta, blockHeaderSize)
+		if err != nil {
 			return err
 		}
 		length, size := int64(binary.LittleEndian.Uint32(header)), int64(binary.LittleEndian.Uint32(header[4:]))
@@ -84,7 +101,7 @@ func readBlocks(p *Partitioning, delta io.Reader, handle func(start, length int,
 		}
 		start += int(length)
 	}
-	switch _, err := io.ReadFull(delta, header[:1]); {
+	switch _, err := io.ReadFull(delta, make([]byte, 1)); {
 	case err == nil:
 		return newMalformedError("delta has bytes after its last block")
 	case err != io.EOF: // A wrapped io.EOF is a failed download, not the end of the delta.

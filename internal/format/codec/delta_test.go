@@ -2,12 +2,8 @@ package codec_test
 
 import (
 	"bytes"
-	"encoding/binary"
-	"flag"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -22,6 +18,12 @@ import (
 
 func encodeDelta(t require.TestingT, sums []int32, shapes ...[]int) []byte {
 	delta, err := codec.EncodeDelta(newPartitioning(t, len(sums)), sums, shapes...)
+	require.NoError(t, err)
+	return delta
+}
+
+func encodeSparseDelta(t require.TestingT, sums []int32) []byte {
+	delta, err := codec.EncodeSparseDelta(newPartitioning(t, len(sums)), sums)
 	require.NoError(t, err)
 	return delta
 }
@@ -124,7 +126,9 @@ func listSeedDeltas(t require.TestingT) (deltas [][]byte) {
 	shapes := [][]int{{5, 500}, {625, 4}}
 	sums := codectest.GenerateSums(shapes, 0.7, 1)
 	sums[17] = math.MinInt32
-	return [][]byte{encodeDelta(t, make([]int32, fuzzParameterCount)), encodeDelta(t, sums, shapes...), encodeDelta(t, codectest.GenerateSums(shapes, 0.15, 2))}
+	sparse := slices.Clone(sums)
+	clear(sparse[codec.StripeLength : 4*codec.StripeLength])
+	return [][]byte{encodeSparseDelta(t, sparse), encodeDelta(t, make([]int32, fuzzParameterCount)), encodeDelta(t, sums, shapes...), encodeDelta(t, codectest.GenerateSums(shapes, 0.15, 2))}
 }
 
 func requireValidOrMalformed(t require.TestingT, err error) {
@@ -175,6 +179,8 @@ func BenchmarkDelta(b *testing.B) {
 	sums := codectest.GenerateSums(shapes, 1.5, 1)
 	p, delta := newPartitioning(b, len(sums)), encodeDelta(b, sums, shapes...)
 	block := codec.AppendBlock(nil, sums[:codec.MaximumPartitionLength])
+	sparseSums, _ := generateSparseSums(p, 7)
+	sparseDelta := encodeSparseDelta(b, sparseSums)
 	partition := make([]int32, codec.MaximumPartitionLength)
 	for _, operation := range []struct {
 		name     string
@@ -183,6 +189,8 @@ func BenchmarkDelta(b *testing.B) {
 	}{
 		{"encode", len(sums), func() { encodeDelta(b, sums, shapes...) }},
 		{"decode", len(sums), func() { require.NoError(b, codec.ReadDelta(p, bytes.NewReader(delta), func(int, []int32) {})) }},
+		{"encode-sparse", len(sums), func() { encodeSparseDelta(b, sparseSums) }},
+		{"decode-sparse", len(sums), func() { require.NoError(b, codec.ReadDelta(p, bytes.NewReader(sparseDelta), func(int, []int32) {})) }},
 		{"encode-partition", len(partition), func() { codec.AppendBlock(block[:0], sums[:len(partition)]) }},
 		{"decode-partition", len(partition), func() { require.NoError(b, codec.DecodeBlock(partition, block)) }},
 		{"checksum-partition", p.GetPartitionLength(0), func() { p.MeasurePartition(0, partition[:p.GetPartitionLength(0)]) }},
@@ -192,31 +200,6 @@ func BenchmarkDelta(b *testing.B) {
 				operation.run()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*operation.sumCount), "ns/sum")
-		})
-	}
-}
-
-var recordedSums = flag.String("recorded", "", "glob of int16 sum files of the distilgpt2 rank-32 adapter, for BenchmarkRecordedSums")
-
-// BenchmarkRecordedSums reports the size of the sums that the research simulation writes to its delta_directory.
-func BenchmarkRecordedSums(b *testing.B) {
-	shapes := slices.Repeat([][]int{{32, 768}, {2304, 32}, {32, 768}, {768, 32}, {32, 768}, {3072, 32}, {32, 3072}, {768, 32}}, 6)
-	paths, err := filepath.Glob(*recordedSums)
-	require.NoError(b, err)
-	for _, path := range paths {
-		b.Run(filepath.Base(path), func(b *testing.B) {
-			content, err := os.ReadFile(path)
-			require.NoError(b, err)
-			sums := make([]int32, len(content)/2)
-			for index := range sums {
-				sums[index] = int32(int16(binary.LittleEndian.Uint16(content[2*index:])))
-			}
-			var delta []byte
-			for b.Loop() {
-				delta = encodeDelta(b, sums, shapes...)
-			}
-			b.ReportMetric(8*float64(len(delta))/float64(len(sums)), "bits/sum")
-			b.ReportMetric(computeEntropy(sums), "entropy/sum")
 		})
 	}
 }

@@ -99,6 +99,13 @@ func (p *Partitioning) ScatterPartition(partition int, flat, local []int32) {
 	}
 }
 
+// ClearPartition sets the values of partition to zero.
+func (p *Partitioning) ClearPartition(partition int, flat []int32) {
+	for _, stripe := range p.partitionStripes[partition] {
+		clear(getStripe(flat, int(stripe)))
+	}
+}
+
 // getStripe returns one stripe of values; only the last can be shorter than StripeLength.
 func getStripe(values []int32, stripe int) []int32 {
 	return values[stripe*StripeLength : min((stripe+1)*StripeLength, len(values))]

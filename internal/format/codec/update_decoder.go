@@ -40,6 +40,11 @@ func ParseUpdate(p *Partitioning, payload []byte) (*Update, error) {
 	return update, nil
 }
 
+// HasEntries reports whether the update has an entry in partition.
+func (u *Update) HasEntries(partition int) bool {
+	return u.frame.offsets[partition] < u.frame.offsets[partition+1]
+}
+
 // InspectUpdate validates payload completely and summarizes it.
 func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
 	var summary Summary

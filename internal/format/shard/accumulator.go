@@ -48,9 +48,12 @@ func (a *Accumulator) AddPayloads(payloads [][]byte) error {
 		return err
 	}
 	return parallel.RunTasks(len(a.sums), func(decoder *codec.SegmentDecoder, position int) error {
-		sums, total := a.getSums(position), 0
+		total := 0
 		for _, update := range updates {
-			count, err := decoder.AddSegment(sums, update, a.Partitions.First+position)
+			if !update.HasEntries(a.Partitions.First + position) {
+				continue
+			}
+			count, err := decoder.AddSegment(a.getSums(position), update, a.Partitions.First+position)
 			if err != nil {
 				return err
 			}
@@ -62,11 +65,15 @@ func (a *Accumulator) AddPayloads(payloads [][]byte) error {
 }
 
 // EncodeSums returns the number of merged entries, then one frame with a block for each partition.
-func (a *Accumulator) EncodeSums() []byte {
+// With omitsEmpty, the frame of a partition without entries is empty.
+func (a *Accumulator) EncodeSums(omitsEmpty bool) []byte {
 	parts := make([][]byte, 1+2*len(a.sums))
 	parts[0] = binary.LittleEndian.AppendUint64(nil, uint64(a.EntryCount.Load()))
 	parallel.RunLoop(len(a.sums), func(position int) {
-		block := codec.AppendBlock(nil, a.getSums(position))
+		var block []byte
+		if a.sums[position] != nil || !omitsEmpty {
+			block = codec.AppendBlock(nil, a.getSums(position))
+		}
 		parts[1+2*position], parts[2+2*position] = binary.LittleEndian.AppendUint32(nil, uint32(len(block))), block
 	})
 	return slices.Concat(parts...)
@@ -93,6 +100,10 @@ func DecodeSums(partitioning *codec.Partitioning, partitions Range, encoded []by
 	statistics := make([]codec.SumStatistics, len(blocks))
 	err = parallel.RunTasks(len(blocks), func(buffer *[]int32, position int) error {
 		partition := partitions.First + position
+		if len(blocks[position]) == 0 {
+			partitioning.ClearPartition(partition, flatSums)
+			return nil
+		}
 		length := partitioning.GetPartitionLength(partition)
 		*buffer = slices.Grow((*buffer)[:0], length)[:length]
 		if err := codec.DecodeBlock(*buffer, blocks[position]); err != nil {

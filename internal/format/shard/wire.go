@@ -20,6 +20,8 @@ const (
 	UpdatesPath = "/v1/merge/updates"
 	// SumsPath is the route of an aggregator that ends a session and returns its encoded sums.
 	SumsPath = "/v1/merge/sums"
+	// OmitEmptyParameter in the query of SumsPath allows an empty frame for a partition without entries.
+	OmitEmptyParameter = "omit_empty"
 
 	// HeartbeatInterval is the period of an idle aggregator's heartbeats.
 	HeartbeatInterval = time.Second
@@ -72,7 +74,7 @@ func (q *SessionQuery) listIntegers() map[string]*int {
 
 // FormatQuery returns the query string.
 func (q *SessionQuery) FormatQuery() string {
-	values := url.Values{"session": {q.ID}}
+	values := url.Values{"session": {q.ID}, OmitEmptyParameter: {"1"}}
 	for name, field := range q.listIntegers() {
 		values.Set(name, strconv.Itoa(*field))
 	}

@@ -1,0 +1,59 @@
+package codec
+
+import (
+	"bytes"
+	"slices"
+
+	"sparsemerge/internal/platform/parallel"
+)
+
+// zeroStripe is never written.
+var zeroStripe [StripeLength]int32
+
+// EncodeSparseDelta is EncodeDelta for sums in which many stripes are all zero. It writes format version 2, whose
+// blocks code only the other stripes.
+func EncodeSparseDelta(p *Partitioning, sums []int32) ([]byte, error) {
+	if err := checkSumCount(p, sums); err != nil {
+		return nil, err
+	}
+	parts := make([][]byte, 1+divideRoundingUp(len(sums), MaximumBlockLength))
+	parts[0] = appendHeader(nil, sparseDeltaFormatVersion, p)
+	err := parallel.RunTasks(len(parts)-1, func(occupied *[]int32, index int) error {
+		blockSums := sums[index*MaximumBlockLength : min((index+1)*MaximumBlockLength, len(sums))]
+		*occupied = slices.Grow((*occupied)[:0], len(blockSums))
+		bitmap := bitWriter{output: make([]byte, blockHeaderSize)}
+		for stripe := range slices.Chunk(blockSums, StripeLength) {
+			isOccupied := len(stripe) < StripeLength || *(*[StripeLength]int32)(stripe) != zeroStripe
+			if bitmap.writeFlag(isOccupied); isOccupied {
+				*occupied = append(*occupied, stripe...)
+			}
+		}
+		parts[1+index] = fillBlockHeader(AppendBlock(bitmap.finishBytes(), *occupied), len(blockSums))
+		return nil
+	})
+	return bytes.Join(parts, nil), err
+}
+
+// decodeSparseBlock is decodeBlock for a block of format version 2.
+func decodeSparseBlock(block []byte, length int, visit func(start int, sums []int32)) error {
+	bitmapSize := divideRoundingUp(length, 8*StripeLength)
+	if len(block) < bitmapSize {
+		return newMalformedError("block has %d bytes, fewer than its bitmap of %d", len(block), bitmapSize)
+	}
+	var occupiedStarts []int
+	bitmap, occupiedLength := bitReader{input: block}, 0
+	for start := 0; start < length; start += StripeLength {
+		if stripeLength := min(StripeLength, length-start); bitmap.readBits(1) == 1 {
+			occupiedStarts, occupiedLength = append(occupiedStarts, start), occupiedLength+stripeLength
+		} else {
+			visit(start, zeroStripe[:stripeLength])
+		}
+	}
+	return decodeBlock(block[bitmapSize:], occupiedLength, func(offset int, sums []int32) {
+		for len(sums) > 0 {
+			count := min(len(sums), StripeLength-offset%StripeLength)
+			visit(occupiedStarts[offset/StripeLength]+offset%StripeLength, sums[:count])
+			offset, sums = offset+count, sums[count:]
+		}
+	})
+}
