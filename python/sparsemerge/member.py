@@ -12,8 +12,10 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
-from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.requirement import check_training_without_privacy
+from sparsemerge.training.adapter_creation import create_probe_tokens
+from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights
 from sparsemerge.training.rounds import Round, RoundLoop
@@ -40,13 +42,16 @@ class Member:
 
     Attributes:
         losses: The held-out loss of each version that the last iterate_rounds has evaluated.
+        coordinate_map: The map of that run, if it has one.
+        final_task: The agent's description of the final version, once iterate_rounds has finished.
     """
 
     def __init__(self, member_directory: str | Path) -> None:
         self.directory = Path(member_directory)
         self.losses: dict[int, float] = {}
         self._agent = SharedAgent(self.directory)
-        self._final_task: Task | None = None
+        self.coordinate_map: CoordinateMap | None = None
+        self.final_task: Task | None = None
         self._model_changes = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
@@ -84,8 +89,8 @@ class Member:
 
     def wait_for_next_run(self) -> None:
         """Waits until the run that iterate_rounds has finished is extended, or another one is created."""
-        assert self._final_task
-        self._agent.wait_for_next_run(self._final_task)
+        assert self.final_task
+        self._agent.wait_for_next_run(self.final_task)
 
     def iterate_rounds(
         self,
@@ -114,25 +119,27 @@ class Member:
             check_training_without_privacy(run, self.get_status())
         specification = _read_specification(run)
         layout = check_model(model, tokenizer, objective, specification)
+        settings = TrainerSettings.from_specification(specification)
+        probe_tokens = settings.probe_tokens or create_probe_tokens(model, tokenizer, settings.sequence_length)
         keep_quantized_layers_differentiable(model)
         task = self._agent.wait_for_task(None)
         if task.run_id != run.run_id:
             raise RunReplacedError
-        if task.coordinate_map_path:
-            raise SparsemergeError("the run has a coordinate map, which this trainer does not support")
+        map_path = task.coordinate_map_path
+        self.coordinate_map = CoordinateMap.read_file(map_path, layout) if map_path else None
         with contextlib.ExitStack() as self._model_changes:
             master_weights = MasterWeights(model)
             self._model_changes.enter_context(master_weights.store_in_float32())
+            if self.coordinate_map:
+                self._model_changes.enter_context(self.coordinate_map.attach_to_model(model, layout))
             self._model_changes.enter_context(master_weights.cast_on_access())
-            self._model_changes.enter_context(
-                watch_labels(model, TrainerSettings.from_specification(specification).objective)
-            )
+            self._model_changes.enter_context(watch_labels(model, settings.objective))
             if privacy:
                 self._model_changes.enter_context(privacy.start_run(self._agent, self.directory, run))
-            rounds = RoundLoop(self._agent, task, model, layout, evaluate, privacy)
+            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses
             yield from rounds
-        self._final_task = rounds.task
+        self.final_task = rounds.task
         logger.info("the run finished at version %d; %s", rounds.task.version, format_counters(self.get_status()))
 
 

@@ -10,10 +10,12 @@ import sparsemerge
 TOKENS = torch.randint(VOCABULARY_SIZE, (4, 24), generator=torch.Generator().manual_seed(0))
 
 
-def start_run(consortium, model, base_directory, objective="text", **settings):
+def start_run(consortium, model, base_directory, objective="text", calibrate=True, **settings):
     member_directory = consortium.enroll_member("firm")
     tokenizer = AutoTokenizer.from_pretrained(base_directory)
-    sparsemerge.save_initial_adapter(model, tokenizer, consortium.directory / "initial", objective=objective)
+    sparsemerge.save_initial_adapter(
+        model, tokenizer, consortium.directory / "initial", objective=objective, calibrate=calibrate
+    )
     consortium.create_run(consortium.directory / "initial", **settings)
     return member_directory
 
@@ -26,3 +28,10 @@ def load_export(consortium, base_directory, dtype=torch.float32):
 @torch.no_grad()
 def compute_loss(model):
     return model.eval()(TOKENS, labels=TOKENS).loss.item()
+
+
+@torch.no_grad()
+def check_equal_logits(model, expected_model):
+    """The coordinate map is applied once by PyTorch and once by the export, which round differently."""
+    tolerance = 1e-4 if model.dtype == torch.float32 else 8 * torch.finfo(model.dtype).eps
+    torch.testing.assert_close(model.eval()(TOKENS).logits, expected_model(TOKENS).logits, rtol=0, atol=tolerance)

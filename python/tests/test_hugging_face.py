@@ -2,7 +2,7 @@
 
 import pytest
 import torch
-from member_runs import TOKENS, compute_loss, load_export, start_run
+from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, start_run
 from tiny_models import create_model
 from transformers import EarlyStoppingCallback, Trainer, TrainerCallback, TrainingArguments
 
@@ -41,7 +41,7 @@ def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path)
 
     assert trainer.state.global_step == 3 * 4
     assert compute_loss(model) < initial_loss
-    assert torch.equal(load_export(consortium, base_directory)(TOKENS).logits, model.eval()(TOKENS).logits)
+    check_equal_logits(model, load_export(consortium, base_directory))
     assert len(consortium.get_run()["losses"]) == 4
 
     restarted = Trainer(create_model(base_directory), arguments, train_dataset=ROWS)

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import sysconfig
+import tomllib
 import venv
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from sparsemerge.documents.sample_contracts import generate_contracts
 
 PIP = [sys.executable, "-m", "pip", "--quiet"]
+PROJECT = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
 
 
 @pytest.fixture(scope="module")
@@ -42,7 +44,8 @@ def list_dependencies():
         name, extra = pending.pop()
         if (name, extra) not in visited:
             visited.add((name, extra))
-            for requirement in map(Requirement, importlib.metadata.requires(name) or []):
+            requirements = PROJECT["dependencies"] if name == "sparsemerge" else importlib.metadata.requires(name)
+            for requirement in map(Requirement, requirements or []):
                 if not requirement.marker or requirement.marker.evaluate({"extra": extra}):
                     pending += [(canonicalize_name(requirement.name), item) for item in ("", *requirement.extras)]
     return [importlib.metadata.distribution(name) for name in {name for name, _ in visited} - {"sparsemerge"}]
@@ -69,7 +72,9 @@ def test_installed_commands_enroll_train_revoke_and_export(
         (requirement,) = (tmp_path / "dist").glob("sparsemerge-*.whl")
         assert not requirement.name.endswith("-any.whl")
     scripts_directory = create_environment(tmp_path / "environment")
-    subprocess.run([*PIP, "--python", scripts_directory / "python", "install", requirement], check=True)
+    # Replacing a dependency would write through its link, into the environment that runs the tests.
+    for arguments in (["install", "--no-deps", requirement], ["check"]):
+        subprocess.run([*PIP, "--python", scripts_directory / "python", *arguments], check=True)
     binary = (scripts_directory / "sparsemerge").read_bytes()
     assert not [text for text in (b"mkfs.ext4", b"SPARSEMERGE_CLOCK_OFFSET") if text in binary]
 

@@ -6,7 +6,7 @@ import time
 import numpy
 import pytest
 import torch
-from member_runs import TOKENS, compute_loss, load_export, start_run
+from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, start_run
 from peft import LoraConfig, get_peft_model
 from tiny_models import create_model, save_base_model
 from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM
@@ -36,7 +36,7 @@ def test_plain_loop_ends_with_the_logits_of_the_export(consortium, base_director
     with sparsemerge.Member(member_directory) as member:
         for current_round in member.iterate_rounds(model, evaluate=lambda: compute_loss(model)):
             if current_round.number == 1:
-                assert torch.equal(model(TOKENS).logits, initial_model(TOKENS).logits)
+                check_equal_logits(model, initial_model)
             for _ in current_round.iterate_steps():
                 optimizer.zero_grad()
                 model(TOKENS, labels=TOKENS).loss.backward()
@@ -46,7 +46,7 @@ def test_plain_loop_ends_with_the_logits_of_the_export(consortium, base_director
     assert not frozen_parameter.requires_grad
     assert step_counts == {1: 4, 2: 4, 3: 4}
     assert compute_loss(model) < compute_loss(initial_model)
-    assert torch.equal(load_export(consortium, base_directory, dtype)(TOKENS).logits, model(TOKENS).logits)
+    check_equal_logits(model, load_export(consortium, base_directory, dtype))
     assert [point["version"] for point in consortium.get_run()["losses"]] == [0, 1, 2, 3]
 
 
@@ -121,9 +121,9 @@ def deltas(monkeypatch):
     """The step count and the delta of each hand-over."""
     recorded, submit_delta = [], AgentClient.submit_delta
 
-    def record_delta(client, task, step_count):
+    def record_delta(client, task, step_count, version_divergence):
         recorded.append((step_count, torch.from_numpy(numpy.fromfile(task.result_path, numpy.float32))))
-        submit_delta(client, task, step_count)
+        submit_delta(client, task, step_count, version_divergence)
 
     monkeypatch.setattr(AgentClient, "submit_delta", record_delta)
     return recorded
@@ -165,7 +165,7 @@ def test_overlap_hands_over_every_step_once(consortium, base_directory, deltas):
     assert len(deltas) == 3
     for step_count, delta in deltas:
         assert delta[delta != 0].tolist() == pytest.approx([step_count * 1e-4] * parameter.numel(), rel=1e-3)
-    torch.testing.assert_close(load_export(consortium, base_directory)(TOKENS).logits, model(TOKENS).logits)
+    check_equal_logits(model, load_export(consortium, base_directory))
 
 
 def test_steps_that_never_change_the_adapter_are_an_error(consortium, base_directory):

@@ -126,7 +126,7 @@ def test_follow_joins_later_runs_and_keeps_every_result(
     assert [point.step for point in curves.Scalars("held_out/loss")] == [0, 1, 2]
 
     consortium.create_run(adapter_directory, rounds=1000, local_steps=0, training_seconds=30)
-    wait_for_log("training in", 2)
+    wait_for_log("computing in", 2)
     consortium.run_command("run", "stop")
     consortium.create_run(adapter_directory, rounds=3)
     wait_until(

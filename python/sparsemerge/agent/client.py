@@ -57,6 +57,8 @@ class Task:
     coordinate_map_path: str = ""
     rounds: int = 0
     overlap_seconds: float = 0
+    local_divergence: float = 0
+    version_divergence: float = 0
     privacy: dict[str, float] | None = None
 
 
@@ -94,9 +96,11 @@ class AgentClient:
         """Returns the agent's view of the round, and its counters."""
         return self._send_request("GET", "/v1/status").json()
 
-    def submit_delta(self, task: Task, step_count: int) -> None:
+    def submit_delta(self, task: Task, step_count: int, version_divergence: float = 0) -> None:
         """Hands over the file at `task.result_path`. The agent accepts it once, however often this is called."""
         body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
+        if version_divergence:
+            body["version_divergence"] = version_divergence
         self._send_request("POST", "/v1/delta", json=body)
 
     def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:

@@ -4,9 +4,12 @@ import argparse
 from pathlib import Path
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
+from sparsemerge.commands.train import add_hardware_arguments
 from sparsemerge.initial_adapter import save_initial_adapter
+from sparsemerge.training.adapter_creation import check_output_directory
+from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
+from sparsemerge.training.models import create_lora_config
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
 
 
@@ -28,6 +31,8 @@ def create_parser() -> argparse.ArgumentParser:
         ("--batch-size", TrainerSettings.batch_size, "sequences per step at the members"),
     ):
         parser.add_argument(flag, type=parse_positive_integer, default=default, help=f"{description} ({default})")
+    parser.add_argument("--no-calibration", action="store_true", help="train in plain coordinates, which learns slower")
+    add_hardware_arguments(parser)
     return parser
 
 
@@ -36,8 +41,10 @@ def create_adapter() -> None:
     arguments = create_parser().parse_args()
     config = create_lora_config(arguments.rank, "CAUSAL_LM")
     config.revision = arguments.revision
-    tokenizer = load_tokenizer(arguments.base_model, config.revision)
-    model = load_model(arguments.base_model, config, dtype="auto")
+    check_output_directory(arguments.output)
+    settings = TrainerSettings(arguments.sequence_length)
+    trainer, tokenizer = load_trainer(config, settings, ModelOptions.from_arguments(arguments))
+    model = trainer.model
     save_initial_adapter(
         model,
         tokenizer,
@@ -45,6 +52,7 @@ def create_adapter() -> None:
         sequence_length=arguments.sequence_length,
         batch_size=arguments.batch_size,
         objective=arguments.objective,
+        calibrate=not arguments.no_calibration,
     )
     print(f"Wrote an adapter of {AdapterLayout(model).parameter_count} parameters to {arguments.output}.")
     print(f"Next: sparsemerge run create --adapter {arguments.output}")

@@ -53,6 +53,14 @@ def add_directory_argument(parser: argparse.ArgumentParser) -> None:
 def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     """Adds --batch-size and the flags that ModelOptions.from_arguments reads."""
     parser.add_argument("--base-model", help="local copy of the run's base model (default: download it by name)")
+    add_hardware_arguments(parser)
+    parser.add_argument(
+        "--batch-size", type=parse_positive_integer, metavar="N", help="sequences per batch (default: the operator's)"
+    )
+
+
+def add_hardware_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the flags of ModelOptions other than --base-model."""
     parser.add_argument("--device", choices=("auto", "cuda", "cpu"), default="auto", help="(default: a GPU if usable)")
     parser.add_argument(
         "--precision",
@@ -62,9 +70,6 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--load-in-4bit", action="store_true", help="quantize the base model; needs bitsandbytes")
     parser.add_argument("--gradient-checkpointing", action="store_true", help="recompute activations to save memory")
-    parser.add_argument(
-        "--batch-size", type=parse_positive_integer, metavar="N", help="sequences per batch (default: the operator's)"
-    )
 
 
 def run_trainer() -> None:

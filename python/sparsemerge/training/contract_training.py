@@ -8,7 +8,6 @@ import random
 import shutil
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import torch
 from peft import PeftModel
@@ -18,6 +17,7 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.member import Member
 from sparsemerge.privacy.requirement import is_privacy_required
+from sparsemerge.training import coordinate_map
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main
@@ -91,8 +91,7 @@ def train_on_corpus(
                 steps=current_round.step_count,
                 tokens_per_second=token_count / seconds,
             )
-    record.version = member.get_status()["version"]
-    run_on_main(lambda: _save_adapter(trainer.model, settings, record, member.directory))
+    run_on_main(lambda: _save_adapter(trainer.model, settings, record, member))
 
 
 def iterate_training_examples(corpus: Corpus, encoder: ExampleEncoder, objective: str) -> Iterator[Example]:
@@ -162,13 +161,17 @@ class _Curves:
             self._writer.close()
 
 
-def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member_directory: Path) -> None:
+def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member: Member) -> None:
     """Writes `adapter`, and moves the result of an earlier run from there to `adapters`."""
-    directory, staging_directory = member_directory / "adapter", member_directory / "adapter.new"
+    directory, staging_directory = member.directory / "adapter", member.directory / "adapter.new"
     shutil.rmtree(staging_directory, ignore_errors=True)
     model.save_pretrained(staging_directory, save_embedding_layers=False)
     settings.write_file(staging_directory)
+    assert member.final_task
+    record.version = member.final_task.version
     record.write_file(staging_directory)
+    if member.coordinate_map:
+        member.coordinate_map.write_file(staging_directory / coordinate_map.FILE_NAME)
     if directory.exists():
         previous = RunRecord.read_file(directory)
         if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
@@ -176,6 +179,6 @@ def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord
         else:
             saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
             name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
-            (member_directory / "adapters").mkdir(exist_ok=True)
-            logger.info("the previous adapter is now in %s", directory.rename(member_directory / "adapters" / name))
+            (member.directory / "adapters").mkdir(exist_ok=True)
+            logger.info("the previous adapter is now in %s", directory.rename(member.directory / "adapters" / name))
     logger.info("the final adapter is in %s", staging_directory.rename(directory))

@@ -19,7 +19,7 @@ from sparsemerge.training.examples import Example, collate_examples, encode_publ
 from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator, supports_bfloat16
 from sparsemerge.training.kernels import fuse_linear_layers
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
-from sparsemerge.training.models import list_blocks, load_model, load_tokenizer
+from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
 from sparsemerge.training.settings import TrainerSettings
 
@@ -140,6 +140,7 @@ def load_trainer(
     may_use_bfloat16 = supports_bfloat16(device) and options.precision != "float32"
     attention = choose_attention(device, settings.sequence_length) if may_use_bfloat16 else None
     model = load_model(base_model, config, dtype="auto", attn_implementation=attention)
+    check_sequence_length(model, settings.sequence_length)
     tokens = encode_public_text(tokenizer, settings.sequence_length)
     dtype = choose_dtype(model, tokens, device) if options.precision == "auto" else getattr(torch, options.precision)
     if options.load_in_4bit:
@@ -156,7 +157,7 @@ def load_trainer(
         enable_checkpointing(blocks)
     configure_allocator()
     name = torch.cuda.get_device_name() if device.type == "cuda" else f"{torch.get_num_threads()} CPU threads"
-    logger.info("training in %s on %s", str(dtype).removeprefix("torch."), name)
+    logger.info("computing in %s on %s", str(dtype).removeprefix("torch."), name)
     if device.type != "cpu":
         return LanguageModelTrainer(model, settings.batch_size), tokenizer
     sequence = tokens[:1, torch.arange(settings.sequence_length) % tokens.shape[1]]

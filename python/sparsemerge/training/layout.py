@@ -8,6 +8,9 @@ from peft import PeftModel, get_peft_model_state_dict
 
 from sparsemerge.errors import SparsemergeError
 
+# Marks the tensors of a run that has a coordinate map, so that a client without one fails to match them.
+MAPPED_SUFFIX = ".mapped"
+
 
 class AdapterLayout:
     """The active adapter's tensors, sorted by their names in a saved adapter_model.safetensors.
@@ -25,7 +28,9 @@ class AdapterLayout:
         state = model.state_dict(keep_vars=True)
         saved = get_peft_model_state_dict(model, state, model.active_adapters[0], save_embedding_layers=False)
         if expected_tensors is not None:
-            expected_shapes = {tensor["name"]: tensor["shape"] for tensor in expected_tensors}
+            expected_shapes = {
+                tensor["name"].removesuffix(MAPPED_SUFFIX): tensor["shape"] for tensor in expected_tensors
+            }
             if expected_shapes.keys() - saved.keys():  # save_pretrained can include the base model's embeddings.
                 saved = get_peft_model_state_dict(model, state, model.active_adapters[0], save_embedding_layers=True)
             _check_shapes({name: list(tensor.shape) for name, tensor in saved.items()}, expected_shapes)

@@ -52,6 +52,15 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
         return get_peft_model(model, config).eval()
 
 
+def check_sequence_length(model: PeftModel, sequence_length: int) -> None:
+    """Refuses a length that the model cannot train on."""
+    limit = getattr(model.config.get_text_config(), "max_position_embeddings", sequence_length)
+    if sequence_length > limit:
+        raise SparsemergeError(f"sequence_length is {sequence_length}, but the base model reads at most {limit}")
+    if sequence_length < 2:
+        raise SparsemergeError(f"sequence_length is {sequence_length}, expected at least 2")
+
+
 def keep_quantized_layers_differentiable(model: torch.nn.Module) -> None:
     """Otherwise one evaluation on a CPU permanently switches bitsandbytes to a kernel that passes no gradient."""
     for module in model.modules():

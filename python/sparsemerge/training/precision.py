@@ -24,7 +24,7 @@ def choose_dtype(model: torch.nn.Module, tokens: torch.Tensor, device: torch.dev
     divergence = measure_divergence(model, tokens, device)
     if divergence <= MAXIMUM_DIVERGENCE:
         return torch.bfloat16
-    logger.info("computing in float32, because bfloat16 changes this model's predictions by %.3f nats", divergence)
+    logger.info("bfloat16 is not used, because it changes this model's predictions by %.3f nats", divergence)
     return torch.float32
 
 
@@ -82,7 +82,7 @@ class _Cast(torch.nn.Module):
 
 
 class MasterWeights:
-    """Stores a model's 16-bit trainable parameters in float32, where small optimizer steps are not rounded away.
+    """Stores a model's 16-bit adapter parameters in float32, where small optimizer steps are not rounded away.
 
     The Parameter objects stay the same, so an existing optimizer trains them.
     """
@@ -90,9 +90,10 @@ class MasterWeights:
     def __init__(self, model: torch.nn.Module) -> None:
         self._entries = [
             (module, name, parameter, parameter.dtype)
-            for module in model.modules()
+            for module_name, module in model.named_modules()
             for name, parameter in module.named_parameters(recurse=False)
-            if parameter.requires_grad and parameter.dtype in (torch.float16, torch.bfloat16)
+            if parameter.requires_grad or "lora_" in module_name or "modules_to_save" in module_name
+            if parameter.dtype in (torch.float16, torch.bfloat16)
         ]
 
     @contextlib.contextmanager

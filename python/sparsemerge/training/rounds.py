@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import logging
+import math
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -18,6 +19,8 @@ from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.processes import get_rank, run_on_main
 from sparsemerge.training.shared_agent import SharedAgent
+from sparsemerge.training.step_control import SharedProbes
+from sparsemerge.training.step_size import RateController
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
 
 if TYPE_CHECKING:
@@ -72,6 +75,11 @@ class Schedule:
                 self._end_time = time.monotonic() + status["training_seconds_remaining"]
         return time.monotonic() + step_seconds <= self._end_time
 
+    def get_progress(self, start_time: float) -> float:
+        """Returns the elapsed fraction of a round that started at `start_time`."""
+        now = time.monotonic()
+        return (now - start_time) / (max(now, self._end_time) - start_time)
+
     def start_overlap(self) -> None:
         """Starts the time for which training may continue after the hand-over."""
         self._end_time = time.monotonic() + self._task.overlap_seconds
@@ -104,6 +112,7 @@ class RoundLoop:
         task: Task,
         model: PeftModel,
         layout: AdapterLayout,
+        probe_tokens: list[list[int]],
         evaluate: Callable[[], float] | None,
         privacy: "PrivateTraining | None" = None,
     ) -> None:
@@ -117,8 +126,12 @@ class RoundLoop:
         self._schedule = Schedule(agent, task)
         # The next delta is relative to these values, which are rounded as the model's tensors are.
         self._reference = torch.empty(layout.parameter_count)
+        self._has_probes = bool(probe_tokens)
+        self._probes = SharedProbes(model, layout, self._reference, torch.tensor(probe_tokens))
+        self._controller = RateController()
+        self._version_divergence = 0.0
         self._is_overlapping = self._is_round_discarded = False
-        self._step_start_time = 0.0
+        self._round_start_time = self._step_start_time = 0.0
         self._unchanged_round_count = 0
         self._base_loss: float | None = None
 
@@ -128,14 +141,15 @@ class RoundLoop:
                 if not self._is_overlapping:
                     self._layout.load_values(self._map_file(self.task.start_path))
                     self._layout.store_values(self._reference)
-                current_round = Round(
-                    self.task.round + self._is_overlapping, self.task.learning_rate, self._finish_step
-                )
+                    self._start_step_control()
+                number = self.task.round + self._is_overlapping
+                current_round = Round(number, self._controller.learning_rate, self._finish_step)
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
                 bar.refresh()
                 if self._privacy:
                     self._privacy.start_round(self.task)
-                self._is_round_discarded, self._step_start_time = False, time.monotonic()
+                self._is_round_discarded = False
+                self._round_start_time = self._step_start_time = time.monotonic()
                 yield current_round
                 if self._is_overlapping:
                     self._finish_overlap(current_round)
@@ -149,22 +163,38 @@ class RoundLoop:
         step_seconds = time.monotonic() - self._step_start_time
         if self._is_overlapping and run_on_main(self._schedule.is_overlap_finished):
             self._finish_overlap(current_round)
-        self._step_start_time = time.monotonic()
-        if self._is_overlapping:
-            return True
-        if self._is_round_discarded or 0 < self.task.local_steps <= current_round.step_count:
+        if not self._is_overlapping and not self._has_budget(current_round.step_count, step_seconds):
+            return False
+        progress = (
+            1 if self._is_overlapping else run_on_main(lambda: self._schedule.get_progress(self._round_start_time))
+        )
+        progress = max(progress, current_round.step_count / (self.task.local_steps or math.inf))
+        self._controller.finish_step(self._probes, current_round.step_count, progress)
+        current_round.learning_rate, self._step_start_time = self._controller.learning_rate, time.monotonic()
+        return True
+
+    def _has_budget(self, step_count: int, step_seconds: float) -> bool:
+        if self._is_round_discarded or 0 < self.task.local_steps <= step_count:
             return False
         if self._privacy and not self._privacy.has_steps_left():
             return False
-        return run_on_main(lambda: self._schedule.has_time(step_seconds))
+        return run_on_main(lambda: self._schedule.has_time(step_seconds + self._probes.measurement_seconds))
+
+    def _start_step_control(self) -> None:
+        task = self.task
+        self._controller.start_round(task.learning_rate, task.local_divergence if self._has_probes else 0)
+        self._version_divergence = 0.0
+        if self._has_probes and task.version_divergence:
+            self._version_divergence = self._probes.measure_version(task.version, self._map_file(task.version_path))
 
     def _finish_round(self, current_round: Round) -> None:
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
         if self._privacy:
             self._privacy.record_round(current_round.number, current_round.step_count)
+        self._controller.finish_round(self._probes, max(1, current_round.step_count))
         run_on_main(lambda: self._write_delta(current_round))
-        is_accepted = self._agent.submit_delta(self.task, current_round.step_count)
+        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, self._version_divergence)
         self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
         self._is_overlapping &= not self._privacy  # A private round is planned from its task.
         if self._is_overlapping:
@@ -183,7 +213,7 @@ class RoundLoop:
         self._is_round_discarded = self.task.state != "train" or self.task.round != current_round.number
         if not self._is_round_discarded:
             self._layout.rebase_changes(self._reference, self._map_file(self.task.start_path))
-            current_round.learning_rate = self.task.learning_rate
+            self._start_step_control()
 
     def _wait_for_task(self) -> None:
         task = self._agent.wait_for_task(self.task)

@@ -7,7 +7,7 @@ from typing import Any
 
 from sparsemerge.errors import SparsemergeError
 
-# Version 1 has no objective.
+# Version 1 has no objective and no probe tokens.
 FORMAT_VERSION = 2
 BUILT_IN_OBJECTIVES = ("text", "completion", "chat")
 
@@ -21,6 +21,7 @@ class TrainerSettings:
     tokenizer_digest: str | None = None
     base_model_samples: dict[str, list[float]] = dataclasses.field(default_factory=dict)
     objective: str | None = None
+    probe_tokens: list[list[int]] = dataclasses.field(default_factory=list)
 
     @classmethod
     def from_specification(cls, specification: dict[str, Any]) -> "TrainerSettings":

@@ -66,12 +66,12 @@ class SharedAgent:
         """Returns a task other than `previous`. The request tells the cluster that this member is ready to train."""
         return run_on_main(lambda: self._repeat_poll(lambda: self._client.get_task(previous)))
 
-    def submit_delta(self, task: Task, step_count: int) -> bool:
+    def submit_delta(self, task: Task, step_count: int, version_divergence: float) -> bool:
         """Hands over the file at `task.result_path`, and returns whether the agent accepted it."""
 
         def send_delta() -> bool:
             try:
-                self._repeat_request(lambda: self._client.submit_delta(task, step_count))
+                self._repeat_request(lambda: self._client.submit_delta(task, step_count, version_divergence))
             except ObsoleteTaskError as error:
                 logger.warning("round %d is discarded: %s", task.round, error)
                 return False

@@ -1,0 +1,106 @@
+"""The steps of save_initial_adapter."""
+
+import dataclasses
+import logging
+import shutil
+import tempfile
+from pathlib import Path
+
+import torch
+from peft import PeftModel
+from safetensors.torch import save_file
+from transformers import PreTrainedTokenizerBase
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training import coordinate_map
+from sparsemerge.training.calibration import Calibration, calibrate_coordinates
+from sparsemerge.training.examples import encode_public_text
+from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable
+from sparsemerge.training.predictions import accepts_text
+from sparsemerge.training.probes import PROBE_LENGTH, select_probe_tokens
+from sparsemerge.training.revisions import find_commit
+from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.validation import check_initialization
+
+logger = logging.getLogger(__name__)
+
+CALIBRATION_LENGTH, CALIBRATION_TOKEN_COUNT = 128, 4096
+
+
+def check_output_directory(directory: Path) -> None:
+    """Refuses a directory that has content."""
+    if directory.exists() and any(directory.iterdir()):
+        raise SparsemergeError(f"output_directory {directory} is not empty; choose a new directory")
+
+
+def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choices: TrainerSettings) -> TrainerSettings:
+    """Checks the model and the operator's `choices`, and adds the fingerprints and the probe tokens to them."""
+    check_sequence_length(model, choices.sequence_length)
+    if choices.batch_size < 1:
+        raise SparsemergeError(f"batch_size is {choices.batch_size}, expected at least 1")
+    if choices.objective == "chat" and not tokenizer.chat_template:
+        raise SparsemergeError(
+            f"objective is 'chat', but the tokenizer {tokenizer.name_or_path!r} has no chat template; "
+            "choose an instruction-tuned base model, or the objective 'completion'"
+        )
+    samples = sample_base_model(model)
+    check_initialization(model.active_peft_config.to_dict())
+    return dataclasses.replace(
+        choices,
+        tokenizer_digest=compute_tokenizer_digest(tokenizer, choices.objective),
+        base_model_samples=samples,
+        probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
+    )
+
+
+def create_probe_tokens(
+    model: PeftModel, tokenizer: PreTrainedTokenizerBase | None, sequence_length: int
+) -> list[list[int]]:
+    """Returns the public tokens on which step sizes are measured; none without a tokenizer or a text model."""
+    if tokenizer is None or not accepts_text(model):
+        return []
+    return select_probe_tokens(_encode_calibration_text(model, tokenizer, sequence_length)).tolist()
+
+
+def calibrate_model(model: PeftModel, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> Calibration | None:
+    """Returns the calibration on public text, or None for a model that does not read text."""
+    if not accepts_text(model):
+        logger.warning("the model does not read text, so the run has no coordinate map and no step-size control")
+        return None
+    logger.info("calibrating the coordinates on public text")
+    keep_quantized_layers_differentiable(model)
+    return calibrate_coordinates(
+        model, AdapterLayout(model), _encode_calibration_text(model, tokenizer, sequence_length)
+    )
+
+
+def write_adapter(
+    model: PeftModel, directory: Path, settings: TrainerSettings, calibration: Calibration | None
+) -> None:
+    """Writes the active adapter with its base model's commit. `calibration` supplies the map and the values."""
+    model.active_peft_config.revision = find_commit(model, settings.base_model_samples)
+    directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
+        # PEFT saves an adapter that is not named "default" in a subdirectory.
+        model.save_pretrained(staging_directory, selected_adapters=model.active_adapters, save_embedding_layers=False)
+        for path in list(Path(staging_directory).rglob("adapter_*")):
+            if path.is_file():
+                shutil.move(path, directory)
+    if calibration:
+        layout = AdapterLayout(model)
+        parts = (part for _, part in layout.split_values(calibration.plain_values))
+        save_file(
+            dict(zip(layout.names, parts, strict=True)), directory / "adapter_model.safetensors", {"format": "pt"}
+        )
+        calibration.coordinate_map.write_file(directory / coordinate_map.FILE_NAME)
+    settings.write_file(directory)
+
+
+def _encode_calibration_text(
+    model: PeftModel, tokenizer: PreTrainedTokenizerBase, sequence_length: int
+) -> torch.Tensor:
+    # A model without a language-modeling head makes one prediction per sequence, so it needs more sequences.
+    length = PROBE_LENGTH if model.get_output_embeddings() is None else CALIBRATION_LENGTH
+    return encode_public_text(tokenizer, min(sequence_length, length), CALIBRATION_TOKEN_COUNT)

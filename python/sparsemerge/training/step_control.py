@@ -1,0 +1,48 @@
+"""Applies step-size control to one member's model, with the same decisions in all of its processes."""
+
+import math
+import time
+
+import torch
+from peft import PeftModel
+
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.probes import ModelChange, VersionProbe
+from sparsemerge.training.processes import run_on_main
+
+# Reported instead of NaN or infinity, which JSON lacks.
+LARGEST_DIVERGENCE = 1e30
+
+
+class SharedProbes(ModelChange):
+    """The main process measures, and every process gets the result.
+
+    Attributes:
+        measurement_seconds: The duration of the last measure_divergence.
+    """
+
+    def __init__(self, model: PeftModel, layout: AdapterLayout, reference: torch.Tensor, tokens: torch.Tensor) -> None:
+        super().__init__(model, layout, reference, tokens)
+        self.measurement_seconds = 0.0
+        self._version_probe = VersionProbe(model, tokens)
+
+    def compute_rms(self) -> float:
+        """Implements LocalChange."""
+        return run_on_main(super().compute_rms)
+
+    def measure_divergence(self) -> float:
+        """Implements LocalChange."""
+        start_time = time.monotonic()
+        divergence = run_on_main(super().measure_divergence)
+        self.measurement_seconds = time.monotonic() - start_time
+        return divergence
+
+    @torch.no_grad()
+    def measure_version(self, version: int, values: torch.Tensor) -> float:
+        """Returns the divergence of a version from the one before it. The model keeps its own values."""
+        originals = [tensor.clone() for tensor in self._layout.tensors]
+        self._layout.load_values(values)
+        divergence = run_on_main(lambda: self._version_probe.measure_divergence(version))
+        for tensor, original in zip(self._layout.tensors, originals, strict=True):
+            tensor.copy_(original)
+        return divergence if math.isfinite(divergence) else LARGEST_DIVERGENCE
