@@ -93,7 +93,7 @@ func computeLoss(version []float32) float64 {
 // The loss stays at 1 if the residual is lost.
 func TestErrorFeedbackLearnsWhatTopKAloneMisses(t *testing.T) {
 	settings := recipe.GetDefaultSettings()
-	settings.Density, settings.Decay, settings.StepAhead, settings.StepRatio = 0.03, 0.85, 0.6, 2
+	settings.Density, settings.Decay = 0.03, 0.85
 	require.Less(t, trainQuadratic(t, settings), 0.55, "decay 0.85")
 	settings.Decay = 1
 	require.Less(t, trainQuadratic(t, settings), 0.3, "decay 1 keeps all gradient mass")

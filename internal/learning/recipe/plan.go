@@ -85,7 +85,8 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan := Plan{Anneal: 1, Decay: settings.Decay, DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead}
 	period := choosePartitionPeriod(settings, state, input)
 	if period > 1 {
-		plan.PartitionPeriod, plan.PartitionPhase = period, input.TrainedRoundCount%period
+		// One phase is skipped after every second cycle, or a member saved in alternate rounds would never send the others.
+		plan.PartitionPeriod, plan.PartitionPhase = period, (input.TrainedRoundCount+input.TrainedRoundCount/(2*period))%period
 	}
 	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, period)
 	if settings.AnnealFraction > 0 && input.TotalRoundCount > 0 {

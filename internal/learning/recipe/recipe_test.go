@@ -111,7 +111,7 @@ func TestScale(t *testing.T) {
 		"only empty updates":    {60, 0, 2, 1},
 		"round without updates": {0, 0, 2, 1},
 	} {
-		scale, _ := ComputeScale(GetDefaultSettings(), State{}, MergeOutcome{
+		scale := ComputeRoundScale(MergeOutcome{
 			Plan: Plan{Step: 1, DeltaBound: test.deltaBound}, SumNorm: test.sumNorm, SavedCount: test.savedCount,
 			SavedWeight: uint64(10 * test.savedCount), QuorumCount: 60, RosterCount: 100, RosterWeight: 1000,
 		})

@@ -10,15 +10,15 @@ type MergeOutcome struct {
 	SumNorm float64
 }
 
-// ComputeScale returns the round's scale, in (0, 1], and the state for the next round.
+// ComputeRoundScale returns the round's scale, in (0, 1].
 //
 // A round that closed below its quorum is scaled by its share of the quorum's expected weight, so an update never
 // weighs more than in a full round. A delta whose L2 norm is still above Plan.DeltaBound is scaled down to that bound.
-func ComputeScale(_ Settings, state State, outcome MergeOutcome) (scale float64, next State) {
+func ComputeRoundScale(outcome MergeOutcome) float64 {
 	if outcome.SavedWeight == 0 {
-		return 1, state
+		return 1
 	}
-	scale = 1
+	scale := 1.0
 	if outcome.SavedCount < outcome.QuorumCount {
 		quorumWeight := float64(outcome.RosterWeight) * float64(outcome.QuorumCount) / float64(outcome.RosterCount)
 		scale = min(1, float64(outcome.SavedWeight)/quorumWeight)
@@ -27,5 +27,10 @@ func ComputeScale(_ Settings, state State, outcome MergeOutcome) (scale float64,
 	if outcome.Plan.DeltaBound > 0 && norm > 0 {
 		scale = min(scale, outcome.Plan.DeltaBound/norm)
 	}
-	return scale, state
+	return scale
+}
+
+// ComputeScale is replaced by ComputeRoundScale.
+func ComputeScale(_ Settings, state State, outcome MergeOutcome) (float64, State) {
+	return ComputeRoundScale(outcome), state
 }

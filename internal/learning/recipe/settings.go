@@ -1,6 +1,6 @@
 // Package recipe derives the learning settings of each round: upload size, gain, grid step, bounds and merge scale.
 //
-// It is pure. Only the leader calls PlanRound and ComputeScale, and their results are replicated, so floating-point
+// It is pure. Only the leader calls PlanRound and ComputeRoundScale, and their results are replicated, so floating-point
 // differences between machines cannot split the replicas. docs/learning.md explains each rule.
 package recipe
 

@@ -61,6 +61,13 @@ func computeUploadLimits(settings Settings, parameterCount, partitionPeriod int)
 	return entryLimit, max(minimumByteLimit, int(float64(parameterCount)*float32Bits/8/compression))
 }
 
+// estimateCompression returns how many times smaller than float32 a typical update of the plan is.
+func (p Plan) estimateCompression(parameterCount int) float64 {
+	admittedCount := float64(parameterCount) / float64(max(1, p.PartitionPeriod))
+	entryBits := admittedCount * computeBitsPerParameter(min(1, float64(p.EntryLimit)/admittedCount), levelBits)
+	return float32Bits * float64(parameterCount) / min(entryBits, 8*float64(p.ByteLimit))
+}
+
 // computeBitsPerParameter approximates the size of an update with gap-coded indices.
 func computeBitsPerParameter(density, bitsPerLevel float64) float64 {
 	return density * (math.Log2(math.E/density) + bitsPerLevel)

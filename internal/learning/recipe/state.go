@@ -63,8 +63,3 @@ func CreateState(initialValues []float32, shapes map[string][]int, isCalibrated 
 	}
 	return state
 }
-
-// NewState is replaced by CreateState.
-func NewState(initialValues []float32, _ []string) State {
-	return CreateState(initialValues, nil, false)
-}

@@ -45,7 +45,7 @@ func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 		}
 	}
 	if p.Gain == 0 {
-		p.Gain = computeGain(len(input.Members), float64(input.ParameterCount)*float32Bits/8/float64(p.ByteLimit), settings.Decay)
+		p.Gain = computeGain(len(input.Members), p.estimateCompression(input.ParameterCount), settings.Decay)
 		if isControlled {
 			// A longer run can afford smaller steps, which leave less noise.
 			lengthFactor := clamp(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
