@@ -299,23 +299,24 @@ func (m *testMember) checkConservation() {
 			expected.AddDelta(manifest.Plan, generateValues(m.cluster.parameterCount, seed))
 		}
 		if saved, isSaved := manifest.FindUpdate(m.id); isSaved {
-			expected.SubtractUpdate(manifest.Plan, saved.Weight, m.readEntries(saved))
+			_, entries := m.readUpdate(saved)
+			expected.SubtractUpdate(manifest.Plan, saved.Weight, entries)
 		}
 	}
 	require.NoError(m.t, expected.CompareResidual(m.readLedger().Residual))
 }
 
-func (m *testMember) readEntries(saved protocol.SavedUpdate) codec.Entries {
+func (m *testMember) readUpdate(saved protocol.SavedUpdate) (protocol.UpdateHeader, codec.Entries) {
 	reader, err := m.cluster.Operator.Client.OpenBlob(m.t.Context(), saved.Update)
 	require.NoError(m.t, err)
 	defer func() { _ = reader.Close() }()
 	content, err := io.ReadAll(reader)
 	require.NoError(m.t, err)
-	_, payload, err := protocol.ParseUpdate(content)
+	header, payload, err := protocol.ParseUpdate(content)
 	require.NoError(m.t, err)
 	entries, err := codec.DecodeUpdate(m.getPartitioning(), payload)
 	require.NoError(m.t, err)
-	return entries
+	return header, entries
 }
 
 func (m *testMember) countEvents(event member.LedgerEvent) (count int) {

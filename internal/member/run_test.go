@@ -161,3 +161,38 @@ func TestCatchUpOutlastsRetentionAndRestarts(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, paths)
 }
+
+func TestMappedRunDecaysOnlyAfterASaveAndSignsTheReportedDivergence(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m, other := cluster.joinMember("firm", ""), cluster.joinMember("other firm", "")
+	cluster.coordinateMap = []byte("map")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.Learning.Decay = 50, 0.25 })
+	m.startAgent()
+	other.startAgent()
+	lateTask := m.waitForTask()
+	other.trainRounds(1)
+	other.applyAction(protocol.ActionRevoke)
+	m.waitForStatus("version 1 is held", func(status member.Status) bool { return status.Version == 1 })
+	m.submitDelta(lateTask)
+
+	task := m.waitForTask()
+	require.Positive(t, task.LocalDivergence)
+	require.Positive(t, task.VersionDivergence)
+	m.deltaSeeds[task.Round] = m.writeDelta(task, 0)
+	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, VersionDivergence: -1}
+	require.ErrorContains(t, m.trainer.SubmitDeltaRequest(t.Context(), request), "version_divergence is -1")
+	request.VersionDivergence = 0.125
+	require.NoError(t, m.trainer.SubmitDeltaRequest(t.Context(), request))
+	m.trainRounds(1)
+	m.checkConservation()
+	header, _ := m.readUpdate(m.getManifest(task.Round).Updates[0])
+	require.InDelta(t, 0.125, header.VersionDivergence, 0)
+	var decays []float64
+	for _, record := range m.readLedger().Records {
+		if record.Event == member.EventAccepted {
+			decays = append(decays, record.Decay)
+		}
+	}
+	require.Equal(t, []float64{1, 1, 0.25}, decays)
+}

@@ -68,7 +68,12 @@ func (c *TrainerClient) GetStatus(ctx context.Context) (status Status, err error
 
 // SubmitDelta hands over the file at the task's ResultPath. After an unknown outcome, call it again.
 func (c *TrainerClient) SubmitDelta(ctx context.Context, task *Task, stepCount int) error {
-	return c.sendRequest(ctx, routeDelta, "", DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: stepCount}, new(DeltaResponse))
+	return c.SubmitDeltaRequest(ctx, DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: stepCount})
+}
+
+// SubmitDeltaRequest is SubmitDelta with every field of the request.
+func (c *TrainerClient) SubmitDeltaRequest(ctx context.Context, request DeltaRequest) error {
+	return c.sendRequest(ctx, routeDelta, "", request, new(DeltaResponse))
 }
 
 // SubmitEvaluation hands over the loss of a version.

@@ -325,6 +325,12 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 			require.Zero(h.t, h.violationCount)
 			h.publishUpdates(append(h.saveUpdates(1, 2), h.sendEntries(3, codec.Entries{Indices: []uint32{0, 1}, Levels: []int32{30, 1}}))...)
 		}},
+		{"entry outside the round's partitions merged", Admission, func(h *testHistory) {
+			h.plan.PartitionPeriod = 4
+			for range 2 {
+				h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			}
+		}},
 		{"forged update of an agent merged", Admission, func(h *testHistory) {
 			h.members[3].IsOpaque, h.keys[3] = true, h.keys[4]
 			saved := h.saveUpdates(1, 2, 3)

@@ -171,6 +171,11 @@ func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) c
 	case !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint:
 		c.ReportViolation(WeightedSum, "%s decodes to other entries than the member encoded", subject)
 	}
+	if slices.ContainsFunc(entries.Indices, func(index uint32) bool {
+		return !manifest.Plan.AdmitsPartition(c.config.Partitioning.GetStripePartition(int(index) / codec.StripeLength))
+	}) {
+		c.ReportViolation(Admission, "%s has an entry outside the round's partitions", subject)
+	}
 	if err := checkBounds(manifest.Plan, update.Weight, entries, len(update.content)); err != nil {
 		c.ReportViolation(Admission, "%s %v", subject, err)
 	}

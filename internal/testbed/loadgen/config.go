@@ -35,6 +35,8 @@ type Config struct {
 	DeadlineSeconds float64
 	// Compression is how many times smaller than float32 an update is.
 	Compression float64
+	// HasCoordinateMap gives the run an identity map, and so the default settings and the updates of a whitened run.
+	HasCoordinateMap bool
 	// MaximumOverrunSeconds, if positive, makes a round that stays open this long after its deadline a violation.
 	MaximumOverrunSeconds float64
 	// ProbeReplicas reads a view from every replica 20 times a second, so that the history shows a replica that answers

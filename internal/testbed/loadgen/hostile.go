@@ -92,13 +92,15 @@ func (d draft) signAndFlipBit(offset int) ([]byte, error) {
 	return content, err
 }
 
-// signLevels signs an update whose first count coordinates have the given level.
+// signLevels signs an update whose first count admitted coordinates have the given level.
 func (d draft) signLevels(level int32, count int) (content []byte, err error) {
-	entries := codec.Entries{Indices: make([]uint32, count), Levels: slices.Repeat([]int32{level}, count)}
-	for index := range entries.Indices {
-		entries.Indices[index] = uint32(index)
+	partitioning, entries := d.member.workload.partitioning, codec.Entries{}
+	for index := 0; index < partitioning.GetParameterCount() && len(entries.Indices) < count; index++ {
+		if d.view.Round.Plan.AdmitsPartition(partitioning.GetStripePartition(index / codec.StripeLength)) {
+			entries.Indices, entries.Levels = append(entries.Indices, uint32(index)), append(entries.Levels, level)
+		}
 	}
-	if d.update.Payload, err = codec.EncodeUpdate(d.member.workload.partitioning, entries); err != nil {
+	if d.update.Payload, err = codec.EncodeUpdate(partitioning, entries); err != nil {
 		return nil, err
 	}
 	return d.signUpdate()

@@ -2,11 +2,14 @@ package loadgen
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 )
 
 // The layout scales a rank-16 adapter on every linear layer of a 32-layer, width-4096 Llama model, which has 39,976,960 parameters.
@@ -60,4 +63,18 @@ func buildSpecification(tensors []tensor) protocol.Specification {
 		specification.Tensors = append(specification.Tensors, protocol.Tensor{Name: matrix.name, Shape: []int{matrix.rowCount, matrix.columnCount}, DType: "F32"})
 	}
 	return specification
+}
+
+// addIdentityMap gives the first tensor of specification an identity map, and returns the map's safetensors file.
+func addIdentityMap(specification *protocol.Specification) []byte {
+	first := &specification.Tensors[0] // a lora_A matrix, whose rows are mapped
+	width := first.Shape[1]
+	header := fmt.Sprintf(`{"%[1]s.diagonal":{"dtype":"F32","shape":[%[2]d],"data_offsets":[0,%[3]d]},`+
+		`"%[1]s.vectors":{"dtype":"F32","shape":[%[2]d,0],"data_offsets":[%[3]d,%[3]d]},`+
+		`"%[1]s.coefficients":{"dtype":"F32","shape":[0],"data_offsets":[%[3]d,%[3]d]}}`, first.Name, width, 4*width)
+	content := slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), weights.ViewBytes(slices.Repeat([]float32{1}, width)))
+	first.Name += protocol.MappedTensorSuffix
+	specification.FormatVersion = protocol.MappedSpecificationFormatVersion
+	specification.CoordinateMap = protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}
+	return content
 }

@@ -3,23 +3,35 @@ package loadgen
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/learning/recipe"
 )
 
-// The spreads are standard deviations of the logarithm of a selection probability. With signAgreement they are
-// calibrated to real training; see journal/load-generator.md.
-const (
-	tensorSpread     = 0.3
-	rowSpread        = 0.2
-	columnSpread     = 0.2
-	coordinateSpread = 0.3
+// updateModel describes the updates of one kind of run. It is calibrated to real training; see journal/load-generator.md.
+type updateModel struct {
+	// The spreads are standard deviations of the logarithm of a selection probability.
+	tensorSpread, rowSpread, columnSpread, coordinateSpread float64
 	// signAgreement is the probability that an entry has the sign that the round prefers at its coordinate.
-	signAgreement = 0.7
+	signAgreement float64
+	// Two layers, drawn anew in each round, are hot. In an ordinary round they hold hotShare of the entries.
+	hotShare float64
+	// A member's magnitude falls with its size to the power sizeExponent.
+	sizeExponent float64
+}
 
-	// Two layers, drawn anew in each round, are hot. In an ordinary round they hold ordinaryHotShare of the entries.
-	ordinaryHotShare = 0.12
+func (c Config) getUpdateModel() updateModel {
+	if c.HasCoordinateMap { // Whitened coordinates are all alike, and two members' updates have a cosine below 0.01.
+		return updateModel{signAgreement: 0.56, hotShare: 2.0 / layerCount}
+	}
+	return updateModel{tensorSpread: 0.3, rowSpread: 0.2, columnSpread: 0.2, coordinateSpread: 0.3, signAgreement: 0.7, hotShare: 0.12, sizeExponent: 0.35}
+}
+
+const (
 	// Every concentratedPeriod-th round, starting with round 2, is concentrated: the two layers hold over 90% of the
-	// entries that remain after duplicates are removed.
+	// entries, if they have that many admitted coordinates.
 	concentratedHotShare = 0.92
 	concentratedPeriod   = 4
 )
@@ -28,7 +40,8 @@ const (
 // sign in its lowest bit, in ascending order. A coordinate has slots in proportion to its probability of being selected,
 // so a uniform sample of slots is a member's top-k selection, at a cost that does not depend on the parameter count.
 type profile struct {
-	slots []uint32
+	slots         []uint32
+	signAgreement float64
 }
 
 func isConcentratedRound(round uint32) bool { return round%concentratedPeriod == 2 }
@@ -46,16 +59,16 @@ func drawLogNormals(random *rand.Rand, spread float64, count int) []float64 {
 	return values
 }
 
-func buildProfile(tensors []tensor, seed uint64, round uint32) *profile {
+func (m updateModel) buildProfile(tensors []tensor, seed uint64, round uint32) *profile {
 	random := rand.New(rand.NewPCG(seed, uint64(round)))
 	hotLayers := random.Perm(layerCount)[:2]
-	hotShare := ordinaryHotShare
+	hotShare := m.hotShare
 	if isConcentratedRound(round) {
 		hotShare = concentratedHotShare
 	}
 	// Index 1 of these totals is for the hot layers, and index 0 for the others.
 	var totals [2]float64
-	factors, classes, parameterCount := drawLogNormals(random, tensorSpread, len(tensors)), make([]int, len(tensors)), 0
+	factors, classes, parameterCount := drawLogNormals(random, m.tensorSpread, len(tensors)), make([]int, len(tensors)), 0
 	for position, matrix := range tensors {
 		if matrix.layer == hotLayers[0] || matrix.layer == hotLayers[1] {
 			classes[position] = 1
@@ -64,14 +77,16 @@ func buildProfile(tensors []tensor, seed uint64, round uint32) *profile {
 		parameterCount += matrix.rowCount * matrix.columnCount
 	}
 	shares := [2]float64{1 - hotShare, hotShare}
-	coordinateFactors := drawLogNormals(random, coordinateSpread, 256)
+	coordinateFactors := drawLogNormals(random, m.coordinateSpread, 256)
 
 	parts, start := make([][]uint32, len(tensors)), 0
 	var group sync.WaitGroup
 	for position, matrix := range tensors {
 		intensity := factors[position] * float64(parameterCount) * shares[classes[position]] / totals[classes[position]]
 		tensorStart, tensorRandom := start, rand.New(rand.NewPCG(random.Uint64(), 0))
-		group.Go(func() { parts[position] = buildSlots(matrix, tensorStart, intensity, coordinateFactors, tensorRandom) })
+		group.Go(func() {
+			parts[position] = m.buildSlots(matrix, tensorStart, intensity, coordinateFactors, tensorRandom)
+		})
 		start += matrix.rowCount * matrix.columnCount
 	}
 	group.Wait()
@@ -79,16 +94,23 @@ func buildProfile(tensors []tensor, seed uint64, round uint32) *profile {
 	for _, part := range parts {
 		slots = append(slots, part...)
 	}
-	return &profile{slots: slots}
+	return &profile{slots: slots, signAgreement: m.signAgreement}
+}
+
+// restrictToPartitions removes the slots that plan does not admit.
+func (p *profile) restrictToPartitions(partitioning *codec.Partitioning, plan recipe.Plan) {
+	p.slots = slices.DeleteFunc(p.slots, func(slot uint32) bool {
+		return !plan.AdmitsPartition(partitioning.GetStripePartition(int(slot>>1) / codec.StripeLength))
+	})
 }
 
 // buildSlots returns the slots of one tensor, intensity per coordinate on average.
-func buildSlots(matrix tensor, start int, intensity float64, coordinateFactors []float64, random *rand.Rand) []uint32 {
+func (m updateModel) buildSlots(matrix tensor, start int, intensity float64, coordinateFactors []float64, random *rand.Rand) []uint32 {
 	slots := make([]uint32, 0, int(1.1*intensity*float64(matrix.rowCount*matrix.columnCount)))
-	columnFactors := drawLogNormals(random, columnSpread, matrix.columnCount)
+	columnFactors := drawLogNormals(random, m.columnSpread, matrix.columnCount)
 	index, credit := uint32(start), 0.0
 	for range matrix.rowCount {
-		rowFactor := intensity * drawLogNormal(random, rowSpread)
+		rowFactor := intensity * drawLogNormal(random, m.rowSpread)
 		for _, columnFactor := range columnFactors {
 			bits := random.Uint32()
 			for credit += rowFactor * columnFactor * coordinateFactors[bits>>24]; credit >= 1; credit-- {

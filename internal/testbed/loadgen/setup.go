@@ -153,7 +153,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if err != nil {
 		return nil, fmt.Errorf("enrol member %d: %w", index, err)
 	}
-	m.id, m.magnitudeRatio = enrolment.Member, drawMagnitudeRatio(w.contractCounts[enrolment.Name], random)
+	m.id, m.magnitudeRatio = enrolment.Member, w.config.getUpdateModel().drawMagnitudeRatio(w.contractCounts[enrolment.Name], random)
 	return m, nil
 }
 
@@ -179,8 +179,13 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	for index := range w.values {
 		w.values[index] = (random.Float32() - 0.5) / 32
 	}
+	specification := buildSpecification(w.tensors)
+	var attachments [][]byte
+	if w.config.HasCoordinateMap {
+		attachments = append(attachments, addIdentityMap(&specification))
+	}
 	settings, startTime := w.config.getRunSettings(), time.Now()
-	if w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, buildSpecification(w.tensors), w.values); err != nil {
+	if w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, specification, w.values, attachments...); err != nil {
 		return fmt.Errorf("create the run: %w", err)
 	}
 	w.Checker = history.NewChecker(history.Config{

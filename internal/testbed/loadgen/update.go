@@ -12,8 +12,6 @@ import (
 const (
 	// magnitudeSpread is the standard deviation of the logarithm of the magnitudes of members of one size.
 	magnitudeSpread = 0.15
-	// A member's magnitude falls with its size to the power sizeExponent, which is fitted to the deltas of real training.
-	sizeExponent = 0.35
 	// tailScale is the mean excess of a selected entry over the top-k threshold, in units of that threshold.
 	tailScale = 0.25
 	// oversampling compensates for slots that share a coordinate.
@@ -21,9 +19,9 @@ const (
 )
 
 // drawMagnitudeRatio returns a member's median magnitude over the roster's.
-func drawMagnitudeRatio(contractCount uint32, random *rand.Rand) float64 {
+func (m updateModel) drawMagnitudeRatio(contractCount uint32, random *rand.Rand) float64 {
 	relativeSize := float64(contractCount) / math.Sqrt(minimumContractCount*maximumContractCount)
-	return math.Pow(relativeSize, -sizeExponent) * math.Exp(magnitudeSpread*random.NormFloat64())
+	return math.Pow(relativeSize, -m.sizeExponent) * math.Exp(magnitudeSpread*random.NormFloat64())
 }
 
 // updateRequest holds the inputs of generateUpdate.
@@ -44,7 +42,7 @@ func generateUpdate(request updateRequest, random *rand.Rand) (sparsify.Update, 
 	indices, values := slots, make([]float32, len(slots))
 	for position, slot := range slots {
 		value := threshold * (1 + tailScale*random.ExpFloat64())
-		if (slot&1 == 1) == (random.Float64() < signAgreement) {
+		if (slot&1 == 1) == (random.Float64() < request.profile.signAgreement) {
 			value = -value
 		}
 		indices[position], values[position] = slot>>1, float32(value)

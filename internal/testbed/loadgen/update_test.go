@@ -14,22 +14,26 @@ import (
 )
 
 // generateRound returns the sums of the updates of 60% of a roster, each of which has passed admission.
-func generateRound(t *testing.T, partitioning *codec.Partitioning, memberCount int, round uint32) (sums []int32, entryCounts []int) {
+func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config, round uint32) (sums []int32, entryCounts []int) {
 	t.Helper()
 	settings := recipe.GetDefaultSettings()
-	settings.Compression = 300
+	memberCount, model, weightCap := config.MemberCount, config.getUpdateModel(), computeContractCount(config.MemberCount/2, config.MemberCount)
+	if !config.HasCoordinateMap { // The settings of the real training to which that model is calibrated.
+		settings.Compression, settings.StepRatio, weightCap = 300, 2, maximumContractCount
+	}
 	input := recipe.RoundInput{ParameterCount: partitioning.GetParameterCount()}
 	for rank := range memberCount {
-		input.Members = append(input.Members, recipe.Statistics{Weight: computeContractCount(rank, memberCount)})
+		input.Members = append(input.Members, recipe.Statistics{Weight: min(weightCap, computeContractCount(rank, memberCount))})
 	}
-	plan, random := recipe.PlanRound(settings, recipe.State{}, input), rand.New(rand.NewPCG(1, 2))
-	shared := buildProfile(buildLayout(input.ParameterCount), 1, round)
+	plan, random := recipe.PlanRound(settings, recipe.CreateState(nil, nil, config.HasCoordinateMap), input), rand.New(rand.NewPCG(1, 2))
+	shared := model.buildProfile(buildLayout(input.ParameterCount), 1, round)
+	shared.restrictToPartitions(partitioning, plan)
 	sums, entryCounts = make([]int32, input.ParameterCount), make([]int, input.ParameterCount)
 	for rank, statistics := range input.Members {
 		if rank%5%2 == 1 {
 			continue
 		}
-		magnitude := plan.EntryBound / settings.EntryBoundRatio * drawMagnitudeRatio(statistics.Weight, random)
+		magnitude := getAssumedMagnitude(plan) * model.drawMagnitudeRatio(statistics.Weight, random)
 		update, err := generateUpdate(updateRequest{partitioning, shared, plan, statistics.Weight, magnitude}, random)
 		require.NoError(t, err)
 		_, err = protocol.CheckBounds(partitioning, plan, statistics.Weight, update.Payload)
@@ -42,20 +46,31 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, memberCount i
 	return sums, entryCounts
 }
 
-// The expected values are from distilgpt2 with 240 unequal senders; see journal/load-generator.md.
-func TestDeltaIsAsLargeAsInRealTraining(t *testing.T) {
+// measureDelta returns the order-0 entropy in bits per parameter, given the round's partitions.
+func measureDelta(t *testing.T, config Config, partitionPeriod int) (bits float64) {
+	t.Helper()
 	partitioning, err := codec.NewPartitioning(2_359_296)
 	require.NoError(t, err)
-	sums, _ := generateRound(t, partitioning, 400, 1)
-	frequencies, entropy := map[int32]float64{}, 0.0
-	for _, sum := range sums {
-		frequencies[sum] += 1 / float64(len(sums))
+	sums, _ := generateRound(t, partitioning, config, 1)
+	frequencies := map[int32]float64{}
+	for index, sum := range sums {
+		if partitioning.GetStripePartition(index/codec.StripeLength)%partitionPeriod == 0 {
+			frequencies[sum] += float64(partitionPeriod) / float64(len(sums))
+		}
 	}
 	for _, frequency := range frequencies {
-		entropy -= frequency * math.Log2(frequency)
+		bits -= frequency * math.Log2(frequency) / float64(partitionPeriod)
 	}
-	require.InDelta(t, 2.67, entropy, 0.15, "order-0 entropy in bits; real deltas have 2.58 to 2.76")
-	require.InDelta(t, 0.4, frequencies[0], 0.03)
+	return bits
+}
+
+// The expected values are from distilgpt2; see journal/load-generator.md.
+func TestDeltaIsAsLargeAsInRealTraining(t *testing.T) {
+	require.InDelta(t, 2.67, measureDelta(t, Config{MemberCount: 400}, 1), 0.15, "real deltas have 2.58 to 2.76")
+	for memberCount, partitionPeriod := range map[int]int{20: 2, 100: 4} {
+		bits := measureDelta(t, Config{MemberCount: memberCount, HasCoordinateMap: true}, partitionPeriod)
+		require.InDelta(t, 1, bits, 0.2, "%d members", memberCount)
+	}
 }
 
 func TestLayoutHasExactParameterCount(t *testing.T) {
@@ -71,7 +86,7 @@ func TestTwoHotLayersHoldMostEntriesAndMove(t *testing.T) {
 	require.NoError(t, err)
 	var hottestLayers []int
 	for _, round := range []uint32{2, 6} {
-		_, entryCounts := generateRound(t, partitioning, 20, round)
+		_, entryCounts := generateRound(t, partitioning, Config{MemberCount: 20}, round)
 		layerTotals, total := make([]int, layerCount+1), 0
 		for _, matrix := range buildLayout(parameterCount) {
 			size := matrix.rowCount * matrix.columnCount

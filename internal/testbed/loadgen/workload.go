@@ -14,6 +14,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
@@ -55,19 +56,26 @@ type Workload struct {
 	magnitude    float64
 }
 
-// getProfile returns the profile of the newest round asked for, and the members' median magnitude. That magnitude is
-// the one that the first plan assumes, so that every round has the level distribution of a settled run.
+// getProfile returns the profile of a round, and the members' median magnitude. That magnitude is the one that the first
+// plan assumes, so that every round has the level distribution of a run in its steady state.
 func (w *Workload) getProfile(descriptor *protocol.Descriptor) (*profile, float64) {
 	w.profileMutex.Lock()
 	defer w.profileMutex.Unlock()
 	if w.profile == nil {
-		w.magnitude = descriptor.Plan.EntryBound / w.config.getRunSettings().Learning.EntryBoundRatio
+		w.magnitude = getAssumedMagnitude(descriptor.Plan)
 	}
+	if descriptor.Round == w.profileRound {
+		return w.profile, w.magnitude
+	}
+	shared := w.config.getUpdateModel().buildProfile(w.tensors, w.config.Seed, descriptor.Round)
+	shared.restrictToPartitions(w.partitioning, descriptor.Plan)
 	if descriptor.Round > w.profileRound {
-		w.profile, w.profileRound = buildProfile(w.tensors, w.config.Seed, descriptor.Round), descriptor.Round
+		w.profile, w.profileRound = shared, descriptor.Round
 	}
-	return w.profile, w.magnitude
+	return shared, w.magnitude
 }
+
+func getAssumedMagnitude(plan recipe.Plan) float64 { return plan.Step / (2 * plan.ReferenceWeight) }
 
 // RunRounds runs and checks rounds until isDone, which it calls between versions.
 func (w *Workload) RunRounds(ctx context.Context, isDone func() bool) error {
