@@ -129,7 +129,6 @@ class RoundLoop:
         self._has_probes = bool(probe_tokens)
         self._probes = SharedProbes(model, layout, self._reference, torch.tensor(probe_tokens))
         self._controller = RateController()
-        self._version_divergence = 0.0
         self._is_overlapping = self._is_round_discarded = False
         self._round_start_time = self._step_start_time = 0.0
         self._unchanged_round_count = 0
@@ -178,14 +177,16 @@ class RoundLoop:
             return False
         if self._privacy and not self._privacy.has_steps_left():
             return False
-        return run_on_main(lambda: self._schedule.has_time(step_seconds + self._probes.measurement_seconds))
+        return run_on_main(lambda: self._schedule.has_time(step_seconds + self._probes.round_end_seconds))
 
     def _start_step_control(self) -> None:
         task = self.task
         self._controller.start_round(task.learning_rate, task.local_divergence if self._has_probes else 0)
-        self._version_divergence = 0.0
-        if self._has_probes and task.version_divergence:
-            self._version_divergence = self._probes.measure_version(task.version, self._map_file(task.version_path))
+
+    def _measure_version(self) -> float:
+        if not (self._has_probes and self.task.version_divergence):
+            return 0
+        return self._probes.measure_version(self.task.version, self._map_file(self.task.version_path))
 
     def _finish_round(self, current_round: Round) -> None:
         check_trainable_tensors(self._model, self._layout)
@@ -194,7 +195,7 @@ class RoundLoop:
             self._privacy.record_round(current_round.number, current_round.step_count)
         self._controller.finish_round(self._probes, max(1, current_round.step_count))
         run_on_main(lambda: self._write_delta(current_round))
-        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, self._version_divergence)
+        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, self._measure_version())
         self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
         self._is_overlapping &= not self._privacy  # A private round is planned from its task.
         if self._is_overlapping:

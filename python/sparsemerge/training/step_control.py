@@ -18,12 +18,12 @@ class SharedProbes(ModelChange):
     """The main process measures, and every process gets the result.
 
     Attributes:
-        measurement_seconds: The duration of the last measure_divergence.
+        round_end_seconds: The expected duration of the three forward passes that can end a round.
     """
 
     def __init__(self, model: PeftModel, layout: AdapterLayout, reference: torch.Tensor, tokens: torch.Tensor) -> None:
         super().__init__(model, layout, reference, tokens)
-        self.measurement_seconds = 0.0
+        self.round_end_seconds = 0.0
         self._version_probe = VersionProbe(model, tokens)
 
     def compute_rms(self) -> float:
@@ -34,7 +34,7 @@ class SharedProbes(ModelChange):
         """Implements LocalChange."""
         start_time = time.monotonic()
         divergence = run_on_main(super().measure_divergence)
-        self.measurement_seconds = time.monotonic() - start_time
+        self.round_end_seconds = (time.monotonic() - start_time) * 3 / 2
         return divergence
 
     @torch.no_grad()
