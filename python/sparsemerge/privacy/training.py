@@ -127,6 +127,10 @@ class PrivateTraining:
         """Reports whether the round's plan allows another step."""
         return self._plan is not None and self._step_count < self._plan.step_count
 
+    def get_progress(self) -> float:
+        """Returns the fraction of the planned steps that are taken. Unlike elapsed time, it is independent of data."""
+        return self._step_count / self._plan.step_count if self._plan else 1
+
     def record_round(self, round_number: int, step_count: int) -> None:
         """Writes the ledger. It precedes the hand-over of a round that yielded `step_count` steps."""
         plan, self._plan = self._plan, None
