@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -169,6 +170,10 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		return "", err
 	}
 	summary, err := protocol.CheckBounds(partitioning, plan, save.Weight, a.content[protocol.UpdateOverhead:])
+	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused && refusal.Code == protocol.CodeNormBound &&
+		plan.ReferenceWeight > 0 && a.exchange.getProtocolLevel() == protocol.BaseLevel {
+		refusal.Message += "; this run has no rounding allowance, so upgrade sparsemerge on this machine"
+	}
 	if err != nil || outcome == protocol.OutcomeStale {
 		return outcome, err
 	}

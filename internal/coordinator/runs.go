@@ -69,6 +69,9 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()), LevelFeatures: levelFeatures,
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
+	if exchange.getProtocolLevel() == protocol.BaseLevel {
+		create.Recipe.Revision = 0 // That client's settings and members assume the bounds of release 0.1.0.
+	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)
 }
