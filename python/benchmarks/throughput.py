@@ -17,10 +17,12 @@ import time
 import torch
 import transformers
 
+from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap, is_output_factor
 from sparsemerge.training.examples import ExampleEncoder, read_public_text
 from sparsemerge.training.hardware import choose_device
 from sparsemerge.training.kernels import fuse_linear_layers
 from sparsemerge.training.language_model import ModelOptions, load_trainer
+from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
 from sparsemerge.training.settings import TrainerSettings
 
@@ -46,7 +48,7 @@ class StepTimer(transformers.TrainerCallback):
 
 
 def measure_step_seconds(name: str, arguments: argparse.Namespace) -> float:
-    """Returns the duration of one step. Only that of sparsemerge includes the tokenization."""
+    """Returns the duration of one step. Only that of sparsemerge includes the tokenization and a coordinate map."""
     config, timer = create_lora_config(arguments.rank, "CAUSAL_LM"), StepTimer()
     encoder = ExampleEncoder(load_tokenizer(arguments.base_model), arguments.sequence_length)
     examples = encoder.iterate_examples(itertools.repeat({"text": read_public_text()[:4000]}), random.Random(0))
@@ -72,10 +74,21 @@ def measure_step_seconds(name: str, arguments: argparse.Namespace) -> float:
     if name == "roofline":
         operation_count = count_token_operations(trainer.model, arguments.sequence_length)
         return operation_count * arguments.batch_size * arguments.sequence_length / measure_peak(trainer.model.dtype)
-    for _ in range(arguments.steps):
-        trainer.run_step([next(examples) for _ in range(arguments.batch_size)], 1e-4)
-        timer.on_step_end()
+    layout = AdapterLayout(trainer.model)
+    with create_coordinate_map(layout).attach_to_model(trainer.model, layout):
+        for _ in range(arguments.steps):
+            trainer.run_step([next(examples) for _ in range(arguments.batch_size)], 1e-4)
+            timer.on_step_end()
     return timer.get_step_seconds()
+
+
+def create_coordinate_map(layout: AdapterLayout) -> CoordinateMap:
+    """Returns an identity map that costs as much as a calibrated one."""
+    tensor_maps = {}
+    for name, tensor in zip(layout.names, layout.tensors, strict=True):
+        width = tensor.shape[0 if is_output_factor(name) else 1]
+        tensor_maps[name] = TensorMap(name, tensor.shape, torch.ones(width), torch.randn(width, 32), torch.zeros(32))
+    return CoordinateMap(tensor_maps)
 
 
 def count_token_operations(model: torch.nn.Module, sequence_length: int) -> int:

@@ -164,13 +164,17 @@ class RoundLoop:
             self._finish_overlap(current_round)
         if not self._is_overlapping and not self._has_budget(current_round.step_count, step_seconds):
             return False
-        progress = (
-            1 if self._is_overlapping else run_on_main(lambda: self._schedule.get_progress(self._round_start_time))
-        )
-        progress = max(progress, current_round.step_count / (self.task.local_steps or math.inf))
-        self._controller.finish_step(self._probes, current_round.step_count, progress)
+        self._controller.finish_step(self._probes, current_round.step_count, self._get_progress(current_round))
         current_round.learning_rate, self._step_start_time = self._controller.learning_rate, time.monotonic()
         return True
+
+    def _get_progress(self, current_round: Round) -> float:
+        if self._privacy:  # The elapsed time depends on the sampled contracts.
+            return self._privacy.get_progress()
+        if self._is_overlapping:
+            return 1
+        elapsed = run_on_main(lambda: self._schedule.get_progress(self._round_start_time))
+        return max(elapsed, current_round.step_count / (self.task.local_steps or math.inf))
 
     def _has_budget(self, step_count: int, step_seconds: float) -> bool:
         if self._is_round_discarded or 0 < self.task.local_steps <= step_count:
