@@ -51,7 +51,8 @@ type Plan struct {
 	// limits each entry.
 	NormBound  float64 `json:"norm_bound"`
 	EntryBound float64 `json:"entry_bound"`
-	// ReferenceWeight is the weight at which the median entry is half a step. It is 0 in a run created by 0.1.0.
+	// ReferenceWeight is the median weight or, if larger, the weight at which the median entry is half a step.
+	// It is 0 in a run created by 0.1.0.
 	ReferenceWeight float64 `json:"reference_weight,omitzero"`
 	// DeltaBound limits the L2 norm of the published delta through the round's scale. 0 means no limit.
 	DeltaBound float64 `json:"delta_bound"`
@@ -114,9 +115,10 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	}
 	magnitude = clamp(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
 	norm = clamp(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
-	plan.Step = settings.StepRatio * magnitude * max(1, computeMedian(weights))
+	medianWeight := max(1, computeMedian(weights))
+	plan.Step = settings.StepRatio * magnitude * medianWeight
 	if state.Revision >= currentRevision {
-		plan.ReferenceWeight = plan.Step / (2 * magnitude)
+		plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
 	}
 	plan.NormBound = settings.NormBoundRatio * margin * norm
 	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
