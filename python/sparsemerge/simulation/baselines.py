@@ -1,6 +1,7 @@
 """Baselines that average all honest members in every round, with the sparse arm's data and local steps."""
 
 import dataclasses
+import statistics
 from typing import Any
 
 import torch
@@ -10,17 +11,22 @@ from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
 from sparsemerge.simulation.workers import TrainingJob
+from sparsemerge.training.step_size import RateController
 
 
 @dataclasses.dataclass(frozen=True)
 class BaselineSettings:
-    """The server applies `server_step` times the Nesterov step, with linear warm-up and annealing."""
+    """The server applies `server_step` times the Nesterov step, with linear warm-up and annealing.
+
+    With a `local_divergence`, members steer their rate from `learning_rate` to that set point, as in a run.
+    """
 
     learning_rate: float
     server_step: float
     momentum: float
     anneal_fraction: float
     warmup_rounds: int
+    local_divergence: float = 0.0
 
 
 # Tuned on the validation split of CUAD with the default base model and local steps (journal/learning-baselines.md).
@@ -28,7 +34,10 @@ class BaselineSettings:
 DEFAULT_SETTINGS = {
     "dense": BaselineSettings(0.011, server_step=2.0, momentum=0.0, anneal_fraction=0.2, warmup_rounds=4),
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
+    "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, anneal_fraction=0.2, warmup_rounds=1, local_divergence=0.1),
 }
+# A run's defaults: the excess of round 1's set point, and weight_cap_ratio.
+FIRST_ROUND_EXCESS, WEIGHT_CAP_RATIO = 1.5, 1
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
 SMALL_MEMBER_COUNT = 64
 SMALL_DENSE_SETTINGS = BaselineSettings(0.004, server_step=1.7, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4)
@@ -38,7 +47,7 @@ CLASSIFICATION_LEARNING_RATE = 0.001
 def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSettings:
     """Returns the baseline's defaults with the --baseline-* overrides."""
     defaults = DEFAULT_SETTINGS[name.removesuffix("-2bit")]
-    if options.task == "classification":
+    if options.task == "classification" and name != "dense-whitened":
         defaults = dataclasses.replace(defaults, learning_rate=CLASSIFICATION_LEARNING_RATE, anneal_fraction=0.4)
     elif name == "dense" and options.members < SMALL_MEMBER_COUNT:
         defaults = SMALL_DENSE_SETTINGS
@@ -50,7 +59,12 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     """Trains one baseline and returns its part of the report."""
     settings, round_count = get_baseline_settings(name, experiment.options), experiment.options.rounds
     members = [member for member in experiment.local_members if not member.is_hostile]
-    total_weight = sum(member.contract_count for member in experiment.members if not member.is_hostile)
+    weights = {member.index: member.contract_count for member in experiment.members if not member.is_hostile}
+    if name == "dense-whitened":
+        weight_cap = WEIGHT_CAP_RATIO * statistics.median_low(weights.values())
+        weights = {index: min(weight, weight_cap) for index, weight in weights.items()}
+    total_weight = sum(weights.values())
+    controllers = {member.index: RateController() for member in members}
     version = experiment.initial_values.clone()
     velocity, delta = torch.zeros_like(version), torch.empty_like(version)
     version_path = experiment.directory / "baseline.f32"
@@ -61,17 +75,23 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()
 
     for round_number in curve.iterate_rounds():
+        for controller in controllers.values():
+            controller.start_round(
+                settings.learning_rate, settings.local_divergence * (1 + FIRST_ROUND_EXCESS / round_number)
+            )
         jobs = [
-            TrainingJob(member, round_number, settings.learning_rate, version_path, version_path.with_stem(member.name))
+            TrainingJob(
+                member, round_number, controllers[member.index], version_path, version_path.with_stem(member.name)
+            )
             for member in members
         ]
-        experiment.workers.train_members(jobs)
+        controllers = {index: result.controller for index, result in experiment.workers.train_members(jobs).items()}
         average = torch.zeros_like(version)
         for job in jobs:
             read_tensor(job.result_path, delta)
             if is_quantized:
                 uploads[job.member.index].quantize_delta(delta)
-            average.add_(delta, alpha=job.member.contract_count / total_weight)
+            average.add_(delta, alpha=weights[job.member.index] / total_weight)
             job.result_path.unlink()
         experiment.machines.sum_tensor(average)
         if is_quantized:

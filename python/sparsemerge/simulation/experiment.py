@@ -85,7 +85,7 @@ class LearningCurve:
             losses = self.experiment.evaluate_examples(adapter_path, self.experiment.dataset.validation)
             point["validation_loss"] = float(losses.mean())
         self.points.append(point)
-        details = ", ".join(f"{name} {value:.6g}" for name, value in point.items() if name != "round")
+        details = ", ".join(f"{name} {value:.5g}" for name, value in point.items() if name != "round")
         if losses is not None or not sys.stderr.isatty():
             logger.info("%s round %d/%d: %s", self.arm_name, round_number, options.rounds, details)
         self._resume_time = time.monotonic()

@@ -39,10 +39,13 @@ class MachineGroup:
 
     def broadcast_json(self, value: Any) -> Any:
         """Returns machine 0's value. torch's own object collectives would unpickle bytes from the network."""
+        return json.loads(self.broadcast_bytes(json.dumps(value).encode()))
+
+    def broadcast_bytes(self, content: bytes) -> bytes:
+        """Returns machine 0's content, which must not be empty."""
         if self.count == 1:
-            return value
-        encoded = bytearray(json.dumps(value).encode() if self.index == 0 else b"")
-        byte_count = int(self.sum_number(len(encoded)))
-        encoded = encoded or bytearray(byte_count)
-        torch.distributed.broadcast(torch.frombuffer(encoded, dtype=torch.uint8), 0)
-        return json.loads(encoded)
+            return content
+        byte_count = int(self.sum_number(0 if self.index else len(content)))
+        buffer = bytearray(byte_count) if self.index else bytearray(content)
+        torch.distributed.broadcast(torch.frombuffer(buffer, dtype=torch.uint8), 0)
+        return bytes(buffer)

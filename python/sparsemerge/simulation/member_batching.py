@@ -5,14 +5,19 @@ rounding to a 16-bit model dtype never accumulates.
 """
 
 import dataclasses
+import functools
+from collections.abc import Callable
+from typing import Any
 
 import torch
 from peft import PeftModel
 from torch.optim.adamw import adamw
 
 from sparsemerge.simulation.dataset import Examples
+from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.language_model import ADAM_BETAS
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.predictions import Predictions, compute_predictions
 
 ADAM_EPSILON = 1e-8
 
@@ -58,6 +63,7 @@ class BatchedTrainer:
     def __init__(self, model: PeftModel, layout: AdapterLayout) -> None:
         self.model = model
         self.layout = layout
+        self.coordinate_map = CoordinateMap({})
         self.device = layout.tensors[0].device
 
     def run_step(
@@ -117,12 +123,21 @@ class BatchedTrainer:
         ]
         return torch.stack(losses).cpu()
 
+    @torch.no_grad()
+    def compute_predictions(self, adapter: torch.Tensor, tokens: torch.Tensor) -> Predictions:
+        """Returns what step-size control compares."""
+        return compute_predictions(self.model, tokens, functools.partial(self._call_model, adapter))
+
+    def _call_model(self, values: torch.Tensor, **inputs: Any) -> Any:
+        entries = zip(self.layout.names, self.layout.model_names, self.layout.split_values(values), strict=True)
+        parameters = {}
+        for name, model_name, (tensor, part) in entries:
+            plain = self.coordinate_map.map_tensor(name, part if tensor.requires_grad else part.detach())
+            parameters[model_name] = plain.to(tensor.dtype)
+        return torch.func.functional_call(self.model, parameters, kwargs=inputs)
+
     def _compute_logits(self, values: torch.Tensor, batch: Batch) -> tuple[torch.Tensor, torch.Tensor]:
         """Returns logits [prediction, class] and targets [prediction, 1]."""
-        parameters = {
-            name: (part if tensor.requires_grad else part.detach()).to(tensor.dtype)
-            for name, (tensor, part) in zip(self.layout.model_names, self.layout.split_values(values), strict=True)
-        }
         tokens = batch.tokens.to(self.device)
         if batch.labels is None:
             inputs, targets = {"input_ids": tokens[:, :-1]}, tokens[:, 1:]
@@ -130,5 +145,31 @@ class BatchedTrainer:
             inputs, targets = {"input_ids": tokens}, batch.labels.to(self.device)
         if batch.attention_mask is not None:
             inputs["attention_mask"] = batch.attention_mask.to(self.device)
-        logits = torch.func.functional_call(self.model, parameters, kwargs=inputs).logits
+        logits = self._call_model(values, **inputs).logits
         return logits.flatten(0, -2), targets.reshape(-1, 1)
+
+
+@dataclasses.dataclass
+class AdapterChange:
+    """The step_size.LocalChange of a flat adapter since `start`. `divergence` is its last measurement."""
+
+    trainer: BatchedTrainer
+    adapter: torch.Tensor
+    start: torch.Tensor
+    get_probe_tokens: Callable[[], torch.Tensor]
+    divergence: float | None = None
+
+    def compute_rms(self) -> float:
+        return torch.dist(self.adapter, self.start).item() / len(self.start) ** 0.5
+
+    def measure_divergence(self) -> float:
+        predictions = self.trainer.compute_predictions(self.adapter, self.get_probe_tokens())
+        self.divergence = self._start_predictions.compute_divergence(predictions)
+        return self.divergence
+
+    def scale_values(self, factor: float) -> None:
+        self.adapter.lerp_(self.start, 1 - factor)
+
+    @functools.cached_property
+    def _start_predictions(self) -> Predictions:
+        return self.trainer.compute_predictions(self.start, self.get_probe_tokens())

@@ -6,8 +6,8 @@ from typing import Any
 
 from sparsemerge.errors import SparsemergeError
 
-ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate")
-BASELINE_NAMES = ("dense", "diloco", "diloco-2bit")
+ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate", "report-high", "report-low")
+BASELINE_NAMES = ("dense", "diloco", "diloco-2bit", "dense-whitened")
 TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
 
 
@@ -28,6 +28,7 @@ class SimulationOptions:
     task: str = define_option("language-modeling", "training objective", choices=tuple(TASK_TYPES))
     base_model: str = define_option("distilbert/distilgpt2", "Hugging Face model name or directory")
     rank: int = define_option(32, "LoRA rank, on all linear layers", 1)
+    no_calibration: bool = define_option(False, "run without a coordinate map", action="store_true")
 
     local_steps: int = define_option(8, "steps per round of the fastest member", 1)
     compute_spread: float = define_option(4.0, "speed of the fastest member over that of the slowest", 1)
@@ -60,6 +61,9 @@ class SimulationOptions:
         None, "overrides its annealed share of rounds", 0, type=float
     )
     baseline_warmup_rounds: int | None = define_option(None, "overrides its warm-up", 0, type=int)
+    baseline_local_divergence: float | None = define_option(
+        None, "overrides the set point of its learning rate; 0 fixes the rate", 0, type=float
+    )
     baseline_report: Path | None = define_option(None, "take the baselines from this earlier report", type=Path)
 
     workers: int | None = define_option(None, "training processes (default: one per core, or 4 per GPU)", 1, type=int)
@@ -82,6 +86,8 @@ class SimulationOptions:
             raise SparsemergeError("--baseline-only needs --baseline, such as --baseline dense")
         if self.baseline_only and "alone" in (self.baseline or []):
             raise SparsemergeError("--baseline alone adapts the cluster's final version, so omit --baseline-only")
+        if self.no_calibration and "dense-whitened" in (self.baseline or []):
+            raise SparsemergeError("--baseline dense-whitened needs a coordinate map, so omit --no-calibration")
         if not self.machine_index < self.machine_count <= self.members:
             raise SparsemergeError(
                 f"expected --machine-index ({self.machine_index}) < --machine-count ({self.machine_count}) "

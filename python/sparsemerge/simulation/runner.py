@@ -1,6 +1,7 @@
 """Sets up a simulation and runs its arms."""
 
 import contextlib
+import dataclasses
 import json
 import logging
 import os
@@ -13,12 +14,12 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.agent.tensor_files import write_tensor
-from sparsemerge.initial_adapter import save_initial_adapter
 from sparsemerge.simulation.alone import compare_with_training_alone
 from sparsemerge.simulation.baselines import run_baseline
 from sparsemerge.simulation.canaries import Canaries, CanaryAudit
 from sparsemerge.simulation.dataset import Dataset, load_dataset
 from sparsemerge.simulation.experiment import Experiment
+from sparsemerge.simulation.initial_version import broadcast_directory, create_adapter_directory
 from sparsemerge.simulation.machines import MachineGroup
 from sparsemerge.simulation.options import BASELINE_NAMES, TASK_TYPES, SimulationOptions
 from sparsemerge.simulation.population import create_members
@@ -30,6 +31,7 @@ from sparsemerge.training.examples import encode_public_text
 from sparsemerge.training.hardware import choose_attention
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
+from sparsemerge.training.saved_adapter import read_coordinate_map, read_plain_values
 
 logger = logging.getLogger(__name__)
 
@@ -56,18 +58,28 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
     # Dealing the members out by speed gives every machine the same amount of training.
     local_members = sorted(members, key=lambda member: member.speed)[options.machine_index :: options.machine_count]
     model = _create_model(options, dataset, tokenizer)
-    initial_values = AdapterLayout(model).get_values()
+    plain_values = AdapterLayout(model).get_values()
+    needs_adapter = not options.baseline_only or "dense-whitened" in (options.baseline or [])
 
     for parent_directory in (options.work_directory, options.output_directory):
         if parent_directory:
             parent_directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory("", "sparsemerge-", options.work_directory)))
-        save_initial_adapter(model, tokenizer, directory / "adapter", sequence_length=options.sequence_length)
+        adapter_directory = directory / "adapter"
+        if needs_adapter and options.machine_index == 0:
+            create_adapter_directory(options, model, tokenizer, adapter_directory)
         prepare_shared_model(model)
         model.to(choose_shared_dtype(model, options.precision, encode_public_text(tokenizer, options.sequence_length)))
-        workers = stack.enter_context(contextlib.closing(WorkerPool(options, dataset, model, local_members)))
+        workers = stack.enter_context(
+            contextlib.closing(WorkerPool(options, dataset, model, local_members, adapter_directory))
+        )
         machines = stack.enter_context(contextlib.closing(MachineGroup(options)))
+        initial_values, layout = plain_values, AdapterLayout(model)
+        if needs_adapter:
+            broadcast_directory(machines, adapter_directory)
+            coordinate_map = read_coordinate_map(adapter_directory, layout)
+            initial_values = coordinate_map.invert_values(layout, read_plain_values(adapter_directory, layout))
         experiment = Experiment(options, dataset, members, local_members, initial_values, directory, workers, machines)
 
         initial_path = directory / "initial.f32"
@@ -79,12 +91,14 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
             *(len(initial_values), workers.worker_count, workers.dtype, initial["validation_loss"]),
         )
         audit = CanaryAudit(experiment, canaries) if canaries else None
-        sparse = (
-            None if options.baseline_only else run_sparse_arm(experiment, directory / "adapter", base_losses, audit)
-        )
+        sparse = None if options.baseline_only else run_sparse_arm(experiment, adapter_directory, base_losses, audit)
+        plain_workers = workers.select_plain_coordinates()
+        plain_experiment = dataclasses.replace(experiment, initial_values=plain_values, workers=plain_workers)
         for name in BASELINE_NAMES:
             if name in (options.baseline or []):
-                baselines[get_report_key(name)] = run_baseline(experiment, name)
+                baselines[get_report_key(name)] = run_baseline(
+                    experiment if name == "dense-whitened" else plain_experiment, name
+                )
         report = create_report(experiment, initial, sparse, baselines)
         if audit and sparse:
             report |= audit.create_report(initial_path, report["privacy"]["delta"] if report["privacy"] else 0)

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import shutil
+import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,14 +16,19 @@ from sparsemerge.agent.binary import stop_process
 from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.agents import POLL_INTERVAL_SECONDS, VERSION_TIMEOUT_SECONDS, SimulatedAgent
+from sparsemerge.simulation.attacks import FALSE_REPORTS
 from sparsemerge.simulation.canaries import CanaryAudit
 from sparsemerge.simulation.cluster import Cluster, open_cluster
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
 from sparsemerge.simulation.privacy import PrivateSampling
 from sparsemerge.simulation.workers import TrainingJob
+from sparsemerge.training.step_size import RateController
 
 logger = logging.getLogger(__name__)
+
+# Stands for a divergence that is not finite.
+MAXIMUM_DIVERGENCE_REPORT = 1e30
 
 
 def run_sparse_arm(
@@ -75,18 +81,31 @@ class _SparseRun:
         self.threads = threads
         self.base_losses = base_losses
         self.audit = audit
+        self.controllers = {agent.member.index: RateController() for agent in agents}
 
     def run_rounds(self) -> dict[str, Any]:
         experiment = self.experiment
-        self._wait_for_tasks(self._wait_for_version(0))
+        status = self._wait_for_version(0)
+        version_path, previous_path = self._wait_for_tasks(status), experiment.directory / "previous.f32"
+        shutil.copyfile(version_path, previous_path)
         curve = LearningCurve(experiment, "sparse")
         for round_number in curve.iterate_rounds():
             start_time = time.monotonic()
             jobs = {agent: self._create_job(agent.member, agent.task) for agent in self.agents if agent.task}
-            experiment.workers.train_members(list(jobs.values()))
+            measurement = experiment.workers.measure_divergence(previous_path, version_path)
+            results = experiment.workers.train_members(list(jobs.values()))
+            self.controllers |= {index: result.controller for index, result in results.items()}
+            local_divergences = [result.divergence for result in results.values() if result.divergence]
+            step_sizes = {
+                "gain": status["runs"][-1]["round"]["descriptor"]["plan"]["gain"],
+                "learning_rate": statistics.median(job.controller.learning_rate for job in jobs.values()),
+                "local_divergence": statistics.median(local_divergences or [0]),
+                "version_divergence": max(0.0, float(np.fmin(measurement.result(), MAXIMUM_DIVERGENCE_REPORT))),
+            }
+            shutil.copyfile(version_path, previous_path)
             step_count = experiment.machines.sum_number(sum(job.member.step_count for job in jobs.values()))
             training_seconds = time.monotonic() - start_time
-            self._submit_deltas(jobs, round_number)
+            self._submit_deltas(jobs, round_number, step_sizes["version_divergence"])
             status = self._wait_for_version(round_number)
             version_path = self._wait_for_tasks(status)
 
@@ -97,6 +116,7 @@ class _SparseRun:
                 training_seconds=round(training_seconds, 2),
                 step_count=int(step_count),
                 **{key: publication[key] for key in ("saved_count", "scale", "upload_bytes_max", "delta_bytes")},
+                **step_sizes,
                 pause_count=status["pause_count"],
                 suspended_count=sum(member["state"] == "suspended" for member in status["members"]),
             )
@@ -116,19 +136,24 @@ class _SparseRun:
     def _create_job(self, member: SimulatedMember, task: Task) -> TrainingJob:
         attack = self.experiment.options.attack if self._is_attacking(member, task.round) else None
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
-        start_path = task.version_path if attack else task.start_path
+        start_path = task.version_path if attack and attack not in FALSE_REPORTS else task.start_path
+        controller = self.controllers[member.index]
+        controller.start_round(task.learning_rate, task.local_divergence)
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
-        return TrainingJob(
-            member, task.round, task.learning_rate, Path(start_path), Path(task.result_path), attack, privacy
-        )
+        return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
 
-    def _submit_deltas(self, jobs: dict[SimulatedAgent, TrainingJob], round_number: int) -> None:
-        """Attackers go first, and the others in random order. The cluster's holds and quorum decide who is saved."""
+    def _submit_deltas(
+        self, jobs: dict[SimulatedAgent, TrainingJob], round_number: int, version_divergence: float
+    ) -> None:
+        """Attackers go first, and the others in random order. The cluster decides who is saved."""
 
         def submit_delta(agent: SimulatedAgent) -> None:
             assert agent.task is not None
-            agent.client.submit_delta(agent.task, agent.member.step_count)
+            report = FALSE_REPORTS.get(jobs[agent].attack or "", version_divergence)
+            agent.client.submit_delta(
+                agent.task, agent.member.step_count, report if agent.task.version_divergence else 0
+            )
             if self.audit:
                 self.audit.score_update(agent)
 

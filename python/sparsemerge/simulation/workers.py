@@ -1,11 +1,16 @@
 """Single-threaded worker processes that share one frozen base model and the optimizer states of many members."""
 
+import copy
 import dataclasses
 import functools
+import json
 import math
 import mmap
 import os
+from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import torch
@@ -16,14 +21,17 @@ from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.process_pool import count_cores, create_process_pool
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Dataset, Examples
-from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.member_batching import AdapterChange, Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.member_learner import MemberLearner
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateSampling
 from sparsemerge.simulation.shared_model import pack_frozen_layers
+from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.saved_adapter import read_coordinate_map
+from sparsemerge.training.step_size import RateController
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
@@ -36,11 +44,19 @@ class TrainingJob:
 
     member: SimulatedMember
     round: int
-    learning_rate: float
+    controller: RateController
     start_path: Path
     result_path: Path
     attack: str | None = None
     privacy: PrivateSampling | None = None
+
+
+@dataclasses.dataclass(frozen=True)
+class TrainingResult:
+    """The job's controller after the round, and the last local divergence that it measured in the round."""
+
+    controller: RateController
+    divergence: float | None
 
 
 @dataclasses.dataclass
@@ -49,18 +65,36 @@ class _WorkerState:
     dataset: Dataset
     trainer: BatchedTrainer
     optimizer_vectors: dict[int, torch.Tensor]
+    adapter_directory: Path
+
+    @functools.cached_property
+    def coordinate_map(self) -> CoordinateMap:
+        return read_coordinate_map(self.adapter_directory, self.trainer.layout)
+
+    @functools.cached_property
+    def probe_tokens(self) -> torch.Tensor:
+        return torch.tensor(json.loads((self.adapter_directory / "sparsemerge.json").read_bytes())["probe_tokens"])
 
 
 _state: _WorkerState  # Inherited by fork, so that the workers share the pages of the model and of the data.
 
 
 class WorkerPool:
-    """Trains and evaluates on this machine. Create it before any thread, CUDA context or child process."""
+    """Trains and evaluates on this machine. Create it before any thread, CUDA context or child process.
+
+    Adapter files are in the coordinates of `adapter_directory`, which the workers read at their first job.
+    """
 
     def __init__(
-        self, options: SimulationOptions, dataset: Dataset, model: PeftModel, members: list[SimulatedMember]
+        self,
+        options: SimulationOptions,
+        dataset: Dataset,
+        model: PeftModel,
+        members: list[SimulatedMember],
+        adapter_directory: Path,
     ) -> None:
         global _state
+        self._uses_map = True
         gpu_count = torch.cuda.device_count()  # Uses NVML, which unlike is_available leaves CUDA usable after fork.
         self.worker_count = options.workers or gpu_count * WORKERS_PER_GPU or count_cores()
         pass_tokens = GPU_TOKENS_PER_PASS if gpu_count else CPU_TOKENS_PER_PASS
@@ -75,7 +109,9 @@ class WorkerPool:
         self._optimizer_vectors = {
             member.index: torch.frombuffer(mmap.mmap(-1, 4 * vector_length), dtype=torch.float32) for member in members
         }
-        _state = _WorkerState(options, dataset, BatchedTrainer(model, layout), self._optimizer_vectors)
+        _state = _WorkerState(
+            options, dataset, BatchedTrainer(model, layout), self._optimizer_vectors, adapter_directory
+        )
         self._executor = create_process_pool(self.worker_count, lambda: _initialize_worker(gpu_count))
         self._executor.submit(os.getpid).result()  # The first job forks every worker.
 
@@ -83,13 +119,19 @@ class WorkerPool:
         """Stops the workers."""
         self._executor.shutdown(cancel_futures=True)
 
+    def select_plain_coordinates(self) -> "WorkerPool":
+        """Returns a view of the same workers whose adapter files hold plain PEFT weights."""
+        view = copy.copy(self)
+        view._uses_map = False
+        return view
+
     def reset_optimizers(self) -> None:
         """Returns every member's AdamW state to zero."""
         for vector in self._optimizer_vectors.values():
             vector.zero_()
 
-    def train_members(self, jobs: list[TrainingJob]) -> None:
-        """Runs jobs of one round, in batches of members with similar step counts, longest first."""
+    def train_members(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
+        """Runs one round's jobs in batches of similar step counts, longest first. Returns results by member index."""
         jobs = sorted(jobs, key=lambda job: -job.member.step_count)
         remaining_steps = sum(job.member.step_count for job in jobs)
         batches = []
@@ -100,7 +142,12 @@ class WorkerPool:
             batches.append(jobs[:size])
             remaining_steps -= sum(job.member.step_count for job in jobs[:size])
             jobs = jobs[size:]
-        list(self._executor.map(_train_members, batches))
+        futures = [self._submit_call(_train_members, batch) for batch in batches]
+        return {index: result for future in futures for index, result in future.result().items()}
+
+    def measure_divergence(self, previous_path: Path, adapter_path: Path) -> Future[float]:
+        """Starts to measure the divergence between two adapter files on the run's probe tokens."""
+        return self._submit_call(_measure_divergence, previous_path, adapter_path)
 
     def evaluate_examples(self, adapter_path: Path, examples: Examples) -> np.ndarray:
         """Returns the loss of each example under the adapter in the given file."""
@@ -108,15 +155,24 @@ class WorkerPool:
             return np.zeros(0)
         part_count = min(len(examples), max(self.worker_count, math.ceil(len(examples) / self._sequences_per_pass)))
         parts = [examples.select_rows(rows) for rows in np.array_split(np.arange(len(examples)), part_count)]
-        return np.concatenate(list(self._executor.map(_evaluate_examples, [adapter_path] * part_count, parts)))
+        futures = [self._submit_call(_evaluate_examples, adapter_path, part) for part in parts]
+        return np.concatenate([future.result() for future in futures])
 
     def compare_members(
         self, members: list[SimulatedMember], initial_path: Path, final_path: Path
     ) -> list[tuple[SimulatedMember, list[float]]]:
         """Returns each member with its result of MemberLearner.compare_models."""
         members = sorted(members, key=lambda member: -member.step_count)
-        results = self._executor.map(functools.partial(_compare_models, initial_path, final_path), members)
-        return list(zip(members, tqdm(results, "alone", len(members), unit="member", disable=None), strict=True))
+        futures = {member: self._submit_call(_compare_models, initial_path, final_path, member) for member in members}
+        return [(member, futures[member].result()) for member in tqdm(members, "alone", unit="member", disable=None)]
+
+    def _submit_call(self, function: Callable[..., Any], *arguments: Any) -> Future[Any]:
+        return self._executor.submit(_call_in_coordinates, self._uses_map, function, *arguments)
+
+
+def _call_in_coordinates(uses_map: bool, function: Callable[..., Any], *arguments: Any) -> Any:
+    _state.trainer.coordinate_map = _state.coordinate_map if uses_map else CoordinateMap({})
+    return function(*arguments)
 
 
 def _initialize_worker(gpu_count: int) -> None:
@@ -129,13 +185,17 @@ def _initialize_worker(gpu_count: int) -> None:
         _state.trainer = BatchedTrainer(model, AdapterLayout(model))
 
 
-def _train_members(jobs: list[TrainingJob]) -> None:
+def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
     """Trains members in descending order of step count, so that those with steps left are always a prefix."""
     options, trainer = _state.options, _state.trainer
     starts = torch.empty(len(jobs), trainer.layout.parameter_count)
     for job, start in zip(jobs, starts, strict=True):
         read_tensor(job.start_path, start)
-    adapters = starts.to(trainer.device, copy=True)
+    starts = starts.to(trainer.device)
+    adapters = starts.clone()
+    changes = [
+        AdapterChange(trainer, *rows, lambda: _state.probe_tokens) for rows in zip(adapters, starts, strict=True)
+    ]
     shared_vectors = [_state.optimizer_vectors[job.member.index] for job in jobs]
     vectors = [vector.to(trainer.device) for vector in shared_vectors]
     generators = [np.random.default_rng([options.seed, job.member.index, job.round]) for job in jobs]
@@ -144,14 +204,25 @@ def _train_members(jobs: list[TrainingJob]) -> None:
         count = sum(step < job.member.step_count for job in jobs)
         gradients = _compute_gradients(jobs[:count], adapters[:count], generators[:count])
         states = [OptimizerState.from_vector(vector) for vector in vectors[:count]]
-        trainer.apply_gradients(adapters[:count], states, gradients, [job.learning_rate for job in jobs[:count]])
+        trainer.apply_gradients(
+            adapters[:count], states, gradients, [job.controller.learning_rate for job in jobs[:count]]
+        )
+        for job, change in zip(jobs[:count], changes, strict=False):
+            if step + 1 < job.member.step_count:
+                job.controller.finish_step(change, step + 1, (step + 1) / job.member.step_count)
+            else:
+                job.controller.finish_round(change, step + 1)
 
-    deltas = adapters.cpu().sub_(starts)
+    deltas = adapters.sub_(starts).cpu()
     for index, job in enumerate(jobs):
         shared_vectors[index].copy_(vectors[index])  # Does nothing on the CPU, where both are the same tensor.
         if job.attack:
             apply_attack(job.attack, deltas[index], options.seed, int(generators[index].integers(2**63)))
         write_tensor(job.result_path, deltas[index])
+    return {
+        job.member.index: TrainingResult(job.controller, change.divergence)
+        for job, change in zip(jobs, changes, strict=True)
+    }
 
 
 def _compute_gradients(
@@ -173,6 +244,11 @@ def _compute_gradients(
 
 def _read_adapter(path: Path) -> torch.Tensor:
     return read_tensor(path, torch.empty(_state.trainer.layout.parameter_count)).to(_state.trainer.device)
+
+
+def _measure_divergence(*paths: Path) -> float:
+    previous, current = (_state.trainer.compute_predictions(_read_adapter(path), _state.probe_tokens) for path in paths)
+    return previous.compute_divergence(current)
 
 
 def _compare_models(initial_path: Path, final_path: Path, member: SimulatedMember) -> list[float]:

@@ -1,0 +1,49 @@
+"""Creates the run's initial adapter as an operator does, and gives every machine the same one."""
+
+from pathlib import Path
+
+import torch
+from peft import PeftModel
+from transformers import PreTrainedTokenizerBase
+
+from sparsemerge.initial_adapter import save_initial_adapter
+from sparsemerge.process_pool import count_cores, create_process_pool
+from sparsemerge.simulation.machines import MachineGroup
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.training.examples import encode_public_text
+from sparsemerge.training.hardware import choose_device, configure_allocator
+from sparsemerge.training.language_model import prepare_model
+from sparsemerge.training.precision import choose_dtype
+
+_model: PeftModel  # Inherited by fork.
+
+
+def create_adapter_directory(
+    options: SimulationOptions, model: PeftModel, tokenizer: PreTrainedTokenizerBase, directory: Path
+) -> None:
+    """Calibrates in a child process, because neither threads nor a CUDA context would survive the workers' fork."""
+    global _model
+    _model = model
+    with create_process_pool(1) as pool:
+        pool.submit(_save_adapter, options, tokenizer, directory).result()
+
+
+def _save_adapter(options: SimulationOptions, tokenizer: PreTrainedTokenizerBase, directory: Path) -> None:
+    torch.set_num_threads(options.workers or count_cores())
+    configure_allocator()
+    device, dtype = choose_device(), torch.float32
+    if options.precision != "float32":
+        dtype = choose_dtype(_model, encode_public_text(tokenizer, options.sequence_length), device)
+    prepare_model(_model, device, dtype)
+    calibrate = not options.no_calibration
+    save_initial_adapter(_model, tokenizer, directory, sequence_length=options.sequence_length, calibrate=calibrate)
+
+
+def broadcast_directory(machines: MachineGroup, directory: Path) -> None:
+    """Copies the files of machine 0 to the others, whose own calibration would differ by rounding."""
+    directory.mkdir(exist_ok=True)
+    for name in machines.broadcast_json([path.name for path in directory.iterdir()]):
+        if machines.index == 0:
+            machines.broadcast_bytes((directory / name).read_bytes())
+        else:
+            (directory / name).write_bytes(machines.broadcast_bytes(b""))

@@ -1,0 +1,153 @@
+"""Adapts a run's final version to a member's corpus, and compares it with the alternatives. It needs no cluster."""
+
+import dataclasses
+import itertools
+import json
+import logging
+import random
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+from peft import PeftConfig
+from tqdm import tqdm
+
+from sparsemerge.documents.corpus import Corpus
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.adaptation import adapt_version, train_alone
+from sparsemerge.training.contract_training import iterate_training_examples
+from sparsemerge.training.coordinate_map import CoordinateMap
+from sparsemerge.training.examples import Example, ExampleEncoder
+from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
+from sparsemerge.training.language_model import ADAM_BETAS, LanguageModelTrainer, ModelOptions, load_trainer
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.saved_adapter import read_coordinate_map, read_plain_values
+from sparsemerge.training.settings import TrainerSettings
+
+logger = logging.getLogger(__name__)
+
+TIMED_STEP_COUNT = 3
+
+
+@dataclasses.dataclass
+class CorpusLearner:
+    """An adaptation.Learner whose adapters are plain PEFT weights, and whose optimizer has the run's coordinates."""
+
+    trainer: LanguageModelTrainer
+    layout: AdapterLayout
+    coordinate_map: CoordinateMap
+    training_examples: Iterator[Example]
+    validation_examples: list[Example]
+
+    def iterate_steps(self, start: torch.Tensor, learning_rates: list[float]) -> Iterator[None]:
+        """Trains an offset from `start`. The map is linear, so this equals training the run's vector itself."""
+        self.layout.load_values(start)
+        entries = [
+            (name, tensor, part.to(tensor.device), torch.zeros_like(tensor, dtype=torch.float32, requires_grad=True))
+            for name, (tensor, part) in zip(self.layout.names, self.layout.split_values(start), strict=True)
+            if tensor.requires_grad
+        ]
+        optimizer = torch.optim.AdamW([offset for *_, offset in entries], betas=ADAM_BETAS, weight_decay=0, fused=True)
+        for learning_rate in tqdm(learning_rates, "training", unit="step", leave=False, disable=None):
+            self.trainer.compute_gradients(list(itertools.islice(self.training_examples, self.trainer.batch_size)))
+            for name, tensor, _, offset in entries:
+                if tensor.grad is not None:
+                    self.coordinate_map.map_tensor(name, offset).backward(tensor.grad.float())
+                    tensor.grad = None
+            optimizer.param_groups[0]["lr"] = learning_rate
+            optimizer.step()
+            optimizer.zero_grad()
+            with torch.no_grad():
+                for name, tensor, part, offset in entries:
+                    tensor.copy_(part + self.coordinate_map.map_tensor(name, offset))
+            yield
+
+    def get_values(self) -> torch.Tensor:
+        return self.layout.get_values()
+
+    def compute_validation_loss(self) -> float:
+        return self.trainer.evaluate(self.validation_examples)
+
+
+def adapt_to_corpus(
+    adapter_directory: Path,
+    record: RunRecord,
+    corpus: Corpus,
+    output_directory: Path,
+    options: ModelOptions,
+    *,
+    batch_size: int | None,
+    evaluation_token_count: int,
+    trains_alone: bool,
+) -> dict[str, dict[str, Any]]:
+    """Saves the adapted PEFT adapter. Returns, by model name, the step count and the loss of each test contract."""
+    specification = {"trainer": json.loads((adapter_directory / "sparsemerge.json").read_bytes())}
+    settings, config = TrainerSettings.from_specification(specification), PeftConfig.from_pretrained(adapter_directory)
+    settings = dataclasses.replace(settings, batch_size=batch_size or settings.batch_size)
+    objective = settings.objective or "text"
+    held_out_halves = split_held_out_contracts(corpus, objective)
+    trainer, tokenizer = load_trainer(config, settings, options)
+    check_base_model(trainer.model, settings.base_model_samples, config.base_model_name_or_path)
+    check_tokenizer(tokenizer, settings, config.base_model_name_or_path)
+    layout, encoder = AdapterLayout(trainer.model), ExampleEncoder(tokenizer, settings.sequence_length)
+    example_count = max(1, evaluation_token_count // settings.sequence_length)
+    validation, test = (_sample_examples(corpus, encoder, half, example_count) for half in held_out_halves)
+
+    run_map = read_coordinate_map(adapter_directory, layout)
+    training_examples = iterate_training_examples(corpus, encoder, objective)
+    learner = CorpusLearner(trainer, layout, run_map, training_examples, list(itertools.chain(*validation)))
+    initial, final = layout.get_values(), read_plain_values(adapter_directory, layout)
+
+    def evaluate_adapter(values: torch.Tensor, step_count: int) -> dict[str, Any]:
+        layout.load_values(values)
+        return {"step_count": step_count, "contract_losses": [trainer.evaluate(examples) for examples in test]}
+
+    run_step_count = max(1, record.step_count, round(record.training_seconds / _measure_step_seconds(learner, final)))
+    logger.info("adapting version %d to this member's contracts", record.version)
+    adapted, adaptation_step_count = adapt_version(learner, final, run_step_count)
+    results = {"base": evaluate_adapter(initial, 0), "consortium": evaluate_adapter(final, record.step_count)}
+    results["adapted"] = evaluate_adapter(adapted.values, adapted.step_count)
+    trainer.model.save_pretrained(output_directory, save_embedding_layers=False)
+    logger.info("the adapted adapter is in %s", output_directory)
+    if trains_alone:
+        logger.info("training alone for %d steps, for comparison", run_step_count + adaptation_step_count)
+        alone = train_alone(learner, initial, run_step_count + adaptation_step_count)
+        results["alone"] = evaluate_adapter(alone.values, alone.step_count)
+    return results
+
+
+def split_held_out_contracts(corpus: Corpus, objective: str) -> tuple[list[list[int]], list[list[int]]]:
+    """Returns the passage keys of each validation contract and of each test contract. No passage is in both."""
+    held_out_keys = set(corpus.list_passages(is_held_out=True, objective=objective))
+    contracts = corpus.list_contracts(is_held_out=True, objective=objective)
+    test_keys = held_out_keys.difference(*contracts[::2])
+    test = [remaining for keys in contracts[1::2] if (remaining := [key for key in keys if key in test_keys])]
+    if not test:
+        raise SparsemergeError(
+            f"--data has {len(contracts)} held-out {objective} contracts, but the comparison needs 2 with different "
+            "text; about one contract in 20 is held out, so add contracts"
+        )
+    return contracts[::2], test
+
+
+def _sample_examples(
+    corpus: Corpus, encoder: ExampleEncoder, contracts: list[list[int]], example_count: int
+) -> list[list[Example]]:
+    """Returns up to `example_count` examples, in equal groups from as many contracts as possible."""
+    generator, groups = random.Random(0), []
+    contracts = generator.sample(contracts, min(example_count, len(contracts)))
+    for keys in contracts:
+        records = map(corpus.get_record, generator.sample(keys, min(len(keys), example_count // len(contracts))))
+        if examples := [example for record in records if (example := encoder.encode_record(record, generator))]:
+            groups.append(examples)
+    if not groups:
+        raise SparsemergeError(f"none of {len(contracts)} held-out contracts has a token to predict; check --data")
+    return groups
+
+
+def _measure_step_seconds(learner: CorpusLearner, values: torch.Tensor) -> float:
+    end_times = [time.monotonic() for _ in learner.iterate_steps(values, [0] * (1 + TIMED_STEP_COUNT))]
+    return (end_times[-1] - end_times[0]) / TIMED_STEP_COUNT
