@@ -1,0 +1,60 @@
+import pytest
+import torch
+from tiny_models import create_model
+
+from sparsemerge.training.adapter_creation import calibrate_model
+from sparsemerge.training.coordinate_map import CoordinateMap
+from sparsemerge.training.examples import encode_public_text
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.models import load_tokenizer
+from sparsemerge.training.predictions import compute_predictions
+from sparsemerge.training.second_moments import SecondMoment
+
+ADAPTER_OPTIONS = {
+    "lora": {},
+    "large alpha": {"lora_alpha": 800},
+    "dora": {"use_dora": True},
+    "embedding": {"target_modules": ["wpe", "c_attn", "c_fc"]},
+    "whole modules": {"modules_to_save": ["ln_f", "lm_head"]},
+}
+
+
+def test_whitening_equalizes_scales_and_correlated_directions():
+    torch.manual_seed(0)
+    samples = (torch.randn(4000, 96) + 10 * torch.randn(4000, 5) @ torch.randn(5, 96)) * torch.logspace(0, 1, 96)
+    moment = SecondMoment(96, samples.device)
+    for pass_index in range(3):
+        if pass_index:
+            moment.start_next_pass()
+        for batch in samples.split(300):
+            moment.add_samples(batch)
+    whitened = moment.compute_whitening().whiten_rows(samples)
+    assert whitened.square().mean().item() == pytest.approx(1, rel=0.05)
+    assert torch.linalg.cond(samples) > 300
+    assert torch.linalg.cond(whitened) < 5
+
+
+@pytest.mark.parametrize("name", ADAPTER_OPTIONS)
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_calibration_keeps_the_model_and_normalizes_its_sensitivity(base_directory, tmp_path, name, is_trained):
+    torch.manual_seed(0)
+    model, tokenizer = create_model(base_directory, **ADAPTER_OPTIONS[name]), load_tokenizer(base_directory)
+    layout, tokens = AdapterLayout(model), encode_public_text(tokenizer, 64)
+    values = layout.get_values() + is_trained * 0.002 * torch.randn(layout.parameter_count)
+    layout.load_values(values)
+    expected = compute_predictions(model, tokens)
+
+    calibration = calibrate_model(model, tokenizer, 64)
+    assert torch.equal(layout.get_values(), values)
+    calibration.coordinate_map.write_file(tmp_path / "map")
+    coordinate_map = CoordinateMap.read_file(tmp_path / "map", layout)
+    vector = coordinate_map.invert_values(layout, calibration.plain_values)
+    with coordinate_map.attach_to_model(model, layout):
+        layout.load_values(vector + 0.003 * torch.randn_like(vector))
+        # Half of the curvature's trace, 333, times the variance of the step.
+        assert 0.5 < expected.compute_divergence(compute_predictions(model, tokens)) / 0.0015 < 3
+        layout.load_values(vector)
+        torch.testing.assert_close(compute_predictions(model, tokens).logits, expected.logits, atol=1e-4, rtol=0)
+        state = model.state_dict()
+    torch.testing.assert_close(layout.get_values(), calibration.plain_values)
+    torch.testing.assert_close(dict(state), dict(model.state_dict()))
