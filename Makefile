@@ -6,6 +6,7 @@ GOLANGCI_LINT_VERSION := v2.16.0
 VENV := .venv
 BINARY := bin/sparsemerge
 TEST_BINARY := bin/test/sparsemerge
+RACE_DIRECTORY := $(CURDIR)/bin/race
 LINTER := bin/golangci-lint
 # Each package's tests start several server processes, so one package runs per four cores.
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
@@ -42,9 +43,16 @@ test: test-go test-python
 test-go: $(TEST_BINARY)
 	go test -count=1 -p $(TEST_PARALLELISM) -timeout 15m ./...
 
-# The race detector needs a C compiler.
-test-race: $(TEST_BINARY)
-	CGO_ENABLED=1 go test -race -count=1 -p $(TEST_PARALLELISM) -timeout 15m $(CONCURRENT_PACKAGES)
+# The race detector needs a C compiler. The tests' server and agent processes run under it too. Their reports go to
+# files, because a cluster tolerates the failure of a process.
+test-race: export CGO_ENABLED := 1
+test-race: export SPARSEMERGE_TEST_BINARY := $(RACE_DIRECTORY)/sparsemerge
+test-race: export GORACE := log_path='$(RACE_DIRECTORY)/report' atexit_sleep_ms=0
+test-race:
+	rm -f "$(RACE_DIRECTORY)"/report.*
+	go build -race -tags faults -o "$(SPARSEMERGE_TEST_BINARY)" ./cmd/sparsemerge
+	go test -race -short -count=1 -p $(TEST_PARALLELISM) -timeout 15m $(CONCURRENT_PACKAGES); status=$$?; \
+		! cat "$(RACE_DIRECTORY)"/report.* 2>/dev/null && exit $$status
 
 test-python: setup
 	$(VENV)/bin/pytest
