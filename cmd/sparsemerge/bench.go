@@ -44,9 +44,10 @@ names them as unavailable.`,
 	flags.IntVar(&condition.RoundCount, "rounds", 3, "rounds to publish")
 	flags.Var(&options.Links, "links", "range of the members' link speeds in Mbit/s, such as 5-50 (default unshaped)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and of the fault schedule")
-	flags.Float64Var(&options.Compression, "compression", 300, "how many times smaller than float32 an update is")
+	flags.Float64Var(&options.Compression, "compression", 100, "how many times smaller than float32 an update is")
 	flags.Float64Var(&options.TrainingSeconds, "training-seconds", 0, "training_seconds of the run, with each member running on its own (default lockstep)")
 	flags.Float64Var(&options.DeadlineSeconds, "deadline-seconds", protocol.GetDefaultRunSettings().DeadlineSeconds, "deadline of a round")
+	flags.BoolVar(&options.HasCoordinateMap, "coordinate-map", true, "simulate a run with a coordinate map, whose rounds each use a part of the partitions")
 	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
 	flags.IntVar(&options.ScheduledPercent, "scheduled-percent", 100,
 		"percent of the members that train until the round's target time; the others upload after a quarter to all of --training-seconds (0 with --faults)")

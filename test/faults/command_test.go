@@ -33,7 +33,7 @@ func runBench(t *testing.T, arguments ...string) (report map[string]any, diagnos
 
 func TestBenchReportsEveryFigureUnderFaults(t *testing.T) {
 	t.Parallel()
-	report, diagnostics, exitCode := runBench(t, "--links=5-50", "--faults", "--seed=3")
+	report, diagnostics, exitCode := runBench(t, "--links=5-50", "--faults", "--seed=3", "--compression=300", "--coordinate-map=false")
 	require.Zero(t, exitCode, diagnostics)
 	require.EqualValues(t, 0, report["violation_count"])
 	require.EqualValues(t, 3, report["rounds_published"])
