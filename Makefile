@@ -12,6 +12,7 @@ LINTER := bin/golangci-lint
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
 # The packages whose code, apart from tests, imports sync or golang.org/x/sync.
 CONCURRENT_PACKAGES = $(shell go list -f '{{.ImportPath}} {{join .Imports " "}}' ./internal/... | awk '/[ \/]sync/ { print $$1 }')
+RACE_TEST = CGO_ENABLED=1 go test -race -short -count=1 -p $(TEST_PARALLELISM) -timeout 15m
 
 # A static binary; the same setting lets the build, the linter and the tests share compiled packages.
 export CGO_ENABLED := 0
@@ -43,16 +44,15 @@ test: test-go test-python
 test-go: $(TEST_BINARY)
 	go test -count=1 -p $(TEST_PARALLELISM) -timeout 15m ./...
 
-# The race detector needs a C compiler. The tests' server and agent processes run under it too. Their reports go to
-# files, because a cluster tolerates the failure of a process.
-test-race: export CGO_ENABLED := 1
-test-race: export SPARSEMERGE_TEST_BINARY := $(RACE_DIRECTORY)/sparsemerge
+# The race detector needs a C compiler. The coordinator's tests reach its code only through the binary, so they get an
+# instrumented one. Reports go to files, because a cluster tolerates the failure of a process.
 test-race: export GORACE := log_path='$(RACE_DIRECTORY)/report' atexit_sleep_ms=0
-test-race:
+test-race: $(TEST_BINARY)
 	rm -f "$(RACE_DIRECTORY)"/report.*
-	go build -race -tags faults -o "$(SPARSEMERGE_TEST_BINARY)" ./cmd/sparsemerge
-	go test -race -short -count=1 -p $(TEST_PARALLELISM) -timeout 15m $(CONCURRENT_PACKAGES); status=$$?; \
-		! cat "$(RACE_DIRECTORY)"/report.* 2>/dev/null && exit $$status
+	CGO_ENABLED=1 go build -race -tags faults -o "$(RACE_DIRECTORY)/sparsemerge" ./cmd/sparsemerge
+	SPARSEMERGE_TEST_BINARY="$(RACE_DIRECTORY)/sparsemerge" $(RACE_TEST) ./internal/coordinator && \
+		$(RACE_TEST) $(filter-out %/coordinator,$(CONCURRENT_PACKAGES)); \
+		status=$$?; ! cat "$(RACE_DIRECTORY)"/report.* 2>/dev/null && exit $$status
 
 test-python: setup
 	$(VENV)/bin/pytest
