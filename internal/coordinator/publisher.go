@@ -134,7 +134,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 			return nil, err
 		}
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
-		manifest.Scale, _ = recipe.ComputeScale(recipe.Settings{}, recipe.State{}, current.outcome)
+		manifest.Scale = recipe.ComputeRoundScale(current.outcome)
 		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
 		// The delta travels to the other replicas' disks while this one applies it.
 		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
