@@ -158,6 +158,11 @@ class WorkerPool:
         futures = [self._submit_call(_evaluate_examples, adapter_path, part) for part in parts]
         return np.concatenate([future.result() for future in futures])
 
+    def map_with_trainer(self, function: Callable[[BatchedTrainer, Any], Any], items: list) -> list:
+        """Returns `function(trainer, item)` for each item, computed by the workers."""
+        futures = [self._submit_call(_call_with_trainer, function, item) for item in items]
+        return [future.result() for future in futures]
+
     def compare_members(
         self, members: list[SimulatedMember], initial_path: Path, final_path: Path
     ) -> list[tuple[SimulatedMember, list[float]]]:
@@ -240,6 +245,10 @@ def _compute_gradients(
         for job, generator in zip(jobs, generators, strict=True)
     ]
     return trainer.compute_gradients(adapters, Batch.from_examples(train.select_rows(np.concatenate(rows))))
+
+
+def _call_with_trainer(function: Callable[[BatchedTrainer, Any], Any], item: Any) -> Any:
+    return function(_state.trainer, item)
 
 
 def _read_adapter(path: Path) -> torch.Tensor:
