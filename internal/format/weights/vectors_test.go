@@ -42,6 +42,11 @@ type testVectors struct {
 		WeightsDigest  digest.Digest `json:"weights_digest"`
 		Bytes          string        `json:"bytes"`
 	} `json:"delta"`
+	SparseDelta struct {
+		ParameterCount int           `json:"parameter_count"`
+		NonZeroSums    map[int]int32 `json:"non_zero_sums"`
+		Bytes          string        `json:"bytes"`
+	} `json:"sparse_delta"`
 	Checkpoint struct {
 		Values []float32 `json:"values"`
 		Bytes  string    `json:"bytes"`
@@ -92,6 +97,19 @@ func TestPublishedVectors(t *testing.T) {
 		weightsDigest, err := Apply(p, values, values, bytes.NewReader(delta), vectors.Delta.Factor)
 		require.NoError(t, err)
 		require.Equal(t, vectors.Delta.WeightsDigest, weightsDigest)
+	})
+	t.Run("sparse delta", func(t *testing.T) {
+		p, err := codec.NewPartitioning(vectors.SparseDelta.ParameterCount)
+		require.NoError(t, err)
+		expected := make([]int32, p.GetParameterCount())
+		for index, sum := range vectors.SparseDelta.NonZeroSums {
+			expected[index] = sum
+		}
+		delta, err := hex.DecodeString(vectors.SparseDelta.Bytes)
+		require.NoError(t, err)
+		sums, err := codectest.DecodeDelta(p, delta)
+		require.NoError(t, err)
+		require.Equal(t, expected, sums)
 	})
 	t.Run("checkpoint", func(t *testing.T) {
 		var checkpoint bytes.Buffer
