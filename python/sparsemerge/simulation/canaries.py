@@ -1,6 +1,7 @@
 """Measures leakage with canaries: contracts of random tokens, each of which is inserted with probability one half."""
 
 import dataclasses
+import functools
 import math
 from pathlib import Path
 from typing import Any
@@ -10,14 +11,19 @@ import scipy.stats
 import torch
 from transformers import PreTrainedTokenizerBase
 
-from sparsemerge.agent.tensor_files import read_tensor, write_tensor
+from sparsemerge.agent.tensor_files import read_tensor
 from sparsemerge.simulation.agents import SimulatedAgent
 from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.experiment import Experiment
+from sparsemerge.simulation.member_batching import Batch, BatchedTrainer
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 
 FALSE_POSITIVE_RATE = 0.01
+# Tokens with low indices are frequent, and leak more than rare ones: see journal/differential-privacy.md.
+VOCABULARY_SIZE = 2048
+# So many controls join a member's canaries, to estimate the alignment of a sequence that is not inserted.
+REFERENCE_COUNT = 4
 SIGNIFICANCE_LEVEL = 0.05
 # The fractions of the canaries that an attack declares present, and absent.
 GUESS_FRACTIONS = ((0.05, 0), (0.15, 0), (0.25, 0.25), (0.45, 0.45))
@@ -42,7 +48,7 @@ class Canaries:
         """Returns canaries that are dealt out to the members. Their positions are negative."""
         count = options.canaries or 0
         (generator,) = np.random.default_rng(options.seed).spawn(1)
-        vocabulary = np.setdiff1d(np.arange(tokenizer.vocab_size), tokenizer.all_special_ids)
+        vocabulary = np.setdiff1d(np.arange(tokenizer.vocab_size), tokenizer.all_special_ids)[:VOCABULARY_SIZE]
         tokens = generator.choice(vocabulary, (count, dataset.train.tokens.shape[1])).astype(dataset.train.tokens.dtype)
         examples = Examples(tokens, -1 - np.arange(count))
         if dataset.label_count:
@@ -75,33 +81,44 @@ class CanaryAudit:
         self._update_scores = np.zeros(len(canaries.examples))
 
     def score_update(self, agent: SimulatedAgent) -> None:
-        """Adds the slope of each canary's loss along the update that the agent has just signed."""
+        """Adds each canary's alignment with the update that the agent has just signed."""
         task, update = agent.task, agent.client.get_update()
         rows = np.flatnonzero(self._canaries.member_indices == agent.member.index)
         if not task or update["round"] != task.round or not update["indices"]:
             return
-        version = read_tensor(Path(task.version_path), torch.empty_like(self._experiment.initial_values))
-        direction = torch.zeros_like(version)
-        direction[update["indices"]] = torch.tensor(update["values"], dtype=torch.float32)
-        direction *= task.learning_rate * math.sqrt(len(version)) / direction.norm()  # The length of one AdamW step.
-        path = self._experiment.directory / f"{agent.member.name}-audit.f32"
-        for sign in (1, -1):
-            write_tensor(path, version + sign * direction)
-            self._update_scores[rows] += sign * self._compute_advantages(path, rows)
-        path.unlink()
+        direction = np.zeros(len(self._experiment.initial_values), np.float32)
+        direction[update["indices"]] = update["values"]
+        parts = [self._canaries.examples.select_rows(rows), self._canaries.controls.select_evenly(REFERENCE_COUNT)]
+        alignments = self._compute_alignments(Path(task.version_path), direction, parts)
+        self._update_scores[rows] += alignments[: len(rows)] - np.median(alignments)
 
     def create_report(self, initial_path: Path, delta: float) -> dict[str, Any]:
         """Returns the results of both attacks. The keys without a prefix are those of the final adapter."""
         machines, final_path = self._experiment.machines, self._experiment.final_path
         rows = np.arange(machines.index, len(self._update_scores), machines.count)
-        adapter_scores = np.zeros_like(self._update_scores)
-        adapter_scores[rows] = self._compute_advantages(final_path, rows) - self._compute_advantages(initial_path, rows)
+        initial = self._experiment.initial_values
+        start, final = (read_tensor(path, torch.empty_like(initial)) for path in (initial_path, final_path))
+        parts = [
+            self._canaries.examples.select_rows(part)
+            for part in np.array_split(rows, self._experiment.workers.worker_count)
+        ]
+        local_scores = np.zeros((3, len(self._update_scores)))
+        local_scores[0] = self._update_scores
+        local_scores[1, rows] = self._compute_alignments(initial_path, (final - start).numpy(), parts)
+        local_scores[2, rows] = self._compute_advantages(final_path, rows) - self._compute_advantages(
+            initial_path, rows
+        )
+        update_scores, *adapter_scores = machines.sum_tensor(torch.from_numpy(local_scores)).numpy()
+        combined_scores = np.sum([scores / (scores.std() or 1) for scores in adapter_scores], axis=0)
         report, is_inserted = {}, self._canaries.is_inserted
-        for prefix, local_scores in (("", adapter_scores), ("update_", self._update_scores)):
-            scores = machines.sum_tensor(torch.from_numpy(local_scores)).numpy()
+        for prefix, scores in (("", combined_scores), ("update_", update_scores)):
             report[f"{prefix}canary_true_positive_rate"] = compute_true_positive_rate(scores, is_inserted)
             report[f"{prefix}epsilon_lower_bound"] = compute_epsilon_lower_bound(scores, is_inserted, delta)
         return report
+
+    def _compute_alignments(self, adapter_path: Path, direction: np.ndarray, parts: list[Examples]) -> np.ndarray:
+        function = functools.partial(_compute_alignments, adapter_path, direction)
+        return np.concatenate(self._experiment.workers.map_with_trainer(function, parts))
 
     def _compute_advantages(self, adapter_path: Path, rows: np.ndarray) -> np.ndarray:
         control_losses, losses = (
@@ -109,6 +126,16 @@ class CanaryAudit:
             for examples in (self._canaries.controls, self._canaries.examples)
         )
         return control_losses - losses
+
+
+def _compute_alignments(
+    adapter_path: Path, direction: np.ndarray, trainer: BatchedTrainer, examples: Examples
+) -> list[float]:
+    """Returns the projection of each example's sign-descent step, at the given adapter, onto `direction`."""
+    adapter = read_tensor(adapter_path, torch.empty(len(direction))).to(trainer.device)
+    unit_vector = torch.nn.functional.normalize(torch.from_numpy(direction), dim=0).to(trainer.device)
+    batches = (Batch.from_examples(examples.select_rows(np.array([row]))) for row in range(len(examples)))
+    return [-trainer.compute_gradients(adapter[None], batch)[0].sign().dot(unit_vector).item() for batch in batches]
 
 
 def compute_true_positive_rate(scores: np.ndarray, is_inserted: np.ndarray) -> float:
