@@ -8,13 +8,14 @@ import transformers
 from member_runs import TOKENS
 from peft import LoraConfig, get_peft_model
 from tiny_models import SIZES, create_model
-from torch.nn.utils import parametrize
 
 from sparsemerge import SparsemergeError
 from sparsemerge.training import memory, precision
+from sparsemerge.training.calibration import calibrate_coordinates
 from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import choose_device
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer, prepare_model
+from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config, list_blocks
 from sparsemerge.training.settings import TrainerSettings
 
@@ -56,15 +57,19 @@ def test_fused_layers_have_the_stock_gradients(base_directory, architecture, opt
 
 
 @pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
-def test_16_bit_checkpoint_with_checkpointing_and_parametrizations_has_the_stock_gradients(dtype, tolerance):
+def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(dtype, tolerance):
     reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
     model.config.use_cache = False
     prepare_model(model, DEVICE, dtype)
     memory.enable_checkpointing(list_blocks(model))
-    for name, module in [*reference.named_modules(), *model.named_modules()]:
-        if name.endswith("lora_A.default"):
-            parametrize.register_parametrization(module, "weight", torch.nn.LeakyReLU(0.5))
-    check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
+    coordinate_map = calibrate_coordinates(reference, AdapterLayout(reference), TOKENS).coordinate_map
+    for layout in (AdapterLayout(model), AdapterLayout(reference)):
+        layout.load_values(coordinate_map.invert_values(layout, layout.get_values()))
+    with (
+        coordinate_map.attach_to_model(model, AdapterLayout(model)),
+        coordinate_map.attach_to_model(reference, AdapterLayout(reference)),
+    ):
+        check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
 
 
 def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkeypatch):

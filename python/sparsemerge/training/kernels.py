@@ -12,6 +12,8 @@ import torch
 from peft.tuners import lora
 from transformers.pytorch_utils import Conv1D
 
+from sparsemerge.training.factor_cache import get_factor
+
 # For float32, torch.mm calls MKL, which reaches less than half of oneDNN's speed on AMD processors.
 USES_ONEDNN = torch.backends.mkldnn.is_available() and platform.machine() == "x86_64"
 
@@ -26,11 +28,18 @@ def fuse_linear_layers(model: torch.nn.Module) -> list[torch.Tensor]:
         layer: Any = module
         if _is_frozen_linear(layer):
             layer.forward = functools.partial(_apply_linear, layer)
-        elif type(layer) is lora.Linear and _is_frozen_linear(layer.base_layer):
-            base_weights.append(layer.base_layer.weight)
+        elif isinstance(layer, lora.LoraLayer) and type(layer).__name__ in ("Linear", "Linear4bit"):
+            if _is_frozen_linear(layer.base_layer):
+                base_weights.append(layer.base_layer.weight)
             if not layer.lora_variant and not any(layer.lora_bias.values()):
                 layer.forward = functools.partial(_apply_lora, layer)
     return base_weights
+
+
+def list_fused_factors(model: torch.nn.Module) -> list[torch.nn.Module]:
+    """Returns the `lora_A` and `lora_B` modules whose weights are read only through get_factor."""
+    layers: list[Any] = [layer for layer in model.modules() if getattr(layer.forward, "func", None) is _apply_lora]
+    return [factors[layer.active_adapters[0]] for layer in layers for factors in (layer.lora_A, layer.lora_B)]
 
 
 def _is_frozen_linear(module: torch.nn.Module) -> bool:
@@ -39,10 +48,12 @@ def _is_frozen_linear(module: torch.nn.Module) -> bool:
 
 def _apply_lora(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
     if layer.training or layer.disable_adapters or layer.merged:
-        return lora.Linear.forward(layer, inputs)
+        return type(layer).forward(layer, inputs)
     (name,) = layer.active_adapters
-    factors = layer.lora_A[name].weight, layer.lora_B[name].weight, layer.scaling[name]
-    return _apply_linear(layer.base_layer, inputs, factors)
+    down, up, scaling = factors = get_factor(layer.lora_A[name]), get_factor(layer.lora_B[name]), layer.scaling[name]
+    if getattr(layer.base_layer.forward, "func", None) is _apply_linear:
+        return _apply_linear(layer.base_layer, inputs, factors)
+    return layer.base_layer(inputs) + (inputs @ down.to(inputs.dtype).T * scaling) @ up.to(inputs.dtype).T
 
 
 def _apply_linear(layer: Any, inputs: torch.Tensor, factors: tuple[Any, Any, float] = (None, None, 1)) -> torch.Tensor:

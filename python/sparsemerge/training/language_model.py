@@ -1,12 +1,10 @@
 """Loads a causal language model for training, and runs its training steps and evaluations. It needs no cluster."""
 
 import argparse
-import contextlib
 import dataclasses
 import importlib.util
 import logging
 from collections.abc import Iterator, Sequence
-from typing import Any
 
 import torch
 from peft import PeftConfig, PeftModel
@@ -16,8 +14,9 @@ from transformers import BitsAndBytesConfig, PreTrainedTokenizerBase
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import processes
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
+from sparsemerge.training.factor_cache import cache_factors
 from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator, supports_bfloat16
-from sparsemerge.training.kernels import fuse_linear_layers
+from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
@@ -30,6 +29,8 @@ ADAM_BETAS = (0.8, 0.99)
 PASS_TOKENS_PER_THREAD = 256
 # The temporary tensors of the loss over this many positions stay in the cache.
 LOSS_ROWS_PER_THREAD = 4
+# The gradients of more passes than this are summed in float32.
+MAXIMUM_16_BIT_SUMMANDS = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
 LENGTH_MULTIPLE = 16
 
@@ -63,6 +64,8 @@ class LanguageModelTrainer:
         self.parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         self.device = self.parameters[0].device
         self.optimizer = torch.optim.AdamW(self.parameters, betas=ADAM_BETAS, weight_decay=0, fused=True)
+        self._factor_modules = list_fused_factors(model)
+        self._dtype = model.get_input_embeddings().weight.dtype
         self._position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", None)
 
     def run_step(self, examples: Sequence[Example], learning_rate: float) -> torch.Tensor:
@@ -84,7 +87,9 @@ class LanguageModelTrainer:
         """Adds the gradients of `scale` times the summed loss in this process, and returns that product."""
         passes = list(self._iterate_passes(examples))
         total = torch.zeros((), device=self.device)
-        with _defer_parametrizations(self.model) if len(passes) > 1 else contextlib.nullcontext():
+        with cache_factors(
+            self._factor_modules, self._dtype if len(passes) <= MAXIMUM_16_BIT_SUMMANDS else torch.float32
+        ):
             for inputs, targets in passes:
                 loss = self._sum_losses(inputs, targets) * scale
                 loss.backward()
@@ -173,22 +178,3 @@ def prepare_model(model: PeftModel, device: torch.device, dtype: torch.dtype) ->
         if parameter.dtype == checkpoint_dtype and parameter not in unconverted and "lora_" not in name:
             parameter.data = parameter.data.to(device, dtype)
     model.to(device)
-
-
-@contextlib.contextmanager
-def _defer_parametrizations(model: torch.nn.Module) -> Iterator[None]:
-    """Evaluates and differentiates the parametrizations once for several backward passes."""
-    modules: list[Any] = [module for module in model.modules() if parametrize.is_parametrized(module)]
-    with parametrize.cached():
-        with torch.no_grad():
-            leaves = [
-                (module, name, getattr(module, name).requires_grad_())
-                for module in modules
-                for name, parametrizations in module.parametrizations.items()
-                if parametrizations.original.requires_grad
-            ]
-        yield
-    while leaves:
-        module, name, leaf = leaves.pop()
-        if leaf.grad is not None:
-            getattr(module, name).backward(leaf.grad)
