@@ -3,6 +3,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -35,6 +36,8 @@ type Config struct {
 	DeadlineSeconds float64
 	// Compression is how many times smaller than float32 an update is.
 	Compression float64
+	// MinimumUpdates replaces the run's default minimum_updates, unless it is 0.
+	MinimumUpdates int
 	// HasCoordinateMap gives the run an identity map, and so the default settings and the updates of a whitened run.
 	HasCoordinateMap bool
 	// MaximumOverrunSeconds, if positive, makes a round that stays open this long after its deadline a violation.
@@ -82,7 +85,8 @@ func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.H
 func (c Config) getRunSettings() protocol.RunSettings {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, c.DeadlineSeconds, c.TrainingSeconds
-	settings.MinimumMembers, settings.MinimumUpdates = min(settings.MinimumMembers, c.MemberCount), min(settings.MinimumUpdates, c.getHonestCount())
+	settings.MinimumMembers = min(settings.MinimumMembers, c.MemberCount)
+	settings.MinimumUpdates = min(cmp.Or(c.MinimumUpdates, settings.MinimumUpdates), c.getHonestCount())
 	settings.Learning.Compression = c.Compression
 	if c.Links.Minimum > 0 {
 		settings.SlowestLinkMbit = c.Links.Minimum
