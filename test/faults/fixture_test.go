@@ -167,10 +167,14 @@ func (r gatedRound) countReplies() int {
 // saveUpdates lets count more members upload, and waits for their receipts.
 func (r gatedRound) saveUpdates(count int) {
 	expected := r.countReplies() + count
+	r.releaseMembers(count)
+	r.waitUntil("the uploads have receipts", func() bool { return r.countReplies() == expected })
+}
+
+func (r gatedRound) releaseMembers(count int) {
 	for range count {
 		r.permits <- struct{}{}
 	}
-	r.waitUntil("the uploads have receipts", func() bool { return r.countReplies() == expected })
 }
 
 func (r gatedRound) releaseAll() { close(r.permits) }

@@ -133,3 +133,20 @@ func TestLeaderAndAggregatorDieInMidRound(t *testing.T) {
 	require.NoError(t, restartAggregator())
 	f.requireNoViolation()
 }
+
+// With the default minimum_updates of 3, neither the old nor the new leader may acknowledge the first two updates alone.
+func TestLeaderDiesWithPendingUpdates(t *testing.T) {
+	f := startFixture(t, getOptions(fullMemberCount))
+	leader := f.findLeader()
+	round := f.startGatedRound()
+	round.releaseMembers(2)
+	f.waitUntil("two updates are pending", func() bool { return f.getStatus().Runs[0].Round.PendingCount == 2 })
+	require.NoError(t, faults.KillTargets(leader)())
+	f.findLeader()
+	require.Zero(t, round.countReplies())
+	round.releaseMembers(1)
+	f.waitUntil("the three updates have receipts", func() bool { return round.countReplies() == 3 })
+	round.releaseAll()
+	require.Len(t, round.finishRound().Updates, fullQuorumCount)
+	f.requireNoViolation()
+}

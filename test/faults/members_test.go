@@ -30,7 +30,7 @@ func (f fixture) waitForSavedUpdate(agent *faults.Target) {
 // at once and again after the round's payloads and delta have left retention; the agent returns only then.
 func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	options := getOptions(20)
-	options.AgentCount, options.Links = 1, loadgen.LinkRange{Minimum: 5, Maximum: 5}
+	options.AgentCount, options.MinimumUpdates, options.Links = 1, 1, loadgen.LinkRange{Minimum: 5, Maximum: 5}
 	f := startFixture(t, options)
 	agent, trainer := f.Testbed.Agents[0], f.Trainers[0]
 	f.waitUntil("the agent is saved in round 1", func() bool { return f.getAgentStatus(agent).LastSavedRound == 1 })

@@ -76,7 +76,7 @@ func TestAggregatorWithWrongSumsIsExcluded(t *testing.T) {
 // The history checks that both rounds last until their deadline and that every weight equals its finite expected value.
 func TestDeadlineClosesRoundWithOneUpdateOrNone(t *testing.T) {
 	options := getOptions(20)
-	options.DeadlineSeconds, options.MaximumOverrunSeconds = 5, 5
+	options.DeadlineSeconds, options.MaximumOverrunSeconds, options.MinimumUpdates = 5, 5, 1
 	f := startFixture(t, options)
 	require.NoError(t, f.Workload.RunRound(t.Context(), func(_ context.Context, index int) bool { return index == 0 }))
 	require.NoError(t, f.Workload.RunRound(t.Context(), func(context.Context, int) bool { return false }))
