@@ -17,6 +17,7 @@ from tqdm import tqdm
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.adaptation import adapt_version, train_alone
+from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.contract_training import iterate_training_examples
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import Example, ExampleEncoder
@@ -41,6 +42,7 @@ class CorpusLearner:
     coordinate_map: CoordinateMap
     training_examples: Iterator[Example]
     validation_examples: list[Example]
+    batch_size: int
 
     def iterate_steps(self, start: torch.Tensor, learning_rates: list[float]) -> Iterator[None]:
         """Trains an offset from `start`. The map is linear, so this equals training the run's vector itself."""
@@ -52,7 +54,7 @@ class CorpusLearner:
         ]
         optimizer = torch.optim.AdamW([offset for *_, offset in entries], betas=ADAM_BETAS, weight_decay=0, fused=True)
         for learning_rate in tqdm(learning_rates, "training", unit="step", leave=False, disable=None):
-            self.trainer.compute_gradients(list(itertools.islice(self.training_examples, self.trainer.batch_size)))
+            self.trainer.compute_gradients(list(itertools.islice(self.training_examples, self.batch_size)))
             for name, tensor, _, offset in entries:
                 if tensor.grad is not None:
                     self.coordinate_map.map_tensor(name, offset).backward(tensor.grad.float())
@@ -87,6 +89,7 @@ def adapt_to_corpus(
     specification = {"trainer": json.loads((adapter_directory / "sparsemerge.json").read_bytes())}
     settings, config = TrainerSettings.from_specification(specification), PeftConfig.from_pretrained(adapter_directory)
     settings = dataclasses.replace(settings, batch_size=batch_size or settings.batch_size)
+    config.inference_mode = False
     objective = settings.objective or "text"
     held_out_halves = split_held_out_contracts(corpus, objective)
     trainer, tokenizer = load_trainer(config, settings, options)
@@ -98,7 +101,9 @@ def adapt_to_corpus(
 
     run_map = read_coordinate_map(adapter_directory, layout)
     training_examples = iterate_training_examples(corpus, encoder, objective)
-    learner = CorpusLearner(trainer, layout, run_map, training_examples, list(itertools.chain(*validation)))
+    learner = CorpusLearner(
+        trainer, layout, run_map, training_examples, list(itertools.chain(*validation)), settings.batch_size
+    )
     initial, final = layout.get_values(), read_plain_values(adapter_directory, layout)
 
     def evaluate_adapter(values: torch.Tensor, step_count: int) -> dict[str, Any]:
@@ -114,6 +119,9 @@ def adapt_to_corpus(
     logger.info("the adapted adapter is in %s", output_directory)
     if trains_alone:
         logger.info("training alone for %d steps, for comparison", run_step_count + adaptation_step_count)
+        layout.load_values(initial)
+        if calibration := calibrate_model(trainer.model, tokenizer, settings.sequence_length):
+            learner.coordinate_map, initial = calibration.coordinate_map, calibration.plain_values
         alone = train_alone(learner, initial, run_step_count + adaptation_step_count)
         results["alone"] = evaluate_adapter(alone.values, alone.step_count)
     return results
