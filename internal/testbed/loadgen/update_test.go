@@ -33,7 +33,7 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 		if rank%5%2 == 1 {
 			continue
 		}
-		magnitude := getAssumedMagnitude(plan) * model.drawMagnitudeRatio(statistics.Weight, random)
+		magnitude := getAssumedMagnitude(plan, settings) * model.drawMagnitudeRatio(statistics.Weight, random)
 		update, err := generateUpdate(updateRequest{partitioning, shared, plan, statistics.Weight, magnitude}, random)
 		require.NoError(t, err)
 		_, err = protocol.CheckBounds(partitioning, plan, statistics.Weight, update.Payload)

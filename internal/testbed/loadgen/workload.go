@@ -62,7 +62,7 @@ func (w *Workload) getProfile(descriptor *protocol.Descriptor) (*profile, float6
 	w.profileMutex.Lock()
 	defer w.profileMutex.Unlock()
 	if w.profile == nil {
-		w.magnitude = getAssumedMagnitude(descriptor.Plan)
+		w.magnitude = getAssumedMagnitude(descriptor.Plan, w.config.getRunSettings().Learning)
 	}
 	if descriptor.Round == w.profileRound {
 		return w.profile, w.magnitude
@@ -75,7 +75,9 @@ func (w *Workload) getProfile(descriptor *protocol.Descriptor) (*profile, float6
 	return shared, w.magnitude
 }
 
-func getAssumedMagnitude(plan recipe.Plan) float64 { return plan.Step / (2 * plan.ReferenceWeight) }
+func getAssumedMagnitude(plan recipe.Plan, settings recipe.Settings) float64 {
+	return plan.Step / (min(settings.StepRatio, 2) * plan.ReferenceWeight)
+}
 
 // RunRounds runs and checks rounds until isDone, which it calls between versions.
 func (w *Workload) RunRounds(ctx context.Context, isDone func() bool) error {
