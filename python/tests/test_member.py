@@ -7,7 +7,7 @@ import numpy
 import pytest
 import torch
 from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, start_run
-from peft import LoraConfig, get_peft_model
+from peft import LoraConfig, PeftModel, get_peft_model
 from tiny_models import create_model, save_base_model
 from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM
 
@@ -105,6 +105,7 @@ def test_directory_without_a_member_names_the_join_command(tmp_path):
         sparsemerge.Member(tmp_path / "absent")
 
 
+@pytest.mark.skipif(not hasattr(LoraConfig, "ensure_weight_tying"), reason="this PEFT release ties no adapters")
 @pytest.mark.parametrize("options", [{"modules_to_save": ["embed_tokens"]}, {"target_modules": ["embed_tokens"]}])
 def test_tied_trainable_tensors_are_refused(options):
     config = LlamaConfig(
@@ -151,6 +152,17 @@ def test_16_bit_adapter_reports_small_steps_and_no_rounding(consortium, base_dir
 
     assert [delta[delta != 0].tolist() for _, delta in deltas] == [[4 * 2**-14] * 64] * 2
     assert {parameter.dtype for parameter in model.parameters()} == {dtype}
+
+
+@pytest.mark.parametrize("calibrate", [False, True])
+def test_adapter_that_is_saved_during_a_round_is_ordinary(consortium, base_directory, tmp_path, calibrate):
+    model = create_model(base_directory, torch.bfloat16, init_lora_weights=False, modules_to_save=["ln_f"])
+    with sparsemerge.Member(start_run(consortium, model, base_directory, calibrate=calibrate)) as member:
+        for _ in member.iterate_rounds(model):
+            model.save_pretrained(tmp_path / "saved")
+            break
+    base_model = AutoModelForCausalLM.from_pretrained(base_directory, dtype=torch.bfloat16)
+    check_equal_logits(model, PeftModel.from_pretrained(base_model, tmp_path / "saved", autocast_adapter_dtype=False))
 
 
 def test_overlap_hands_over_every_step_once(consortium, base_directory, deltas):

@@ -42,8 +42,10 @@ def adapter_directory(base_directory, tmp_path_factory):
     return directory
 
 
-def list_children(process):
-    return [int(pid) for pid in subprocess.check_output(["pgrep", "-P", str(process.pid)]).split()]
+def list_agents(process):
+    return [
+        int(pid) for pid in subprocess.check_output(["pgrep", "-P", str(process.pid), "-f", "member agent"]).split()
+    ]
 
 
 def test_training_survives_crashes_and_an_outage(consortium, adapter_directory, contracts_directory):
@@ -58,7 +60,7 @@ def test_training_survives_crashes_and_an_outage(consortium, adapter_directory, 
     trainer = consortium.start_trainer("firm", contracts_directory)
     wait_for_progress()
     for _ in range(3):
-        (agent_pid,) = list_children(trainer)
+        (agent_pid,) = list_agents(trainer)
         os.kill(agent_pid, signal.SIGKILL)
         wait_for_progress()
 

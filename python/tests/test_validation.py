@@ -145,6 +145,7 @@ def test_initial_adapter_pins_the_commit_that_was_loaded(commit, base_directory,
     (repository / "refs" / "main").write_text("2" * 40)
     monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path))
     monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_OFFLINE", True)
+    monkeypatch.setattr(transformers.utils.hub, "TRANSFORMERS_CACHE", str(tmp_path), raising=False)
     model = load_model(
         "example/base", create_lora_config(4, "CAUSAL_LM"), revision=commit, cache_dir=tmp_path, local_files_only=True
     )

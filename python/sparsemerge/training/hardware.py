@@ -13,6 +13,7 @@ from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
+USES_GLIBC = platform.libc_ver()[0] == "glibc"
 # Parameters of glibc's mallopt.
 M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
 # Eager attention stores a square matrix per head, which outgrows the other activations beyond this length.
@@ -51,10 +52,16 @@ def choose_attention(device: torch.device, sequence_length: int) -> str | None:
 
 def configure_allocator() -> None:
     """Makes glibc reuse freed tensors, instead of unmapping them and faulting their pages in again at every step."""
-    if platform.libc_ver()[0] == "glibc":
+    if USES_GLIBC:
         library = ctypes.CDLL(None)
         library.mallopt(M_MMAP_MAX, 0)
         library.mallopt(M_TRIM_THRESHOLD, 2**31 - 1)
+
+
+def release_memory() -> None:
+    """Returns freed pages to the system. The gaps that a training step leaves are too small for other work to reuse."""
+    if USES_GLIBC:
+        ctypes.CDLL(None).malloc_trim(0)
 
 
 def _initialize_gpu(index: int) -> str | None:

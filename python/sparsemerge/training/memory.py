@@ -12,14 +12,15 @@ import psutil
 import torch
 import torch.utils.checkpoint
 
+from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.models import list_blocks
 from sparsemerge.training.processes import count_processes
 
 logger = logging.getLogger(__name__)
 
-# Allocated after the model: the gradient, two AdamW moments, the start point, the coordinate map, the mapped weights,
-# and two copies in the agent.
-ADAPTER_COPY_COUNT = 8
+# Allocated after the model: the gradient, two AdamW moments, the start point, the coordinate map, the mapped weights
+# and their gradient, and two copies in the agent.
+ADAPTER_COPY_COUNT = 9
 # Resident bytes per byte of stored activations, with the logits and the fragmentation of glibc's heap.
 ACTIVATION_OVERHEAD = 2
 CGROUP_ROOT = Path("/sys/fs/cgroup")
@@ -63,6 +64,7 @@ def measure_activations(model: torch.nn.Module, tokens: torch.Tensor) -> int:
 
 def count_available_bytes() -> int:
     """Returns what this process can allocate without evicting its memory-mapped weights and libraries."""
+    release_memory()
     limits = [psutil.virtual_memory().available]
     with contextlib.suppress(OSError):
         group = Path(Path("/proc/self/cgroup").read_text().strip().rpartition("::/")[2])

@@ -10,7 +10,7 @@ from typing import Any
 
 import huggingface_hub.constants
 import torch
-import transformers
+import transformers.modeling_utils
 from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model
 from transformers.modeling_layers import GradientCheckpointingLayer
 from transformers.pytorch_utils import Conv1D
@@ -109,6 +109,8 @@ def _import_bitsandbytes_offline() -> None:
 def _load_pretrained(auto_class: Any, base_model: str, **options: Any) -> Any:
     # Otherwise transformers asks a service at Hugging Face to convert a model that has only .bin files.
     os.environ["DISABLE_SAFETENSORS_CONVERSION"] = "1"
+    if transformers.__version__.startswith("4."):  # These releases ignore the variable.
+        transformers.modeling_utils.auto_conversion = lambda *arguments, **keywords: None
     try:
         # The operator chooses the model name, so code from the model's repository must never run at a member.
         return auto_class.from_pretrained(base_model, trust_remote_code=False, **options)

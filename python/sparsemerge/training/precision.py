@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import re
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -81,6 +82,12 @@ class _Cast(torch.nn.Module):
         return tensor.to(self.dtype)
 
 
+def _restore_names(module: torch.nn.Module, state: dict[str, Any], prefix: str, metadata: object) -> None:
+    """Keeps `save_pretrained` working while the casts are registered."""
+    for key in list(state):
+        state[re.sub(r"parametrizations\.(\w+)\.original$", r"\1", key)] = state.pop(key)
+
+
 class MasterWeights:
     """Stores a model's 16-bit adapter parameters in float32, where small optimizer steps are not rounded away.
 
@@ -112,9 +119,12 @@ class MasterWeights:
         """Gives each module its parameter in the original dtype, after any other parametrization."""
         for module, name, _, dtype in self._entries:
             parametrize.register_parametrization(module, name, _Cast(dtype), unsafe=True)
+        hooks = [module.register_state_dict_post_hook(_restore_names) for module, *_ in self._entries]
         try:
             yield
         finally:
+            for hook in hooks:
+                hook.remove()
             for module, name, _, _ in self._entries:
                 parametrizations: Any = module.get_submodule(f"parametrizations.{name}")
                 if len(parametrizations) > 1:

@@ -16,6 +16,7 @@ from tqdm import tqdm
 from sparsemerge.agent.client import Task
 from sparsemerge.agent.tensor_files import map_tensor, write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.processes import get_rank, run_on_main
 from sparsemerge.training.shared_agent import SharedAgent
@@ -193,6 +194,7 @@ class RoundLoop:
         return self._probes.measure_version(self.task.version, self._map_file(self.task.version_path))
 
     def _finish_round(self, current_round: Round) -> None:
+        release_memory()  # The probes, the evaluation and the agent need it next.
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
         if self._privacy:

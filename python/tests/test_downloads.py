@@ -1,0 +1,64 @@
+"""What the trainer requests from a model hub, and how it shows the agent's downloads."""
+
+import hashlib
+import http.server
+import io
+import json
+import os
+import subprocess
+import sys
+import threading
+import types
+
+import torch
+from consortium import wait_until
+from transformers import AutoModelForCausalLM
+
+from sparsemerge.agent.progress import format_wait, show_downloads
+
+LOAD_SCRIPT = """
+from sparsemerge.training.models import create_lora_config, load_model
+load_model("example/base", create_lora_config(4, "CAUSAL_LM"))
+"""
+
+
+def test_model_with_only_bin_files_needs_no_conversion_service(base_directory, tmp_path):
+    weights, paths = io.BytesIO(), []
+    torch.save(AutoModelForCausalLM.from_pretrained(base_directory).state_dict(), weights)
+    files = {"config.json": (base_directory / "config.json").read_bytes(), "pytorch_model.bin": weights.getvalue()}
+
+    class Hub(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            paths.append(self.path)
+            content = files.get(self.path.rpartition("/")[2], b"")
+            self.send_response(200 if content else 404)
+            headers = {"ETag": hashlib.sha256(content).hexdigest()} if content else {"X-Error-Code": "EntryNotFound"}
+            for header in {**headers, "X-Repo-Commit": "1" * 40, "Content-Length": len(content)}.items():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(content if self.command == "GET" else b"")
+
+        do_HEAD = do_GET
+
+    files["base"] = files["main"] = json.dumps({"id": "example/base", "sha": "1" * 40, "private": False}).encode()
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Hub) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        endpoint = f"http://127.0.0.1:{server.server_port}"
+        variables = {"HF_ENDPOINT": endpoint, "HF_HOME": str(tmp_path), "HF_HUB_OFFLINE": "0", "no_proxy": "127.0.0.1"}
+        subprocess.run([sys.executable, "-c", LOAD_SCRIPT], env={**os.environ, **variables}, check=True)
+        server.shutdown()
+
+    assert any(path.endswith("pytorch_model.bin") for path in paths)
+    # A conversion starts by looking for an earlier one among these.
+    assert [path for path in paths if "/commits" in path or "/discussions" in path] == []
+
+
+def test_download_is_a_bar_on_a_terminal_and_a_line_in_the_log(monkeypatch):
+    status = {"download": {"name": "version 0", "received_bytes": 35e6, "total_bytes": 140e6}, "last_error": ""}
+    terminal = io.StringIO()
+    terminal.isatty = lambda: True
+    monkeypatch.setattr(sys, "stderr", terminal)
+    with show_downloads(types.SimpleNamespace(get_status=lambda: status)):
+        wait_until(terminal.getvalue)
+    assert "downloading version 0:  25%" in terminal.getvalue()
+    assert format_wait(status) == "downloading version 0: 35.0 of 140.0 MB"
