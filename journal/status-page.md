@@ -12,6 +12,7 @@ the coordinators, so a reload during an outage showed a dial error and never rec
 
 **Hung connections.** Trying three coordinators in turn, 8 s each, inside a 45 s browser timeout left "running" on the page. Now all are asked
 at once. The page withdraws its claims when a request has been pending for 3 s, whatever the cause, and keeps waiting for the answer.
+With stopped coordinators or a stopped `sparsemerge dashboard`, that took 3.9 to 4.5 s in four trials.
 A background poller was rejected: it loads the cluster without a viewer, and its report can be older than that of `status`.
 
 **Member history.** Reading it from the audit log takes time proportional to the log, and the log has at most 8 refusals per member and

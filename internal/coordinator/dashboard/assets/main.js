@@ -73,5 +73,5 @@ async function pollReport() {
   else renderFailure("Disconnected", failure);
 }
 
-window.addEventListener("resize", () => renderLoss(run));
+window.addEventListener("resize", () => run && renderLoss(run));
 pollReport();
