@@ -62,6 +62,14 @@ def test_an_explicit_rate_is_neither_measured_nor_changed():
     assert (change.measurement_count, change.rms) == (0, pytest.approx(5 * INITIAL_RATE))
 
 
+def test_a_change_that_no_scale_brings_under_the_limit_is_dropped():
+    controller, change = RateController(), RandomWalk(1)
+    change.rms, change.measure_divergence = 1.0, lambda: 1.0
+    controller.start_round(INITIAL_RATE, SET_POINT)
+    controller.finish_round(change, 1)
+    assert change.rms == 0
+
+
 def test_a_change_that_is_not_finite_is_an_error():
     with pytest.raises(SparsemergeError, match="NaN or infinity"):
         train_round(RateController(), 1, 1, step_per_rate=math.nan)

@@ -29,8 +29,3 @@ func ComputeRoundScale(outcome MergeOutcome) float64 {
 	}
 	return scale
 }
-
-// ComputeScale is replaced by ComputeRoundScale.
-func ComputeScale(_ Settings, state State, outcome MergeOutcome) (float64, State) {
-	return ComputeRoundScale(outcome), state
-}

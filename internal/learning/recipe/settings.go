@@ -6,7 +6,7 @@ package recipe
 
 import "fmt"
 
-const defaultDecay = 0.5
+const defaultDecay = 0.4
 
 // Settings are the operator's learning settings. The defaults derive from the adapter and the roster.
 type Settings struct {

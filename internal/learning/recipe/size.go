@@ -11,8 +11,10 @@ const (
 	defaultCompression = 100
 	// From largeMemberCount members on, the shorter download of the longer period outweighs its delay.
 	smallPartitionPeriod, largePartitionPeriod, largeMemberCount = 2, 4, 64
-	// minimumPhaseLength is the fewest parameters, 16 stripes, that a round may be restricted to.
-	minimumPhaseLength = 1 << 14
+	// minimumPhaseStripes is the fewest stripes that sample an adapter well enough for a round to be restricted to them.
+	minimumPhaseStripes = 160
+	// stripeLength equals codec.StripeLength.
+	stripeLength = 1024
 	// maximumPhaseDensity is the density within a round's partitions beyond which further entries add little.
 	maximumPhaseDensity = 0.4
 
@@ -27,15 +29,15 @@ const (
 // choosePartitionPeriod returns the number of rounds over which the partitions take turns. The download grows with the
 // number of parameters that any member touches, but only with the logarithm of the number of members that touch each.
 func choosePartitionPeriod(settings Settings, state State, input RoundInput) int {
+	stripeCount := input.ParameterCount / stripeLength
+	if settings.PartitionPeriod != 0 {
+		return max(1, min(settings.PartitionPeriod, stripeCount))
+	}
 	period := smallPartitionPeriod
 	if len(input.Members) >= largeMemberCount {
 		period = largePartitionPeriod
 	}
-	period = max(1, min(cmp.Or(settings.PartitionPeriod, period), input.ParameterCount/minimumPhaseLength))
-	if settings.PartitionPeriod != 0 {
-		return period
-	}
-	for ; state.IsCalibrated && period > 1; period-- {
+	for period = min(period, stripeCount/minimumPhaseStripes); state.IsCalibrated && period > 1; period-- {
 		if entryLimit, _ := computeUploadLimits(settings, input.ParameterCount, period); float64(entryLimit*period) <= maximumPhaseDensity*float64(input.ParameterCount) {
 			return period
 		}

@@ -37,11 +37,10 @@ const (
 func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 	p.LearningRate, p.Gain = settings.LearningRate, settings.Gain
 	isControlled := state.Revision >= currentRevision
-	excess := 1 + firstRoundExcess/float64(input.TrainedRoundCount+1)
 	if p.LearningRate == 0 {
 		p.LearningRate = computeLearningRate(state)
 		if isControlled {
-			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
+			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * computeExcess(input.TrainedRoundCount+1)
 		}
 	}
 	if p.Gain == 0 {
@@ -49,11 +48,14 @@ func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 		if isControlled {
 			// A longer run can afford smaller steps, which leave less noise.
 			lengthFactor := clamp(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
-			p.VersionDivergence = cmp.Or(settings.VersionDivergence, defaultVersionDivergence*lengthFactor) * excess
+			p.VersionDivergence = cmp.Or(settings.VersionDivergence, defaultVersionDivergence*lengthFactor) *
+				computeExcess(input.TrainedRoundCount-1) // The newest reports describe that version.
 			p.Gain = p.correctGain(input)
 		}
 	}
 }
+
+func computeExcess(round int) float64 { return 1 + firstRoundExcess/float64(max(1, round)) }
 
 // correctGain moves the previous gain towards the set point by the median of the members' reports, within limits around
 // p.Gain. Annealing makes the versions move less on purpose, so from then on the gain only falls.

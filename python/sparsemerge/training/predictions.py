@@ -26,8 +26,11 @@ class Predictions:
         """Returns the divergence of `other` from these predictions, in nats per prediction."""
         divergence = 0.0
         if self.logits is not None and other.logits is not None:
-            expected, actual = (logits.log_softmax(-1, torch.float32) for logits in (self.logits, other.logits))
-            divergence += torch.nn.functional.kl_div(actual, expected, reduction="batchmean", log_target=True).item()
+            # Small parts bound the temporary tensors for a large vocabulary.
+            for parts in zip(self.logits.split(16), other.logits.split(16), strict=True):
+                expected, actual = (logits.log_softmax(-1, torch.float32) for logits in parts)
+                total = torch.nn.functional.kl_div(actual, expected, reduction="sum", log_target=True).item()
+                divergence += total / len(self.logits)
         if self.features is not None and other.features is not None:
             change = (other.features.float() - self.features.float()) / _compute_feature_size(self.features)
             divergence += FEATURE_DIVERGENCE * change.square().sum(-1).mean().item()

@@ -8,6 +8,10 @@ from sparsemerge.errors import SparsemergeError
 
 # A change is scaled back once its divergence exceeds this multiple of the set point.
 LIMIT_RATIO = 3.0
+# Rounding noise can keep the divergence above the limit at any scale. The change is then dropped.
+SCALING_ATTEMPT_COUNT = 6
+# Earlier in a round, the expected divergence would be below the rounding noise of bfloat16.
+MINIMUM_PROGRESS = 1 / 32
 # The divergence grows with a power of the learning rate between 1 and 2, so this exponent never overcorrects.
 CORRECTION_EXPONENT = 0.5
 MINIMUM_CORRECTION, MAXIMUM_CORRECTION = 0.03, 2.0
@@ -55,7 +59,7 @@ class RateController:
         """Lowers the rate within a round, of which the fraction `progress` has passed. Omit it after the last step."""
         is_due = step_count >= MEASUREMENT_INTERVAL or self.round_count == 0
         if self.set_point and is_due and math.log2(step_count) % 2 == 0:
-            expected = self.set_point * math.sqrt(min(1.0, progress))
+            expected = self.set_point * math.sqrt(min(1.0, max(MINIMUM_PROGRESS, progress)))
             self.relative_rate *= min(1.0, _compute_correction(_limit_change(change, expected), 2 * expected))
 
     def finish_round(self, change: LocalChange, step_count: int) -> None:
@@ -78,9 +82,13 @@ def _limit_change(change: LocalChange, expected: float) -> float:
     if not math.isfinite(change.compute_rms()):
         raise SparsemergeError("local training produced NaN or infinity; check the data, the loss and the precision")
     original = divergence = change.measure_divergence()
-    while not divergence <= LIMIT_RATIO * expected and change.compute_rms():
+    for _ in range(SCALING_ATTEMPT_COUNT):
+        if divergence <= LIMIT_RATIO * expected:
+            return original
         change.scale_values(_compute_correction(divergence, 2 * expected))
         divergence = change.measure_divergence()
+    if not divergence <= LIMIT_RATIO * expected:
+        change.scale_values(0)
     return original
 
 
