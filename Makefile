@@ -22,7 +22,7 @@ export SPARSEMERGE_TEST_BINARY := $(CURDIR)/$(TEST_BINARY)
 # Without cached bytecode, every Python process of the demo and the tests compiles PyTorch again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: build build-faults $(TEST_BINARY) setup demo test test-go test-race test-python lint lint-go lint-python format clean
+.PHONY: build build-faults $(TEST_BINARY) setup demo test test-go test-race test-python test-lowest lint lint-go lint-python format clean
 
 build:
 	go build -o $(BINARY) ./cmd/sparsemerge
@@ -55,7 +55,16 @@ test-race: $(TEST_BINARY)
 		status=$$?; ! cat "$(RACE_DIRECTORY)"/report.* 2>/dev/null && exit $$status
 
 test-python: setup
-	$(VENV)/bin/pytest
+	$(VENV)/bin/pytest --numprocesses=$(TEST_PARALLELISM)
+
+# The Python tests with the oldest release of each dependency that pyproject.toml admits. The slowest files are left out.
+test-lowest: export UV_NATIVE_TLS := 1
+test-lowest: setup
+	$(VENV)/bin/uv venv --quiet --clear --python $(VENV)/bin/python bin/lowest
+	$(VENV)/bin/uv pip install --quiet --python bin/lowest --resolution lowest-direct --editable ".[quantization]"
+	$(VENV)/bin/uv pip install --quiet --python bin/lowest cryptography pytest pytest-xdist python-docx
+	bin/lowest/bin/pytest --numprocesses=$(TEST_PARALLELISM) \
+		$(addprefix --ignore=python/tests/test_,installation.py simulation.py sweep.py status_page.py)
 
 lint: lint-go lint-python
 
