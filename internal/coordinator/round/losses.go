@@ -167,5 +167,3 @@ func (c *Evaluate) decide(s *State, _ *Command) (decision, error) {
 		}
 	}), nil
 }
-
-func (l *Losses) finalize(limit uint32) { l.finalizeVersions(limit) }

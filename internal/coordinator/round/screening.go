@@ -82,5 +82,3 @@ func (s *State) upgradeScreening() {
 		}
 	}
 }
-
-func (s *Screening) forgetMember(member uint32) { s.clearEvidence(member) }
