@@ -20,6 +20,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.member import Member, Round
 from sparsemerge.training.data_position import RepeatingLoader
 from sparsemerge.training.models import keep_quantized_layers_differentiable
+from sparsemerge.training.precision import check_precision
 from sparsemerge.training.run_record import RunRecord
 
 # The run, not the Trainer, decides when training ends.
@@ -80,6 +81,9 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
 
     with Member(member_directory) as member, contextlib.ExitStack() as cleanup:
         record = RunRecord.resume_run(member.directory, member.get_run().run_id)
+        if trainer.args.bf16 or trainer.args.fp16:
+            dtype = torch.bfloat16 if trainer.args.bf16 else torch.float16
+            check_precision(trainer.model, member.get_trainer_settings().probe_tokens, dtype)
         rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective)
         callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.directory))
         if callback.learning_rate is None:

@@ -111,6 +111,17 @@ def test_labels_must_match_the_objective(consortium, base_directory, tmp_path):
     assert consortium.get_run()["version"] == 1
 
 
+def test_precision_that_changes_the_predictions_is_refused(consortium, base_directory, tmp_path):
+    model = create_model(base_directory)
+    model.transformer.h[0].attn.c_proj.bias.data += 100  # Layer normalization removes it, after bfloat16 has rounded.
+    member_directory = start_run(consortium, model, base_directory, rounds=1)
+    for dtype, uses_autocast in [(torch.float32, True), (torch.bfloat16, False)]:
+        trainer = Trainer(model.to(dtype), create_arguments(tmp_path), train_dataset=ROWS)
+        trainer.args.bf16 = uses_autocast  # The constructor would set it for every later Trainer of this process.
+        with pytest.raises(sparsemerge.SparsemergeError, match="bfloat16 changes this model's predictions"):
+            sparsemerge.train(trainer, member_directory=member_directory)
+
+
 @pytest.mark.parametrize(
     ("options", "expected"),
     [

@@ -30,7 +30,7 @@ def sample_base_model(model: PeftModel) -> dict[str, list[float]]:
     # The adapter replaces these modules, whose original values can be random (a new classification head).
     replaced = tuple(f"{name}." for name, module in modules if isinstance(module, ModulesToSaveWrapper))
     adapter_ids = {id(tensor) for tensor in AdapterLayout(model).tensors}
-    skipped = replaced + _list_quantized_modules(model)
+    skipped = replaced + list_quantized_modules(model)
     return {
         name: _sample_tensor(tensor).tolist()
         for name, tensor in _get_base_tensors(model, remove_duplicate=True).items()
@@ -40,7 +40,7 @@ def sample_base_model(model: PeftModel) -> dict[str, list[float]]:
 
 def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]], expected_name: str) -> None:
     """Raises SparsemergeError unless the base tensors equal the samples, up to rounding to a 16-bit dtype."""
-    tensors, quantized = _get_base_tensors(model, remove_duplicate=False), _list_quantized_modules(model)
+    tensors, quantized = _get_base_tensors(model, remove_duplicate=False), list_quantized_modules(model)
     for name, values in expected_samples.items():
         if name.startswith(quantized):
             continue
@@ -82,7 +82,7 @@ def _get_base_model(model: Any) -> torch.nn.Module:
     return model.get_base_model() if isinstance(model, PeftModel) else model
 
 
-def _list_quantized_modules(model: Any) -> tuple[str, ...]:
+def list_quantized_modules(model: Any) -> tuple[str, ...]:
     """Returns the name prefixes of the modules whose weights are packed, and so have no comparable values."""
     base_model = _get_base_model(model)
     return tuple(

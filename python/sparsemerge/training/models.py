@@ -114,7 +114,10 @@ def _load_pretrained(auto_class: Any, base_model: str, **options: Any) -> Any:
     try:
         # The operator chooses the model name, so code from the model's repository must never run at a member.
         return auto_class.from_pretrained(base_model, trust_remote_code=False, **options)
-    except (OSError, ValueError) as error:
+    except ValueError as error:  # Such as an unsupported architecture; the later lines list all supported ones.
+        cause = str(error).partition("\n")[0]
+        raise SparsemergeError(f"cannot load the base model {base_model!r}: {cause}") from error
+    except OSError as error:
         raise SparsemergeError(
             f"cannot load the base model {base_model!r}: {error}\n"
             "Without access to huggingface.co, copy the model's directory here and pass it with --base-model"

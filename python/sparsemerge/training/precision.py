@@ -1,21 +1,28 @@
 """Chooses the dtype in which a model computes, and keeps the trained tensors in float32 regardless."""
 
 import contextlib
+import functools
 import logging
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
 from torch.nn.utils import parametrize
 
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.fingerprints import list_quantized_modules
 from sparsemerge.training.hardware import supports_bfloat16
 from sparsemerge.training.models import list_blocks
+from sparsemerge.training.predictions import compute_predictions, disable_dropout
 
 logger = logging.getLogger(__name__)
 
 # The KL divergence of bfloat16's predictions from float32's, in nats. It is the expected increase of the loss.
 MAXIMUM_DIVERGENCE = 0.01
+# A member's own choice of dtype is refused above this. The rounding would also mislead step-size control.
+REFUSED_DIVERGENCE = 0.03
+TOKENS_PER_PASS = 256
 
 
 def choose_dtype(model: torch.nn.Module, tokens: torch.Tensor, device: torch.device) -> torch.dtype:
@@ -29,34 +36,57 @@ def choose_dtype(model: torch.nn.Module, tokens: torch.Tensor, device: torch.dev
     return torch.float32
 
 
-@torch.no_grad()
 def measure_divergence(model: torch.nn.Module, tokens: torch.Tensor, device: torch.device) -> float:
-    """Returns the mean KL divergence of the predictions in bfloat16 from those in float32."""
-    divergences = []
-    for sequence in tokens.to(device).split(1):
-        expected, actual = (
-            _compute_logits(model, sequence, dtype).log_softmax(-1, torch.float32)
-            for dtype in (torch.float32, torch.bfloat16)
+    """Returns the divergence of the predictions in bfloat16 from those in float32."""
+    return _compare_with_float32(model, tokens, device, lambda: _convert_model(model, device, torch.bfloat16))
+
+
+def check_precision(model: Any, tokens: list[list[int]], autocast_dtype: torch.dtype | None = None) -> None:
+    """Refuses a model whose 16-bit arithmetic changes its predictions materially, if it can also run in float32."""
+    if not tokens or (dtype := autocast_dtype or model.dtype) not in (torch.float16, torch.bfloat16):
+        return
+    devices = {parameter.device for parameter in model.parameters()}
+    if list_quantized_modules(model) or len(devices) > 1 or "flash" in str(model.config._attn_implementation):
+        return
+    autocast = functools.partial(torch.autocast, model.device.type, dtype, enabled=bool(autocast_dtype))
+    divergence = _compare_with_float32(model, torch.tensor(tokens), model.device, autocast)
+    if not divergence <= REFUSED_DIVERGENCE:
+        raise SparsemergeError(
+            f"{dtype} changes this model's predictions by {divergence:.3f} nats, more than {REFUSED_DIVERGENCE}, so "
+            "it would train another model than the export; use float32, without mixed precision"
         )
-        divergences.append((expected.exp() * (expected - actual)).sum(-1).mean())
-    return torch.stack(divergences).mean().item()
 
 
-def _compute_logits(model: Any, tokens: torch.Tensor, dtype: torch.dtype) -> torch.Tensor:
+@torch.no_grad()
+def _compare_with_float32(
+    model: torch.nn.Module, tokens: torch.Tensor, device: torch.device, create_context: Callable[[], Any]
+) -> float:
+    total = 0.0
+    with disable_dropout(model):
+        for batch in tokens.split(max(1, TOKENS_PER_PASS // tokens.shape[1])):
+            with _convert_model(model, device, torch.float32):
+                expected = compute_predictions(model, batch)
+            with create_context():
+                total += expected.compute_divergence(compute_predictions(model, batch)) * len(batch)
+    return total / len(tokens)
+
+
+@contextlib.contextmanager
+def _convert_model(model: torch.nn.Module, device: torch.device, dtype: torch.dtype) -> Iterator[None]:
     """Converts one block at a time, so that a 16-bit model never needs the memory of a float32 copy."""
     blocks = list_blocks(model)
     block_parameters = {parameter for block in blocks for parameter in block.parameters()}
     with contextlib.ExitStack() as model_scope, contextlib.ExitStack() as block_scope:
 
         def convert_block(block: torch.nn.Module, inputs: object) -> None:
-            block_scope.enter_context(_convert_tensors(block.parameters(), tokens.device, dtype))
+            block_scope.enter_context(_convert_tensors(block.parameters(), device, dtype))
 
-        model_scope.enter_context(_convert_tensors(model.buffers(), tokens.device, None))
-        model_scope.enter_context(_convert_tensors(set(model.parameters()) - block_parameters, tokens.device, dtype))
+        model_scope.enter_context(_convert_tensors(model.buffers(), device, None))
+        model_scope.enter_context(_convert_tensors(set(model.parameters()) - block_parameters, device, dtype))
         for block in blocks:
             model_scope.enter_context(block.register_forward_pre_hook(convert_block))
             model_scope.enter_context(block.register_forward_hook(lambda *_: block_scope.close()))
-        return model(input_ids=tokens).logits
+        yield
 
 
 @contextlib.contextmanager
