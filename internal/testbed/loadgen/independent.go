@@ -46,8 +46,8 @@ func (w *Workload) runIndependentMembers(ctx context.Context, isDone func() bool
 			func(ctx context.Context) error { return m.watchViews(ctx, views) },
 			func(ctx context.Context) error { return m.runRounds(ctx, views) })
 	}
-	defer w.recorder.recordEnd()
 	return runWithBackground(ctx, func(ctx context.Context) error {
+		defer w.recorder.recordEnd()
 		for !isDone() {
 			version := w.checkedVersion.Load() + 1
 			if _, err := w.waitForView(ctx, w.operator.Client, func(view client.View) bool { return view.Version >= version }); err != nil {
@@ -102,6 +102,8 @@ func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err err
 		default:
 		}
 		switch {
+		case ctx.Err() != nil:
+			err = ctx.Err()
 		case view.Version > m.version:
 			err = m.downloadVersion(ctx, view.Version)
 		case view.Version > m.workload.checkedVersion.Load()+maximumCheckLag:
@@ -143,7 +145,7 @@ func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-c
 		case <-ctx.Done():
 		}
 	}
-	m.workload.recorder.recordTrainingTime(m.id, min(trainingTime, time.Since(startTime)))
+	m.workload.recorder.recordTrainingTime(m.id, startTime, min(trainingTime, time.Since(startTime)))
 	if !isTrained {
 		return view, ctx.Err()
 	}

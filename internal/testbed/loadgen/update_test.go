@@ -47,30 +47,32 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 }
 
 // measureDelta returns the order-0 entropy in bits per parameter, given the round's partitions.
-func measureDelta(t *testing.T, config Config, partitionPeriod int) (bits float64) {
+func measureDelta(t *testing.T, config Config) (bits float64) {
 	t.Helper()
 	partitioning, err := codec.NewPartitioning(2_359_296)
 	require.NoError(t, err)
 	sums, _ := generateRound(t, partitioning, config, 1)
-	frequencies := map[int32]float64{}
-	for index, sum := range sums {
-		if partitioning.GetStripePartition(index/codec.StripeLength)%partitionPeriod == 0 {
-			frequencies[sum] += float64(partitionPeriod) / float64(len(sums))
+	counts, admittedCount := map[int32]float64{}, 0.0
+	for stripe := range slices.Chunk(sums, codec.StripeLength) {
+		if slices.ContainsFunc(stripe, func(sum int32) bool { return sum != 0 }) {
+			for _, sum := range stripe {
+				counts[sum]++
+				admittedCount++
+			}
 		}
 	}
-	for _, frequency := range frequencies {
-		bits -= frequency * math.Log2(frequency) / float64(partitionPeriod)
+	for _, count := range counts {
+		bits -= count * math.Log2(count/admittedCount) / float64(len(sums))
 	}
+	t.Logf("%d members: %.2f bits per parameter", config.MemberCount, bits)
 	return bits
 }
 
 // The expected values are from distilgpt2; see journal/load-generator.md.
 func TestDeltaIsAsLargeAsInRealTraining(t *testing.T) {
-	require.InDelta(t, 2.67, measureDelta(t, Config{MemberCount: 400}, 1), 0.15, "real deltas have 2.58 to 2.76")
-	for memberCount, partitionPeriod := range map[int]int{20: 2, 100: 4} {
-		bits := measureDelta(t, Config{MemberCount: memberCount, HasCoordinateMap: true}, partitionPeriod)
-		require.InDelta(t, 1, bits, 0.2, "%d members", memberCount)
-	}
+	require.InDelta(t, 2.67, measureDelta(t, Config{MemberCount: 400}), 0.15, "real deltas have 2.58 to 2.76")
+	require.InDelta(t, 0.93, measureDelta(t, Config{MemberCount: 20, HasCoordinateMap: true}), 0.2)
+	require.InDelta(t, 1.17, measureDelta(t, Config{MemberCount: 200, HasCoordinateMap: true}), 0.2)
 }
 
 func TestLayoutHasExactParameterCount(t *testing.T) {
