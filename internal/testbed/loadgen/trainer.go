@@ -227,6 +227,7 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 	case isAfterRestore:
 		// The copy knows every saved update, so neither the cluster nor the agent can tell that it is a copy.
 		t.workload.recorder.addCount(countUndetectableRollbacks)
+		t.ledger.SetLastDeltaSaved(lastRecord.Event == agent.EventSaved)
 		return history.Conservation, nil
 	case !isAccepted && (t.isConfirmed || task.Sequence != t.task.Sequence):
 		return history.Conservation, fmt.Errorf("its sequence is %d after %d, whose confirmation was %t", task.Sequence, t.task.Sequence, t.isConfirmed)
