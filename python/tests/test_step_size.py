@@ -25,11 +25,12 @@ class RandomWalk:
         self.rms *= factor
 
 
-def train_round(controller, curvature, step_count, step_per_rate=0.5, set_point=SET_POINT):
+def train_round(controller, curvature, step_count, step_per_rate=0.5, set_point=SET_POINT, divergence_per_token=0):
     change = RandomWalk(curvature)
-    controller.start_round(INITIAL_RATE, set_point)
+    controller.start_round(INITIAL_RATE, set_point, divergence_per_token)
     for step in range(1, step_count + 1):
         change.rms = math.hypot(change.rms, step_per_rate * controller.learning_rate)
+        controller.add_tokens(100)
         if step < step_count:
             controller.finish_step(change, step, step / step_count)
     controller.finish_round(change, step_count)
@@ -44,6 +45,13 @@ def test_no_round_exceeds_the_limit_and_the_rate_converges(curvature, step_count
     divergences = [train_round(controller, curvature, step_count).measure_divergence() for _ in range(round_count)]
     assert max(divergences) <= LIMIT_RATIO * SET_POINT
     assert divergences[-1] == pytest.approx(SET_POINT, rel=0.01)
+
+
+@pytest.mark.parametrize(("step_count", "expected"), [(32, 0.02), (128, 0.08), (512, SET_POINT)])
+def test_the_set_point_grows_with_the_tokens_up_to_its_limit(step_count, expected):
+    controller = RateController()
+    changes = [train_round(controller, 1e6, step_count, divergence_per_token=0.02 / 3200) for _ in range(8)]
+    assert changes[-1].measure_divergence() == pytest.approx(expected, rel=0.01)
 
 
 def test_the_rate_rises_for_an_optimizer_with_small_steps():

@@ -66,10 +66,12 @@ type Plan struct {
 	// Local training starts at version + StepAhead*residual/Gain.
 	StepAhead    float64 `json:"step_ahead"`
 	LearningRate float64 `json:"learning_rate"`
-	// LocalDivergence is the set point by which a member adjusts its learning rate, and VersionDivergence that by which
-	// the leader adjusts the gain. 0 fixes the value.
+	// LocalDivergence is the set point by which a member adjusts its learning rate, and VersionDivergence the limit above
+	// which the leader lowers the gain. 0 fixes the value.
 	LocalDivergence   float64 `json:"local_divergence,omitzero"`
 	VersionDivergence float64 `json:"version_divergence,omitzero"`
+	// DivergencePerToken times the tokens that a member trains on in a round limits its set point. 0 means no limit.
+	DivergencePerToken float64 `json:"divergence_per_token,omitzero"`
 
 	// An update has entries only in the partitions whose index is PartitionPhase modulo PartitionPeriod. 0 admits all.
 	PartitionPeriod int `json:"partition_period,omitzero"`

@@ -15,7 +15,7 @@ type Settings struct {
 	Compression float64 `json:"compression" toml:"compression"`
 	// Density is the largest fraction of the parameters in one update. 0 derives it from Compression.
 	Density float64 `json:"density" toml:"density"`
-	// Gain multiplies a local delta before it enters the residual. 0 steers it to VersionDivergence.
+	// Gain multiplies a local delta before it enters the residual. 0 derives it, and lowers it to keep VersionDivergence.
 	Gain float64 `json:"gain" toml:"gain"`
 	// Decay multiplies the residual in each round. 1 keeps all gradient mass, and 0 disables error feedback.
 	Decay float64 `json:"decay" toml:"decay"`
@@ -26,7 +26,7 @@ type Settings struct {
 	// LearningRate is the members' AdamW learning rate. 0 lets each member steer it to LocalDivergence.
 	LearningRate float64 `json:"learning_rate" toml:"learning_rate"`
 	// LocalDivergence and VersionDivergence are the changes of the predictions, in nats per token, that one member's
-	// round and one version should make. 0 derives them.
+	// round should make and one version may make. 0 derives them.
 	LocalDivergence   float64 `json:"local_divergence,omitzero" toml:"local_divergence"`
 	VersionDivergence float64 `json:"version_divergence,omitzero" toml:"version_divergence"`
 	// PartitionPeriod restricts each round to one in this many partitions, in turn, which shrinks the download.
@@ -69,7 +69,7 @@ func (s Settings) Validate() error {
 		{"step_ahead", s.StepAhead, 0, 2, false},
 		{"anneal_fraction", s.AnnealFraction, 0, 1, false},
 		{"learning_rate", s.LearningRate, 1e-9, 1, true},
-		{"local_divergence", s.LocalDivergence, 1e-4, 10, true},
+		{"local_divergence", s.LocalDivergence, 0.01, 10, true},
 		{"version_divergence", s.VersionDivergence, 1e-4, 10, true},
 		{"partition_period", float64(s.PartitionPeriod), 1, 16, true},
 		{"step_ratio", s.StepRatio, 1e-3, 100, false},

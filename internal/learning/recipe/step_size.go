@@ -7,9 +7,10 @@ import (
 
 // journal/step-size-control.md has the measurements behind these values.
 const (
-	// The set points, in nats per token. That of the versions is for a run of referenceRoundCount rounds.
-	defaultLocalDivergence, defaultVersionDivergence = 0.06, 0.05
-	referenceRoundCount                              = 20
+	// The members' set point and the versions' limit, in nats per token.
+	defaultLocalDivergence, defaultVersionDivergence = 0.07, 0.1
+	// tokenDivergence is Plan.DivergencePerToken at a gain equal to the member count, in a run of referenceRoundCount rounds.
+	tokenDivergence, referenceRoundCount = 3.5e-6, 20
 	// The same learning rate changes the predictions this much more in round 1, where all steps point the same way.
 	firstRoundExcess = 1.5
 
@@ -25,40 +26,49 @@ const (
 	// minimumLossRate keeps the gain above 0 at decay 1.
 	minimumLossRate = 0.02
 	// maximumGainMemberCount ends the growth of the gain: beyond it, curvature and not noise limits the step.
-	maximumGainMemberCount = 100
+	maximumGainMemberCount = 300
 
 	// The divergence grows with the square of the gain and is reported one round late. A larger exponent oscillates.
-	correctionExponent                       = 0.15
-	minimumCorrection, maximumCorrection     = 0.5, 1.25
-	minimumRelativeGain, maximumRelativeGain = 0.05, 2
+	correctionExponent                   = 0.15
+	minimumCorrection, maximumCorrection = 0.5, 1.25
+	minimumRelativeGain                  = 0.05
 )
 
 // setStepSizes sets the learning rate, the gain and their set points. An explicit value has no set point.
 func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 	p.LearningRate, p.Gain = settings.LearningRate, settings.Gain
 	isControlled := state.Revision >= currentRevision
+	if p.Gain == 0 {
+		p.Gain = computeGain(len(input.Members), p.estimateCompression(input.ParameterCount), settings.Decay)
+		if isControlled { // The newest reports describe the version before the last.
+			p.VersionDivergence = cmp.Or(settings.VersionDivergence, defaultVersionDivergence) * computeExcess(input.TrainedRoundCount-1)
+			p.Gain = p.correctGain(input)
+		}
+	}
 	if p.LearningRate == 0 {
 		p.LearningRate = computeLearningRate(state)
 		if isControlled {
-			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * computeExcess(input.TrainedRoundCount+1)
-		}
-	}
-	if p.Gain == 0 {
-		p.Gain = computeGain(len(input.Members), p.estimateCompression(input.ParameterCount), settings.Decay)
-		if isControlled {
-			// A longer run can afford smaller steps, which leave less noise.
-			lengthFactor := clamp(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
-			p.VersionDivergence = cmp.Or(settings.VersionDivergence, defaultVersionDivergence*lengthFactor) *
-				computeExcess(input.TrainedRoundCount-1) // The newest reports describe that version.
-			p.Gain = p.correctGain(input)
+			excess := computeExcess(input.TrainedRoundCount + 1)
+			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
+			if settings.LocalDivergence == 0 {
+				p.DivergencePerToken = computeDivergencePerToken(input) * excess
+			}
 		}
 	}
 }
 
+// computeDivergencePerToken gives one token the same effect on a version in a consortium of any size. A longer run can
+// afford smaller steps, which leave less noise.
+func computeDivergencePerToken(input RoundInput) float64 {
+	dilution := float64(len(input.Members)) / computeGain(len(input.Members), defaultCompression, defaultDecay)
+	lengthFactor := clamp(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
+	return tokenDivergence * dilution * dilution * lengthFactor
+}
+
 func computeExcess(round int) float64 { return 1 + firstRoundExcess/float64(max(1, round)) }
 
-// correctGain moves the previous gain towards the set point by the median of the members' reports, within limits around
-// p.Gain. Annealing makes the versions move less on purpose, so from then on the gain only falls.
+// correctGain moves the previous gain towards the one at which the median of the members' reports is at the limit, but
+// not above p.Gain. Annealing makes the versions move less on purpose, so from then on the gain only falls.
 func (p Plan) correctGain(input RoundInput) float64 {
 	var divergences []float64
 	for _, member := range input.Members {
@@ -73,7 +83,7 @@ func (p Plan) correctGain(input RoundInput) float64 {
 	if p.Anneal < 1 {
 		correction = min(correction, 1)
 	}
-	return clamp(cmp.Or(input.PreviousGain, p.Gain)*correction, p.Gain*minimumRelativeGain, p.Gain*maximumRelativeGain)
+	return clamp(cmp.Or(input.PreviousGain, p.Gain)*correction, p.Gain*minimumRelativeGain, p.Gain)
 }
 
 // computeGain returns the gain before any report. More members average more noise away, and a smaller update or a shorter

@@ -29,7 +29,7 @@ func createReports(divergence float64) RoundInput {
 }
 
 func TestGainConvergesToTheSetPointDespiteLateReports(t *testing.T) {
-	for _, curvature := range []float64{1e-4, 1e-2} {
+	for _, curvature := range []float64{2e-3, 3e-2} {
 		var plan, previous Plan
 		for range 15 {
 			input := createReports(curvature * previous.Gain * previous.Gain)
@@ -42,7 +42,7 @@ func TestGainConvergesToTheSetPointDespiteLateReports(t *testing.T) {
 
 func TestMinorityCannotSteerTheGain(t *testing.T) {
 	for _, falseValue := range []float64{math.SmallestNonzeroFloat32, math.MaxFloat32} {
-		for _, honestValue := range []float64{0, 0.1} {
+		for _, honestValue := range []float64{0, 0.5} {
 			input := createReports(honestValue)
 			expected := PlanRound(GetDefaultSettings(), calibrated, input).Gain
 			for index := range 25 {

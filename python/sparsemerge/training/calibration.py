@@ -24,6 +24,9 @@ TOKENS_PER_BATCH = 256
 TOTAL_SENSITIVITY = 333.0
 # The mean square of A x, as with PEFT's initialization and inputs of unit variance.
 PROJECTION_VARIANCE = 1 / 3
+# A new head needs larger steps than a trained layer. As it grows, it amplifies every change to the layers below it.
+NEW_HEAD_FACTOR = 3.0
+BELOW_NEW_HEAD_FACTOR = 0.03
 # The root mean square, in the run's coordinates, of a tensor that has no effect until its other factor has grown.
 INACTIVE_FACTOR_SIZE = 0.02
 
@@ -74,6 +77,8 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
         first, last = layer.factors[0], layer.factors[-1]
         inputs, gradients = layer.inputs.compute_whitening(), layer.gradients.compute_whitening()
         variance = TOTAL_SENSITIVITY * shares[layer] / total_share / last.numel()
+        if model.get_output_embeddings() is None and any(len(item.factors) == 1 for item in layers):
+            variance *= NEW_HEAD_FACTOR if first is last else BELOW_NEW_HEAD_FACTOR
         if first is last:
             add_map(first, inputs, math.sqrt(variance / layer.gradients.compute_mean_square()))
             continue

@@ -10,8 +10,8 @@ from sparsemerge.errors import SparsemergeError
 LIMIT_RATIO = 3.0
 # Rounding noise can keep the divergence above the limit at any scale. The change is then dropped.
 SCALING_ATTEMPT_COUNT = 6
-# Earlier in a round, the expected divergence would be below the rounding noise of bfloat16.
-MINIMUM_PROGRESS = 1 / 32
+# A smaller divergence cannot be told from the rounding noise of bfloat16.
+MINIMUM_DIVERGENCE = 0.008
 # The divergence grows with a power of the learning rate between 1 and 2, so this exponent never overcorrects.
 CORRECTION_EXPONENT = 0.5
 MINIMUM_CORRECTION, MAXIMUM_CORRECTION = 0.03, 2.0
@@ -42,6 +42,8 @@ class RateController:
     relative_rate: float = 1.0
     initial_rate: float = 0.0
     set_point: float = 0.0
+    divergence_per_token: float = 0.0
+    token_count: int = 0
     round_count: int = 0
     unmeasured_step_count: int = 0
     measured_rms: float = 0.0
@@ -51,30 +53,41 @@ class RateController:
         """The rate of the next step."""
         return self.initial_rate * (self.relative_rate if self.set_point else 1)
 
-    def start_round(self, learning_rate: float, local_divergence: float) -> None:
-        """Takes the two values from the round's task."""
+    def start_round(self, learning_rate: float, local_divergence: float, divergence_per_token: float = 0) -> None:
+        """Takes the values of the round's task."""
         self.initial_rate, self.set_point = learning_rate, local_divergence
+        self.divergence_per_token = divergence_per_token
+
+    def add_tokens(self, token_count: int) -> None:
+        """Counts trained tokens. Few tokens lower the set point, since a large change would mostly be their noise."""
+        self.token_count += token_count
 
     def finish_step(self, change: LocalChange, step_count: int, progress: float) -> None:
         """Lowers the rate within a round, of which the fraction `progress` has passed. Omit it after the last step."""
         is_due = step_count >= MEASUREMENT_INTERVAL or self.round_count == 0
         if self.set_point and is_due and math.log2(step_count) % 2 == 0:
-            expected = self.set_point * math.sqrt(min(1.0, max(MINIMUM_PROGRESS, progress)))
-            self.relative_rate *= min(1.0, _compute_correction(_limit_change(change, expected), 2 * expected))
+            expected = self._compute_expected_divergence(min(1.0, progress))
+            self.relative_rate *= min(1.0, _compute_correction(_limit_change(change, expected), expected))
 
     def finish_round(self, change: LocalChange, step_count: int) -> None:
         """Limits the change that is about to be handed over, and chooses the next round's rate."""
         self.round_count += 1
         self.unmeasured_step_count += step_count
-        if not self.set_point or not (rms := change.compute_rms()):
-            return
+        rms = change.compute_rms() if self.set_point else 0
         is_due = self.round_count <= INITIAL_ROUND_COUNT or self.unmeasured_step_count >= MEASUREMENT_INTERVAL
-        if is_due or not rms < GROWTH_RATIO * self.measured_rms:
-            correction = _compute_correction(_limit_change(change, self.set_point), self.set_point)
+        if rms and (is_due or not rms < GROWTH_RATIO * self.measured_rms):
+            expected = self._compute_expected_divergence(1)
+            correction = _compute_correction(_limit_change(change, expected), expected)
             # Public text may be blind to what a member trains, so the change also stays below that of AdamW's
             # random walk at the initial rate.
             self.relative_rate *= min(correction, max(1.0, self.initial_rate * math.sqrt(step_count) / rms))
             self.unmeasured_step_count, self.measured_rms = 0, change.compute_rms()
+        self.token_count = 0
+
+    def _compute_expected_divergence(self, progress: float) -> float:
+        """The divergence grows about with the square root of the progress, as later steps undo earlier noise."""
+        token_limit = self.divergence_per_token * self.token_count / progress if progress else 0
+        return max(MINIMUM_DIVERGENCE, min(self.set_point, token_limit or math.inf) * math.sqrt(progress))
 
 
 def _limit_change(change: LocalChange, expected: float) -> float:
