@@ -178,6 +178,7 @@ func TestMappedRunDecaysOnlyAfterASaveAndSignsTheReportedDivergence(t *testing.T
 
 	task := m.waitForTask()
 	require.Positive(t, task.LocalDivergence)
+	require.Positive(t, task.DivergencePerToken)
 	require.Positive(t, task.VersionDivergence)
 	m.deltaSeeds[task.Round] = m.writeDelta(task, 0)
 	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, VersionDivergence: -1}

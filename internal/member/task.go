@@ -49,6 +49,8 @@ type Task struct {
 	// LocalDivergence is 0 for a fixed learning rate, and VersionDivergence is 0 if the round needs no such report.
 	LocalDivergence   float64 `json:"local_divergence"`
 	VersionDivergence float64 `json:"version_divergence"`
+	// DivergencePerToken limits LocalDivergence by the tokens that the member has trained on; 0 means no limit.
+	DivergencePerToken float64 `json:"divergence_per_token"`
 }
 
 func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
@@ -118,6 +120,7 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.VersionDivergence = view.Round.Plan.LocalDivergence, view.Round.Plan.VersionDivergence
+	task.DivergencePerToken = view.Round.Plan.DivergencePerToken
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil
 }
