@@ -15,6 +15,11 @@ os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # Without cached bytecode, each
 torch.set_num_threads(1)
 
 
+@pytest.fixture(autouse=True)
+def seed_torch() -> None:
+    torch.manual_seed(0)
+
+
 @pytest.fixture(scope="session")
 def base_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return save_base_model(tmp_path_factory.mktemp("base"))

@@ -33,5 +33,6 @@ def compute_loss(model):
 @torch.no_grad()
 def check_equal_logits(model, expected_model):
     """The coordinate map is applied once by PyTorch and once by the export, which round differently."""
-    tolerance = 1e-4 if model.dtype == torch.float32 else 8 * torch.finfo(model.dtype).eps
-    torch.testing.assert_close(model.eval()(TOKENS).logits, expected_model(TOKENS).logits, rtol=0, atol=tolerance)
+    expected = expected_model(TOKENS).logits
+    tolerance = max(1e-4, 6 * torch.finfo(model.dtype).eps * expected.abs().max().item())
+    torch.testing.assert_close(model.eval()(TOKENS).logits, expected, rtol=0, atol=tolerance)

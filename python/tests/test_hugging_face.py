@@ -7,6 +7,7 @@ from tiny_models import create_model
 from transformers import EarlyStoppingCallback, Trainer, TrainerCallback, TrainingArguments
 
 import sparsemerge
+from sparsemerge.training.step_size import RateController
 
 ROWS = [{"input_ids": row, "labels": row} for row in TOKENS]
 # The first token identifies the row.
@@ -30,7 +31,9 @@ def create_arguments(directory, **options):
     return TrainingArguments(directory / "trainer", use_cpu=True, max_steps=1, report_to="none", **options)
 
 
-def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path):
+def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path, monkeypatch):
+    token_counts = []
+    monkeypatch.setattr(RateController, "add_tokens", lambda controller, count: token_counts.append(count))
     model = create_model(base_directory)
     initial_loss = compute_loss(model)
     member_directory = start_run(consortium, model, base_directory, rounds=3)
@@ -40,6 +43,7 @@ def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path)
     sparsemerge.train(trainer, member_directory=member_directory)
 
     assert trainer.state.global_step == 3 * 4
+    assert token_counts == [TOKENS.numel()] * 3 * 4
     assert compute_loss(model) < initial_loss
     check_equal_logits(model, load_export(consortium, base_directory))
     assert len(consortium.get_run()["losses"]) == 4

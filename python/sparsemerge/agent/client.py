@@ -58,6 +58,7 @@ class Task:
     rounds: int = 0
     overlap_seconds: float = 0
     local_divergence: float = 0
+    divergence_per_token: float = 0
     version_divergence: float = 0
     privacy: dict[str, float] | None = None
 

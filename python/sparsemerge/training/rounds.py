@@ -18,7 +18,7 @@ from sparsemerge.agent.tensor_files import map_tensor, write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.processes import get_rank, run_on_main
+from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.step_control import SharedProbes
 from sparsemerge.training.step_size import RateController
@@ -132,11 +132,14 @@ class RoundLoop:
         self._controller = RateController()
         self._is_overlapping = self._is_round_discarded = False
         self._round_start_time = self._step_start_time = 0.0
-        self._unchanged_round_count = 0
+        self._unchanged_round_count = self._token_count = 0
         self._base_loss: float | None = None
 
     def __iter__(self) -> Iterator[Round]:
-        with tqdm(desc="rounds", unit="round", initial=self.task.version, disable=True if get_rank() else None) as bar:
+        with (
+            tqdm(desc="rounds", unit="round", initial=self.task.version, disable=True if get_rank() else None) as bar,
+            self._count_tokens(),
+        ):
             while self.task.state == "train":
                 if not self._is_overlapping:
                     self._layout.load_values(self._map_file(self.task.start_path))
@@ -148,7 +151,7 @@ class RoundLoop:
                 bar.refresh()
                 if self._privacy:
                     self._privacy.start_round(self.task)
-                self._is_round_discarded = False
+                self._is_round_discarded, self._token_count = False, 0
                 self._round_start_time = self._step_start_time = time.monotonic()
                 yield current_round
                 if self._is_overlapping:
@@ -165,9 +168,23 @@ class RoundLoop:
             self._finish_overlap(current_round)
         if not self._is_overlapping and not self._has_budget(current_round.step_count, step_seconds):
             return False
+        self._report_tokens()
         self._controller.finish_step(self._probes, current_round.step_count, self._get_progress(current_round))
         current_round.learning_rate, self._step_start_time = self._controller.learning_rate, time.monotonic()
         return True
+
+    def _count_tokens(self) -> contextlib.AbstractContextManager[object]:
+        def add_inputs(embedding: torch.nn.Module, arguments: object, output: torch.Tensor) -> None:
+            if torch.is_grad_enabled():
+                self._token_count += output.shape[:-1].numel()
+
+        if self._privacy or not self._has_probes:  # A private member's count depends on the sampled contracts.
+            return contextlib.nullcontext()
+        return self._model.get_input_embeddings().register_forward_hook(add_inputs)
+
+    def _report_tokens(self) -> None:
+        self._controller.add_tokens(int(sum_number(self._token_count)))
+        self._token_count = 0
 
     def _get_progress(self, current_round: Round) -> float:
         if self._privacy:  # The elapsed time depends on the sampled contracts.
@@ -186,7 +203,9 @@ class RoundLoop:
 
     def _start_step_control(self) -> None:
         task = self.task
-        self._controller.start_round(task.learning_rate, task.local_divergence if self._has_probes else 0)
+        self._controller.start_round(
+            task.learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token
+        )
 
     def _measure_version(self) -> float:
         if not (self._has_probes and self.task.version_divergence):
@@ -199,6 +218,7 @@ class RoundLoop:
         check_running_statistics(self._model, self._layout)
         if self._privacy:
             self._privacy.record_round(current_round.number, current_round.step_count)
+        self._report_tokens()
         self._controller.finish_round(self._probes, max(1, current_round.step_count))
         run_on_main(lambda: self._write_delta(current_round))
         is_accepted = self._agent.submit_delta(self.task, current_round.step_count, self._measure_version())
