@@ -138,7 +138,7 @@ class _SparseRun:
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
         start_path = task.version_path if attack and attack not in FALSE_REPORTS else task.start_path
         controller = self.controllers[member.index]
-        controller.start_round(task.learning_rate, task.local_divergence)
+        controller.start_round(task.learning_rate, task.local_divergence, task.divergence_per_token)
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
         return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)

@@ -213,6 +213,8 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
             adapters[:count], states, gradients, [job.controller.learning_rate for job in jobs[:count]]
         )
         for job, change in zip(jobs[:count], changes, strict=False):
+            if not job.privacy:
+                job.controller.add_tokens(options.batch_size * options.sequence_length)
             if step + 1 < job.member.step_count:
                 job.controller.finish_step(change, step + 1, (step + 1) / job.member.step_count)
             else:
