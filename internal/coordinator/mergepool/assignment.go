@@ -12,6 +12,9 @@ import (
 // localAddress is the address of a session in this process.
 const localAddress = ""
 
+// shardsPerAggregator lets an aggregator merge a batch of one shard while it receives a batch of the other.
+const shardsPerAggregator = 2
+
 // assignment divides the entries of one job equally among aggregators. It lives from the job's
 // first PrefetchJob to the end of its MergeJob.
 type assignment struct {
@@ -42,26 +45,26 @@ func (p *Pool) newAssignment(ctx context.Context, job Job, addresses []string) (
 		addresses = []string{localAddress}
 	}
 	defer context.AfterFunc(ctx, a.cancel)()
-	if a.shards, err = a.planShards(job.Updates, len(addresses)); err != nil {
+	loads, err := a.sampleLoads(job.Updates)
+	if err != nil {
 		a.cancel()
 		return nil, err
 	}
-	for index, partitions := range a.shards {
-		a.sessions = append(a.sessions, a.newSession(addresses[index], partitions))
+	for index, whole := range splitPartitions(loads, min(len(addresses), len(loads))) {
+		for _, part := range splitPartitions(loads[whole.First:whole.End], min(shardsPerAggregator, whole.CountPartitions())) {
+			partitions := shard.Range{First: whole.First + part.First, End: whole.First + part.End}
+			a.shards, a.sessions = append(a.shards, partitions), append(a.sessions, a.newSession(addresses[index], partitions))
+		}
 	}
 	return a, nil
 }
 
-func (a *assignment) planShards(updates []digest.Digest, aggregatorCount int) ([]shard.Range, error) {
+func (a *assignment) sampleLoads(updates []digest.Digest) ([]int, error) {
 	sample, err := a.payloads.readPayloads(updates[:min(len(updates), balanceSampleSize)])
 	if err != nil {
 		return nil, err
 	}
-	loads, err := estimateLoads(a.partitioning, sample)
-	if err != nil {
-		return nil, err
-	}
-	return splitPartitions(loads, min(aggregatorCount, len(loads))), nil
+	return estimateLoads(a.partitioning, sample)
 }
 
 func (a *assignment) isForJob(job Job) bool {
