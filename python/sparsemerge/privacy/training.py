@@ -19,8 +19,19 @@ from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
 
-# Every step adds about the same noise whatever its batch size, so a round takes few steps with large batches.
-DEFAULT_STEPS_PER_ROUND = 2
+# Every step adds about the same noise whatever its batch size, so a round is one step with a large batch.
+DEFAULT_STEPS_PER_ROUND = 1
+# The run's derived rate suits many small steps. journal/differential-privacy.md has the measurements behind both values.
+LEARNING_RATE_FACTOR = 10
+
+
+def compute_learning_rate(task: Task, step_count: int) -> float:
+    """Returns the rate from which step-size control starts in a round of `step_count` private steps.
+
+    It is the task's if the operator has set it, if nothing would correct it, or if the other members may add no noise.
+    """
+    is_adjusted = task.privacy and task.local_divergence and task.coordinate_map_path
+    return task.learning_rate * (max(1, LEARNING_RATE_FACTOR / step_count**0.5) if is_adjusted else 1)
 
 
 class PrivateTraining:
@@ -31,7 +42,7 @@ class PrivateTraining:
         contracts: One sequence of examples per contract. All copies and drafts of a contract must be one entry.
         compute_loss: Returns the model's loss on one example, or None to skip it. It must use no other private data.
         batch_size: The expected number of contracts in a step, each of which contributes one example.
-        steps_per_round: The steps that each round is charged for. It takes fewer if its time ends.
+        steps_per_round: The steps of a round, however long they take, but at most the run's `local_steps`.
         epsilon: The member's own budget over all runs. A run that requires privacy can only lower it.
         delta: The delta of that budget.
     """
@@ -111,7 +122,7 @@ class PrivateTraining:
 
         def plan_round() -> tuple[int, RoundPlan | None]:
             self._account.check_ledger(status)
-            step_count = min(self._steps_per_round, task.local_steps or self._steps_per_round)
+            step_count = self._count_steps(task)
             batch_size = self._choose_batch_size(task, step_count)
             return batch_size, self._account.plan_round(
                 task, compute_sample_rate(batch_size, len(self._contracts)), step_count
@@ -122,6 +133,10 @@ class PrivateTraining:
         self._step_count = 0
         if not self._plan:
             self._leave_run(task.run_id)
+
+    def get_learning_rate(self, task: Task) -> float:
+        """Returns the rate that replaces the task's."""
+        return compute_learning_rate(task, self._count_steps(task))
 
     def has_steps_left(self) -> bool:
         """Reports whether the round's plan allows another step."""
@@ -140,6 +155,9 @@ class PrivateTraining:
                 "PrivateTraining.run_step, so its change is not private and is not sent"
             )
         run_on_main(lambda: self._account.record_round(round_number, plan))
+
+    def _count_steps(self, task: Task) -> int:
+        return min(self._steps_per_round, task.local_steps or self._steps_per_round)
 
     def _choose_batch_size(self, task: Task, step_count: int) -> int:
         return self.batch_size
