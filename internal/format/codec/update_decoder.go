@@ -173,7 +173,7 @@ type segmentResult struct {
 	bitCount uint64
 	// endIndex is the last index plus 1.
 	endIndex uint64
-	// magnitudeUnion is the bitwise OR of the absolute levels.
+	// magnitudeUnion is the bitwise OR of the absolute levels above 4.
 	magnitudeUnion uint64
 	// states are the final states, which a valid segment leaves at 0.
 	states [2]uint32
@@ -184,23 +184,27 @@ type segmentResult struct {
 func decodeEntries(entries []localEntry, tables *decodingTables, input []byte) (result segmentResult) {
 	first := binary.LittleEndian.Uint32(input)
 	gapState, magnitudeState := first%stateCount, first>>stateBits%stateCount
-	bitCount, history := uint(2*stateBits), uint8(initialHistory)
-	_ = tables.contextStarts[0] // Moves the nil check out of the loop.
+	bitCount, history := uint(2*stateBits), uint32(initialHistory)
+	_ = tables.classMasks[0] // Moves the nil check out of the loop.
 	for position := range entries {
+		// This is selectUpdateContext with a predictable branch, which keeps the comparison out of the dependency chain.
+		contextStart := history >> 3 << stateBits
+		if history >= updateContextCount<<3 {
+			contextStart = decodingTableLength - stateCount
+		}
 		offset := int(bitCount / 8)
 		if offset+8 > len(input) {
 			return segmentResult{bitCount: 8 * uint64(len(input))}
 		}
 		// An entry has at most 1 + (9 + 15) + (9 + 13) bits, and the window at least 57.
 		window := binary.LittleEndian.Uint64(input[offset:offset+8:len(input)]) >> (bitCount % 8)
-		contextStart := uint32(tables.contextStarts[history])
 		gapState, magnitudeState = (contextStart+gapState)%decodingTableLength, (contextStart+magnitudeState)%decodingTableLength
 		// The sign waits in memory. The compiler moves no load before a store, so the stores also limit the live registers.
 		entries[position].level = -int32(window & 1)
 		window >>= 1
 
 		class := tables.gaps.classes[gapState]
-		history += class - history>>2
+		history = advanceHistory(history, uint32(class))
 		result.endIndex += uint64(tables.classSuccessors[class] + uint32(window)>>(tables.gaps.stateBitCounts[gapState]%32)&tables.classMasks[class])
 		gapBitCount := uint(tables.gaps.bitCounts[gapState])
 		gapState = uint32(tables.gaps.stateBases[gapState]) + uint32(window)&uint32(tables.gaps.stateMasks[gapState])
@@ -208,8 +212,11 @@ func decodeEntries(entries []localEntry, tables *decodingTables, input []byte) (
 		entries[position].index = uint32(result.endIndex - 1)
 
 		class = tables.magnitudes.classes[magnitudeState]
-		magnitude := tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
-		result.magnitudeUnion |= uint64(magnitude)
+		magnitude := uint32(class) + 1
+		if class >= 4 { // Smaller classes have no extra bits.
+			magnitude = tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
+			result.magnitudeUnion |= uint64(magnitude)
+		}
 		entries[position].level = (int32(magnitude) ^ entries[position].level) - entries[position].level
 		bitCount += uint(tables.magnitudes.bitCounts[magnitudeState])
 		magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState]) + uint32(window)&uint32(tables.magnitudes.stateMasks[magnitudeState])

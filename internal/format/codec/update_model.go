@@ -54,17 +54,12 @@ type decodingTables struct {
 	gaps, magnitudes decodingTable
 	// A value plus 1 is its class's successor plus the extra bits, which its class's mask selects.
 	classSuccessors, classMasks [1 << 8]uint32
-	// contextStarts is indexed by the history.
-	contextStarts [1 << 8]uint16
 }
 
 func (t *decodingTables) fillConstants() {
 	for class := range uint32(gapClassCount) {
 		extraBitCount := countExtraBits(class)
 		t.classSuccessors[class], t.classMasks[class] = (class-2*extraBitCount)<<extraBitCount+1, 1<<extraBitCount-1
-	}
-	for history := range t.contextStarts {
-		t.contextStarts[history] = uint16(selectUpdateContext(uint32(history)) << stateBits)
 	}
 }
 
