@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 # Every step adds about the same noise whatever its batch size, so a round is one step with a large batch.
 DEFAULT_STEPS_PER_ROUND = 1
-# The run's derived rate suits many small steps. journal/differential-privacy.md has the measurements behind both values.
+# The run's derived rate suits many small steps. journal/differential-privacy.md has the measurements of both values.
 LEARNING_RATE_FACTOR = 10
 
 
