@@ -18,6 +18,9 @@ WORKLOADS = {
     "base-model=HuggingFaceTB/SmolLM2-360M rank=64 evaluation-tokens=16384",
     "labels": "members=50 local-steps=8 sequence-length=64 rounds=40 "
     "base-model=distilbert/distilbert-base-uncased task=classification data=clauses.jsonl.xz",
+    # No default was chosen with this base model.
+    "unseen": "members=20 local-steps=16 sequence-length=128 rounds=16 "
+    "base-model=EleutherAI/gpt-neo-125m precision=auto",
 }
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from research.cases import RESULTS_DIRECTORY, WORKLOADS, Case, Results, read_results
-from research.search import GRIDS, INITIAL_SETTINGS, SEEDS, get_validation_losses, list_edge_cases
+from research.search import GRIDS, SEEDS, STAGES, get_validation_losses, list_edge_cases
 from sparsemerge.simulation.options import ATTACK_NAMES
 
 # 60 s of training, and 2 bits for each of 40M parameters each way at 5 Mbit/s.
@@ -92,11 +92,11 @@ def create_column(results: Results, workload: str) -> dict[str, str]:
 def list_baseline_rows(results: Results) -> list[list[str]]:
     """Returns the outcome of each search."""
     table = []
-    for workload, baselines in INITIAL_SETTINGS.items():
-        for baseline in baselines:
+    for workload in WORKLOADS:
+        for baseline, (step_sizes, schedule) in STAGES.items():
             if best := find_tuned_case(results, workload, baseline):
                 losses = get_validation_losses(results, workload, baseline)
-                edge_note = ", best at the edge" if list_edge_cases(best, losses, list(GRIDS)) else ""
+                edge_note = ", best at the edge" if list_edge_cases(best, losses, step_sizes + schedule) else ""
                 test_losses = ", ".join(str(row["loss"]) for row in get_rows(results, best).values())
                 table.append(
                     [workload, baseline, *map(best.get_value, GRIDS), f"{len(losses)}{edge_note}", test_losses]

@@ -19,17 +19,25 @@ GRIDS: dict[str, list[float]] = {
     "baseline-momentum": [0, 0.3, 0.5, 0.65, 0.78, 0.85, 0.9, 0.95, 1],
     "baseline-anneal-fraction": [0, 0.1, 0.2, 0.4, 0.7, 1],
     "baseline-warmup-rounds": [0, 1, 4, 8, 16, 32],
+    "baseline-local-divergence": [0.006, 0.012, 0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 3.2],
 }
-# The schedule is searched once the step sizes are bracketed.
-STAGES = (list(GRIDS)[:3], list(GRIDS)[3:])
-# In the order of GRIDS.
-INITIAL_SETTINGS: dict[str, dict[str, tuple[float, ...]]] = {
-    "many": {"dense": (6.8e-3, 1.9, 0, 0.1, 4), "diloco": (4.7e-3, 0.9, 0.85, 0.2, 4)},
-    "steps": {"dense": (3.3e-3, 1.9, 0, 0.2, 1), "diloco": (2.2e-3, 0.9, 0.78, 0.2, 1)},
-    "few": {"dense": (1e-3, 1.5, 0, 0.2, 0), "diloco": (1e-3, 0.9, 0.5, 0.2, 0)},
-    "sensitive": {"dense": (2.2e-3, 1.9, 0, 0.2, 1), "diloco": (1.5e-3, 0.9, 0.85, 0.2, 1)},
-    "large": {"dense": (2.2e-3, 1.5, 0, 0.4, 0), "diloco": (2.2e-3, 0.9, 0.5, 0.4, 0)},
-    "labels": {"dense": (1e-3, 1.9, 0, 0.4, 1), "diloco": (1e-3, 0.9, 0.78, 0.4, 1)},
+RATE, STEP, MOMENTUM, ANNEAL, WARMUP, SET_POINT = GRIDS
+# The settings of a stage are searched once those of the stage before are bracketed. The rate of dense-whitened follows
+# its set point, and it takes the schedule of dense averaging.
+STAGES = {
+    "dense": ([RATE, STEP], [ANNEAL, WARMUP]),
+    "diloco": ([RATE, STEP, MOMENTUM], [ANNEAL, WARMUP]),
+    "dense-whitened": ([SET_POINT, STEP], []),
+}
+# One case for each baseline of STAGES, in the order of GRIDS.
+INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
+    "many": [(6.8e-3, 1.9, 0, 0.1, 4), (4.7e-3, 0.9, 0.85, 0.2, 4), (1.5e-3, 2.4, 0, 0.1, 4, 0.2)],
+    "steps": [(3.3e-3, 1.9, 0, 0.2, 1), (2.2e-3, 0.9, 0.78, 0.2, 1), (1.5e-3, 1.9, 0, 0.2, 0, 0.2)],
+    "few": [(1e-3, 1.5, 0, 0.2, 0), (1e-3, 0.9, 0.5, 0.2, 0), (1.5e-3, 1.5, 0, 0.4, 0, 0.1)],
+    "sensitive": [(2.2e-3, 1.9, 0, 0.2, 1), (1.5e-3, 0.9, 0.85, 0.2, 1), (1.5e-3, 2.4, 0, 0.2, 1, 0.2)],
+    "large": [(2.2e-3, 1.5, 0, 0.4, 0), (2.2e-3, 0.9, 0.5, 0.4, 0), (1.5e-3, 1.5, 0, 0.4, 0, 0.025)],
+    "labels": [(1e-3, 1.9, 0, 0.4, 1), (1e-3, 0.9, 0.78, 0.4, 1), (1.5e-3, 2.4, 0, 0.2, 4, 0.2)],
+    "unseen": [(2.2e-3, 1.5, 0, 0.2, 0), (1.5e-3, 0.9, 0.65, 0.2, 0), (1.5e-3, 1.9, 0, 0.2, 0, 0.1)],
 }
 
 
@@ -46,8 +54,6 @@ def list_edge_cases(best: Case, losses: dict[Case, float], names: list[str]) -> 
     """Returns the neighbors of `best` on each side of a setting on which no value has been tried."""
     cases = []
     for name in names:
-        if name == "baseline-momentum" and best.get_value("baseline").startswith("dense"):
-            continue
         grid, value = GRIDS[name], float(best.get_value(name))
         for direction in (-1, 1):
             index = grid.index(value) + direction
@@ -72,15 +78,15 @@ def list_next_cases(results: Results, workload: str, baseline: str) -> list[Case
     """Returns the cases of one search that can run next, independently of each other."""
     losses = get_validation_losses(results, workload, baseline)
     if not losses:
-        values = INITIAL_SETTINGS[workload][baseline]
-        flags = " ".join(f"{name}={value}" for name, value in zip(GRIDS, values, strict=True))
+        values = INITIAL_SETTINGS[workload][list(STAGES).index(baseline)]
+        flags = " ".join(f"{name}={value}" for name, value in zip(GRIDS, values, strict=False))
         initial = Case.from_text(f"{workload} baseline={baseline} seed={TUNING_SEED} {flags}")
-        return [initial, *list_edge_cases(initial, {}, STAGES[0])]
+        return [initial, *list_edge_cases(initial, {}, STAGES[baseline][0])]
     best = min(losses, key=losses.__getitem__)
     repeats = [best.replace_value("seed", seed) for seed in SEEDS]
     if baseline == "diloco":
         repeats.append(best.replace_value("baseline", "diloco-2bit"))
-    step_sizes, schedules = (list_edge_cases(best, losses, names) for names in STAGES)
+    step_sizes, schedules = (list_edge_cases(best, losses, names) for names in STAGES[baseline])
     for cases in ([combine_improvements(best, losses), *step_sizes], schedules, repeats):
         if pending := [case for case in cases if case not in results]:
             return pending
@@ -92,7 +98,7 @@ def print_next_cases() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--results", type=Path, default=RESULTS_DIRECTORY / "baselines.jsonl")
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
-    parser.add_argument("--baselines", nargs="+", choices=INITIAL_SETTINGS["many"], default=INITIAL_SETTINGS["many"])
+    parser.add_argument("--baselines", nargs="+", choices=STAGES, default=list(STAGES))
     arguments = parser.parse_args()
     results = read_results([arguments.results] if arguments.results.exists() else [])
     for workload, baseline in itertools.product(arguments.workloads, arguments.baselines):

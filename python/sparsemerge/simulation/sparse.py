@@ -15,6 +15,7 @@ import numpy as np
 from sparsemerge.agent.binary import stop_process
 from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy.training import compute_learning_rate
 from sparsemerge.simulation.agents import POLL_INTERVAL_SECONDS, VERSION_TIMEOUT_SECONDS, SimulatedAgent
 from sparsemerge.simulation.attacks import FALSE_REPORTS
 from sparsemerge.simulation.canaries import CanaryAudit
@@ -138,7 +139,8 @@ class _SparseRun:
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
         start_path = task.version_path if attack and attack not in FALSE_REPORTS else task.start_path
         controller = self.controllers[member.index]
-        controller.start_round(task.learning_rate, task.local_divergence, task.divergence_per_token)
+        learning_rate = compute_learning_rate(task, member.step_count)
+        controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token)
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
         return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
