@@ -1,0 +1,35 @@
+# Long runs with scheduled rounds
+
+The figures in `docs/guarantees.md` come from runs that shared 8 cores with each other and with other jobs.
+
+**A false violation.** The first fault run reported two conservation violations after an agent's disk was rolled back. Each copy
+followed a saved update, and the lost history had only late deltas. The checker adopted the copy's residual, but not that the
+next delta decays it. With only that fault, 61 injections gave 2 violations before the fix and none after it. The run was then repeated, shorter.
+
+**Missed rounds rose from 3 and 2 to 16 and 18.** The probable cause: reservations now expire after 110% of a cycle that the
+settings imply, here about 0.07 s, while the overloaded machine needed over 1 s per round. Release 0.1.0 followed the members'
+reported cycle times instead. Which members missed the rounds was not determined.
+
+## The same runs on release 0.1.0
+
+Both runs have 400 members: 393 simulated, 3 agent processes and 4 hostile. They ran on a 32-core AMD EPYC virtual machine
+that other jobs overloaded for much of the time, with the disks in memory.
+
+```sh
+sparsemerge bench --members 400 --parameters 50000 --compression 100 --training-seconds 0.05 --deadline-seconds 5 \
+  --hostile 4 --agents 3 --work-directory /dev/shm --json FLAGS
+```
+
+| `FLAGS` | `--rounds 1000 --faults --fault-count 300 --seed 2027` | `--rounds 1000 --seed 14` |
+| --- | --- | --- |
+| Violations | 0 | 0 |
+| Rounds | 1,140 | 1,000 |
+| Faults | 301, of 57 kinds and roles | none, so no restart hides a leak |
+| Merged updates, refusals, residual checks | 272,393; 11,916; 3,393 | 240,000; 10,451; 3,003 |
+| Longest pause after the loss of one server | 2.0 s | |
+| Longest pause after any fault | 6.0 s | |
+| Most consecutive rounds that a member missed | 3 | 2 |
+| Largest server's memory in each tenth, MiB | 105, 102, 106, 110, 107, 112, 118, 114, 128, 118 | 66, 74, 69, 70, 77, 73, 76, 77, 74, 75 |
+| Largest data directory in each tenth, MiB | 29, 59, 35, 69, 45, 51, 57, 53, 63, 63 | 18, 19, 20, 22, 26, 30, 34, 38, 47, 48 |
+
+Without faults, memory is flat; with them it drifts up by about a tenth. The disk grows by about 33 kB per round, most of it the manifest, which is kept.
