@@ -9,8 +9,9 @@ const (
 	float32Bits = 32
 
 	defaultCompression = 100
-	// From largeMemberCount members on, the shorter download of the longer period outweighs its delay.
-	smallPartitionPeriod, largePartitionPeriod, largeMemberCount = 2, 4, 64
+	// The period grows with the root of the member count, from 2 at periodMemberCount, as a shorter download comes to
+	// outweigh the delay.
+	periodMemberCount, maximumDerivedPeriod = 40, 4
 	// minimumPhaseStripes is the fewest stripes that sample an adapter well enough for a round to be restricted to them.
 	minimumPhaseStripes = 160
 	// stripeLength equals codec.StripeLength.
@@ -33,10 +34,7 @@ func choosePartitionPeriod(settings Settings, state State, input RoundInput) int
 	if settings.PartitionPeriod != 0 {
 		return max(1, min(settings.PartitionPeriod, stripeCount))
 	}
-	period := smallPartitionPeriod
-	if len(input.Members) >= largeMemberCount {
-		period = largePartitionPeriod
-	}
+	period := min(maximumDerivedPeriod, int(2*math.Sqrt(float64(len(input.Members))/periodMemberCount)))
 	for period = min(period, stripeCount/minimumPhaseStripes); state.IsCalibrated && period > 1; period-- {
 		if entryLimit, _ := computeUploadLimits(settings, input.ParameterCount, period); float64(entryLimit*period) <= maximumPhaseDensity*float64(input.ParameterCount) {
 			return period

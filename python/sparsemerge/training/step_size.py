@@ -8,16 +8,20 @@ from sparsemerge.errors import SparsemergeError
 
 # A change is scaled back once its divergence exceeds this multiple of the set point.
 LIMIT_RATIO = 3.0
-# Rounding noise can keep the divergence above the limit at any scale. The change is then dropped.
-SCALING_ATTEMPT_COUNT = 6
+# In the first round all members move the same way, so the merge averages nothing away and the gain would overshoot.
+FIRST_LIMIT_RATIO = 0.5
+# A change that is scaled by less than this is measured again, but rounding noise can keep it above the limit for ever.
+UNVERIFIED_FACTOR, SCALING_ATTEMPT_COUNT = 0.5, 4
 # A smaller divergence cannot be told from the rounding noise of bfloat16.
 MINIMUM_DIVERGENCE = 0.008
-# The divergence grows with a power of the learning rate between 1 and 2, so this exponent never overcorrects.
-CORRECTION_EXPONENT = 0.5
-MINIMUM_CORRECTION, MAXIMUM_CORRECTION = 0.03, 2.0
+MINIMUM_CORRECTION, MAXIMUM_CORRECTION = 0.03, 4.0
+# The rate follows this power of a correction, since one round that repairs an overshoot says little about the next.
+DAMPING = 0.5
 # A measurement costs about one short step. After the first rounds it is made once in this many steps.
 MEASUREMENT_INTERVAL = 32
 INITIAL_ROUND_COUNT = 2
+# The initial rate suits a round of this many steps. A random walk of more steps needs smaller ones.
+REFERENCE_STEP_COUNT = 3
 # A change that is this much larger than the last measured one is always measured.
 GROWTH_RATIO = 1.3
 
@@ -65,48 +69,56 @@ class RateController:
     def finish_step(self, change: LocalChange, step_count: int, progress: float) -> None:
         """Lowers the rate within a round, of which the fraction `progress` has passed. Omit it after the last step."""
         is_due = step_count >= MEASUREMENT_INTERVAL or self.round_count == 0
-        if self.set_point and is_due and math.log2(step_count) % 2 == 0:
-            expected = self._compute_expected_divergence(min(1.0, progress))
-            self.relative_rate *= min(1.0, _compute_correction(_limit_change(change, expected), expected))
+        if not (self.set_point and is_due and math.log2(step_count) % 2 == 0):
+            return
+        if self.round_count == 0 and step_count == 1:  # This step shows how many a round has.
+            self.relative_rate = min(1.0, max(MINIMUM_CORRECTION, math.sqrt(REFERENCE_STEP_COUNT * progress)))
+            change.scale_values(self.relative_rate)
+        limit = LIMIT_RATIO * self._compute_set_point(min(1.0, progress))
+        self.relative_rate *= min(1.0, _compute_correction(_limit_change(change, limit), limit))
+
+    def is_measurement_due(self, step_count: int) -> bool:
+        """Returns whether finish_round would measure a change of the usual size after `step_count` steps."""
+        is_initial = self.round_count < INITIAL_ROUND_COUNT
+        return bool(self.set_point) and (is_initial or self.unmeasured_step_count + step_count >= MEASUREMENT_INTERVAL)
 
     def finish_round(self, change: LocalChange, step_count: int) -> None:
         """Limits the change that is about to be handed over, and chooses the next round's rate."""
-        self.round_count += 1
-        self.unmeasured_step_count += step_count
         rms = change.compute_rms() if self.set_point else 0
-        is_due = self.round_count <= INITIAL_ROUND_COUNT or self.unmeasured_step_count >= MEASUREMENT_INTERVAL
-        if rms and (is_due or not rms < GROWTH_RATIO * self.measured_rms):
-            expected = self._compute_expected_divergence(1)
-            correction = _compute_correction(_limit_change(change, expected), expected)
+        if rms and (self.is_measurement_due(step_count) or not rms < GROWTH_RATIO * self.measured_rms):
+            set_point = self._compute_set_point(1)
+            limit = set_point * (LIMIT_RATIO if self.round_count else FIRST_LIMIT_RATIO)
+            correction = _compute_correction(_limit_change(change, max(MINIMUM_DIVERGENCE, limit)), set_point)
             # Public text may be blind to what a member trains, so the change also stays below that of AdamW's
             # random walk at the initial rate.
-            self.relative_rate *= min(correction, max(1.0, self.initial_rate * math.sqrt(step_count) / rms))
-            self.unmeasured_step_count, self.measured_rms = 0, change.compute_rms()
-        self.token_count = 0
+            self.relative_rate *= min(correction**DAMPING, max(1.0, self.initial_rate * math.sqrt(step_count) / rms))
+            self.unmeasured_step_count, self.measured_rms = 0, rms
+        else:
+            self.unmeasured_step_count += step_count
+        self.round_count, self.token_count = self.round_count + 1, 0
 
-    def _compute_expected_divergence(self, progress: float) -> float:
-        """The divergence grows about with the square root of the progress, as later steps undo earlier noise."""
+    def _compute_set_point(self, progress: float) -> float:
         token_limit = self.divergence_per_token * self.token_count / progress if progress else 0
-        return max(MINIMUM_DIVERGENCE, min(self.set_point, token_limit or math.inf) * math.sqrt(progress))
+        return max(MINIMUM_DIVERGENCE, min(self.set_point, token_limit or math.inf))
 
 
-def _limit_change(change: LocalChange, expected: float) -> float:
-    """Scales `change` until its divergence is at most LIMIT_RATIO * expected, and returns its divergence before."""
+def _limit_change(change: LocalChange, limit: float) -> float:
+    """Scales `change` until its divergence is about `limit` at most, and returns its divergence before."""
     if not math.isfinite(change.compute_rms()):
         raise SparsemergeError("local training produced NaN or infinity; check the data, the loss and the precision")
-    original = divergence = change.measure_divergence()
+    divergences = []
     for _ in range(SCALING_ATTEMPT_COUNT):
-        if divergence <= LIMIT_RATIO * expected:
-            return original
-        change.scale_values(_compute_correction(divergence, 2 * expected))
-        divergence = change.measure_divergence()
-    if not divergence <= LIMIT_RATIO * expected:
-        change.scale_values(0)
-    return original
+        divergences.append(change.measure_divergence())
+        if (factor := _compute_correction(divergences[-1], limit)) < 1:
+            change.scale_values(factor)
+        if factor > UNVERIFIED_FACTOR:
+            break
+    return divergences[0]
 
 
 def _compute_correction(divergence: float, expected: float) -> float:
+    """Returns the factor of a change that gives the `expected` divergence, which grows with its square."""
     if math.isnan(divergence):
         return MINIMUM_CORRECTION
     ratio = expected / divergence if divergence > 0 else math.inf
-    return min(MAXIMUM_CORRECTION, max(MINIMUM_CORRECTION, ratio**CORRECTION_EXPONENT))
+    return min(MAXIMUM_CORRECTION, max(MINIMUM_CORRECTION, math.sqrt(ratio)))
