@@ -92,7 +92,7 @@ class RateController:
             # Public text may be blind to what a member trains, so the change also stays below that of AdamW's
             # random walk at the initial rate.
             self.relative_rate *= min(correction**DAMPING, max(1.0, self.initial_rate * math.sqrt(step_count) / rms))
-            self.unmeasured_step_count, self.measured_rms = 0, rms
+            self.unmeasured_step_count, self.measured_rms = 0, change.compute_rms()
         else:
             self.unmeasured_step_count += step_count
         self.round_count, self.token_count = self.round_count + 1, 0
