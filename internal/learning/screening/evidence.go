@@ -13,8 +13,8 @@ const (
 	minimumUpdateCount = 5
 
 	// A member is suspended when the cumulative sum of its evidence, which never falls below 0, exceeds evidenceLimit.
-	// One update adds at most maximumEvidence, so a first suspension needs three.
-	evidenceLimit, maximumEvidence = 5, 2.5
+	// One update adds at most maximumEvidence, so a first suspension needs at least two.
+	evidenceLimit, maximumEvidence = 5, 3
 	// probationEvidence is the sum with which a suspended member returns: one clearly opposed update suspends it again.
 	probationEvidence = 4
 	// evidenceAllowance is subtracted for every update, in standard errors, so that sampling noise does not add up.
@@ -26,6 +26,8 @@ const (
 	// An update is empty if it has less than emptyFraction of the entries that are typical of its weight, and those
 	// are at least minimumExpectedEntries.
 	emptyFraction, minimumExpectedEntries = 0.02, 10
+	// emptyEvidence makes the third empty update in a row suspend its member.
+	emptyEvidence = 2
 )
 
 // ProbationVersionCount is the number of versions from a member's last screened update to the end of its suspension.
@@ -99,7 +101,7 @@ func (r roundSummary) computeEvidence(score Score) (evidence float64, reason str
 	// Stochastic rounding thins a light member's update in proportion to its weight.
 	expectedEntries := r.medianEntryCount * min(1, float64(score.Weight)/r.medianWeight)
 	if expectedEntries >= minimumExpectedEntries && float64(score.EntryCount) < emptyFraction*expectedEntries {
-		return maximumEvidence, fmt.Sprintf("several updates were empty or nearly empty; the last had %d sampled entries, expected about %.0f",
+		return emptyEvidence, fmt.Sprintf("several updates were empty or nearly empty; the last had %d sampled entries, expected about %.0f",
 			score.EntryCount, expectedEntries)
 	}
 	return min(r.toleratedAgreement-score.Agreement, maximumEvidence), fmt.Sprintf(

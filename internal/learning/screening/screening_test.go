@@ -84,7 +84,7 @@ func TestSixAttackersAmongSixtyAreSuspended(t *testing.T) {
 		"empty":               {func(components) float64 { return 0 }, "empty"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Empty(t, runRounds(t, 2, 6, test.attack, getHonestValue), "two updates must not suspend a member")
+			require.Empty(t, runRounds(t, 1, 6, test.attack, getHonestValue), "one update must not suspend a member")
 			reasons := runRounds(t, 12, 6, test.attack, getHonestValue)
 			require.Equal(t, []uint32{0, 1, 2, 3, 4, 5}, slices.Sorted(maps.Keys(reasons)))
 			require.Contains(t, reasons[0], test.expectedReason)
