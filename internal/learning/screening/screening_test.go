@@ -144,7 +144,7 @@ func TestReturningMemberIsSuspendedAgainOnlyIfItStillOpposes(t *testing.T) {
 			return Score{Weight: 1, Agreement: 4}
 		}
 	}
-	suspended, suspensions := accumulateRounds(State{}, 3, withFirstAgreement(-4))
+	suspended, suspensions := accumulateRounds(State{}, 2, withFirstAgreement(-4))
 	require.Len(t, suspensions, 1)
 
 	recovered, suspensions := accumulateRounds(suspended, 1, withFirstAgreement(4))
