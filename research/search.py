@@ -19,25 +19,25 @@ GRIDS: dict[str, list[float]] = {
     "baseline-momentum": [0, 0.3, 0.5, 0.65, 0.78, 0.85, 0.9, 0.95, 1],
     "baseline-anneal-fraction": [0, 0.1, 0.2, 0.4, 0.7, 1],
     "baseline-warmup-rounds": [0, 1, 4, 8, 16, 32],
-    "baseline-local-divergence": [0.006, 0.012, 0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 3.2],
+    "baseline-local-divergence": [0, 0.1, 0.2],
 }
-RATE, STEP, MOMENTUM, ANNEAL, WARMUP, SET_POINT = GRIDS
-# The settings of a stage are searched once those of the stage before are bracketed. The rate of dense-whitened follows
-# its set point, and it takes the schedule of dense averaging.
+RATE, STEP, MOMENTUM, ANNEAL, WARMUP, _ = GRIDS
+# The settings of a stage are searched once those of the stage before are bracketed.
+# dense-whitened takes the schedule of dense averaging.
 STAGES = {
     "dense": ([RATE, STEP], [ANNEAL, WARMUP]),
     "diloco": ([RATE, STEP, MOMENTUM], [ANNEAL, WARMUP]),
-    "dense-whitened": ([SET_POINT, STEP], []),
+    "dense-whitened": ([RATE, STEP], []),
 }
 # One case for each baseline of STAGES, in the order of GRIDS.
 INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
-    "many": [(6.8e-3, 1.9, 0, 0.1, 4), (4.7e-3, 0.9, 0.85, 0.2, 4), (1.5e-3, 2.4, 0, 0.1, 4, 0.2)],
-    "steps": [(3.3e-3, 1.9, 0, 0.2, 1), (2.2e-3, 0.9, 0.78, 0.2, 1), (1.5e-3, 1.9, 0, 0.2, 0, 0.2)],
-    "few": [(1e-3, 1.5, 0, 0.2, 0), (1e-3, 0.9, 0.5, 0.2, 0), (1.5e-3, 1.5, 0, 0.4, 0, 0.1)],
-    "sensitive": [(2.2e-3, 1.9, 0, 0.2, 1), (1.5e-3, 0.9, 0.85, 0.2, 1), (1.5e-3, 2.4, 0, 0.2, 1, 0.2)],
-    "large": [(2.2e-3, 1.5, 0, 0.4, 0), (2.2e-3, 0.9, 0.5, 0.4, 0), (1.5e-3, 1.5, 0, 0.4, 0, 0.025)],
-    "labels": [(1e-3, 1.9, 0, 0.4, 1), (1e-3, 0.9, 0.78, 0.4, 1), (1.5e-3, 2.4, 0, 0.2, 4, 0.2)],
-    "unseen": [(2.2e-3, 1.5, 0, 0.2, 0), (1.5e-3, 0.9, 0.65, 0.2, 0), (1.5e-3, 1.9, 0, 0.2, 0, 0.1)],
+    "many": [(6.8e-3, 1.9, 0, 0.1, 4), (4.7e-3, 0.9, 0.85, 0.2, 4), (1.5e-3, 2.4, 0, 0.1, 4, 0)],
+    "steps": [(3.3e-3, 1.9, 0, 0.2, 1), (2.2e-3, 0.9, 0.78, 0.2, 1), (6.8e-4, 2.4, 0, 0.2, 0, 0)],
+    "few": [(1e-3, 1.5, 0, 0.2, 0), (1e-3, 0.9, 0.5, 0.2, 0), (2.2e-4, 1.9, 0, 0.4, 0, 0)],
+    "sensitive": [(2.2e-3, 1.9, 0, 0.2, 1), (1.5e-3, 0.9, 0.85, 0.2, 1), (1.5e-3, 2.4, 0, 0.2, 1, 0)],
+    "large": [(2.2e-3, 1.5, 0, 0.4, 0), (2.2e-3, 0.9, 0.5, 0.4, 0), (6.8e-4, 1.9, 0, 0.4, 0, 0)],
+    "labels": [(1e-3, 1.9, 0, 0.4, 1), (1e-3, 0.9, 0.78, 0.4, 1), (1.5e-3, 2.4, 0, 0.2, 4, 0)],
+    "unseen": [(2.2e-3, 1.5, 0, 0.2, 0), (1.5e-3, 0.9, 0.65, 0.2, 0), (1e-3, 1.9, 0, 0.2, 0, 0)],
 }
 
 

@@ -34,6 +34,7 @@ def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> di
         **{key: report[arm][key] for key in LOSS_KEYS},
         **{f"initial_{key}": report["initial"][key] for key in LOSS_KEYS},
         **{key: report[key] for key in REPORT_KEYS if key in report},
+        **{key: value for key, value in report.get("alone", {}).items() if key.endswith("_loss")},
         "wall_seconds": round(time.monotonic() - start_time),
     }
     # JSON has no NaN, so the losses of a diverged run are null.

@@ -20,38 +20,28 @@ class QuadraticLearner:
     """Gradient descent on a parabola around 1, with a validation parabola around `validation_optimum`."""
 
     def __init__(self, curvature, validation_optimum=1.0):
-        self.curvature, self.validation_optimum, self.step_count = curvature, validation_optimum, 0
+        self.curvature, self.validation_optimum = curvature, validation_optimum
 
-    def iterate_steps(self, start, learning_rates):
-        self.values = start.clone()
-        for learning_rate in learning_rates:
-            self.values -= learning_rate * self.curvature * (self.values - 1)
-            self.step_count += 1
-            yield
+    def train_adapter(self, start, learning_rates):
+        return 1 + (start - 1) * math.prod(1 - rate * self.curvature for rate in learning_rates)
 
-    def get_values(self):
-        return self.values.clone()
-
-    def compute_validation_loss(self):
-        return float((self.values - self.validation_optimum) ** 2)
+    def compute_validation_loss(self, values):
+        return float((values - self.validation_optimum) ** 2)
 
 
-@pytest.mark.parametrize("curvature", [3, 1e3, 1e5])
-def test_search_finds_a_rate_for_any_sensitivity(curvature):
+@pytest.mark.parametrize(
+    ("curvature", "validation_optimum", "expected"), [(1000, 1, 1), (1000, 0.5, 0.5), (1000, -1, 0), (math.nan, 1, 0)]
+)
+def test_adaptation_keeps_the_part_of_its_change_that_validates(curvature, validation_optimum, expected):
+    adapted = adapt_version(QuadraticLearner(curvature, validation_optimum), torch.zeros(()), 100)
+    assert adapted.item() == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("curvature", [50, 10_000])
+def test_training_alone_corrects_a_rate_that_is_too_low_or_too_high(curvature):
     learner = QuadraticLearner(curvature)
-    checkpoint, step_count = adapt_version(learner, torch.zeros(()), 1000)
-    assert checkpoint.validation_loss < 1e-3
-    assert step_count == learner.step_count <= 500
-
-
-@pytest.mark.parametrize("curvature", [10, math.nan])
-def test_adaptation_keeps_the_version_if_every_trial_is_worse(curvature):
-    checkpoint, _ = adapt_version(QuadraticLearner(curvature, validation_optimum=-1), torch.zeros(()), 100)
-    assert (checkpoint.step_count, checkpoint.values.item()) == (0, 0)
-
-
-def test_training_alone_stops_before_it_overfits():
-    assert train_alone(QuadraticLearner(0.2, validation_optimum=0.6), torch.zeros(()), 1000).validation_loss < 0.005
+    assert adapt_version(learner, torch.zeros(()), 100) < 0.8
+    assert train_alone(learner, torch.zeros(()), 100) == pytest.approx(1, abs=0.05)
 
 
 def test_member_adapts_the_final_version_offline(consortium, base_directory, contracts_directory, tmp_path):

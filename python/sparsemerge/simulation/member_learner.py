@@ -1,6 +1,5 @@
 """Runs the procedures of `sparsemerge-adapt` for one simulated member."""
 
-from collections.abc import Iterator
 
 import numpy as np
 import torch
@@ -9,7 +8,7 @@ from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember, compute_held_out_weights
-from sparsemerge.training.adaptation import adapt_version, train_alone
+from sparsemerge.training.adaptation import adapt_version, count_adaptation_steps, train_alone
 
 MODEL_NAMES = ("base", "alone", "consortium", "adapted")
 EVALUATION_TOKENS_PER_PASS = 256
@@ -25,32 +24,26 @@ class MemberLearner:
         self.dataset = dataset
         self.options = options
         self.member = member
-        self._adapter = torch.empty(trainer.layout.parameter_count, device=trainer.device)
 
     def compare_models(self, initial: torch.Tensor, final: torch.Tensor) -> list[float]:
         """Returns the member's test loss for each of MODEL_NAMES."""
         run_step_count = self.options.rounds * self.member.step_count
-        adapted, adaptation_step_count = adapt_version(self, final, run_step_count)
+        adaptation_step_count = count_adaptation_steps(run_step_count)
+        adapted = adapt_version(self, final, adaptation_step_count)
         alone = train_alone(self, initial, run_step_count + adaptation_step_count)
-        return [
-            self._compute_loss(values, self.dataset.test) for values in (initial, alone.values, final, adapted.values)
-        ]
+        return [self._compute_loss(values, self.dataset.test) for values in (initial, alone, final, adapted)]
 
-    def iterate_steps(self, start: torch.Tensor, learning_rates: list[float]) -> Iterator[None]:
-        self._adapter.copy_(start)
-        state = OptimizerState.from_vector(self._adapter.new_zeros(2 * len(start) + 1))
+    def train_adapter(self, start: torch.Tensor, learning_rates: list[float]) -> torch.Tensor:
+        adapter, state = start.clone(), OptimizerState.from_vector(start.new_zeros(2 * len(start) + 1))
         generator = np.random.default_rng([self.options.seed, self.member.index, self.options.rounds + 1])
         for learning_rate in learning_rates:
             rows = generator.integers(self.member.rows.start, self.member.rows.stop, self.options.batch_size)
             batch = Batch.from_examples(self.dataset.train.select_rows(rows))
-            self.trainer.run_step(self._adapter[None], [state], batch, learning_rate)
-            yield
+            self.trainer.run_step(adapter[None], [state], batch, learning_rate)
+        return adapter
 
-    def get_values(self) -> torch.Tensor:
-        return self._adapter.clone()
-
-    def compute_validation_loss(self) -> float:
-        return self._compute_loss(self._adapter, self.dataset.validation)
+    def compute_validation_loss(self, values: torch.Tensor) -> float:
+        return self._compute_loss(values, self.dataset.validation)
 
     def _compute_loss(self, values: torch.Tensor, held_out: Examples) -> float:
         weights = compute_held_out_weights(self.member, self.dataset.train, held_out)

@@ -5,85 +5,68 @@
 
 import dataclasses
 import math
-from collections.abc import Iterable, Iterator
 from typing import Protocol
 
 import torch
 
-# The length of one trial, as a fraction of the member's steps in the run.
-TRIAL_FRACTION = 0.1
-MAXIMUM_TRIAL_COUNT = 5
-INITIAL_LEARNING_RATE, LEARNING_RATE_FACTOR = 3e-4, 3
-# A run of ten times a trial's length does best at a lower rate than the trial (journal/local-adaptation.md).
-ALONE_LEARNING_RATE_RATIO = 0.5
-ALONE_CHECKPOINT_COUNT = 8
+# journal/local-adaptation.md has the measurements behind these values.
+# The length of the adaptation, as a fraction of the member's steps in the run.
+ADAPTATION_FRACTION = 0.5
+# In calibrated coordinates, a good rate is RATE_COEFFICIENT * step_count**RATE_EXPONENT.
+RATE_COEFFICIENT, RATE_EXPONENT = 1.2e-3, -0.25
+ALONE_RATE_FACTOR = 2.5
+CHANGE_SCALES = (0, 0.25, 0.5, 0.75, 1)
 WARMUP_FRACTION, ANNEAL_FRACTION = 0.05, 0.6
 
 
 class Learner(Protocol):
     """A model with one member's training and validation data."""
 
-    def iterate_steps(self, start: torch.Tensor, learning_rates: list[float]) -> Iterable[object]:
-        """Loads the flat adapter `start`, resets the optimizer, and yields after one step at each rate."""
+    def train_adapter(self, start: torch.Tensor, learning_rates: list[float]) -> torch.Tensor:
+        """Returns a copy of the flat adapter `start` after one step at each rate, with a new optimizer."""
 
-    def get_values(self) -> torch.Tensor:
-        """Returns a copy of the flat adapter."""
-
-    def compute_validation_loss(self) -> float:
-        """Returns the loss of the current adapter."""
+    def compute_validation_loss(self, values: torch.Tensor) -> float:
+        """Returns the loss of a flat adapter."""
 
 
 @dataclasses.dataclass(frozen=True, order=True)
-class Checkpoint:
-    """A flat adapter. Checkpoints are ordered by their validation loss, which is infinite after a divergence."""
+class _Candidate:
+    """A start point plus `scale` times the change that training made. Candidates are ordered by their loss."""
 
     validation_loss: float
-    step_count: int
-    learning_rate: float
+    scale: float
     values: torch.Tensor = dataclasses.field(compare=False)
 
 
-def adapt_version(learner: Learner, start: torch.Tensor, run_step_count: int) -> tuple[Checkpoint, int]:
-    """Returns the best of `start` and of short trials from it, and the number of steps that all trials took."""
-    trial, step_count = _search_learning_rate(learner, start, run_step_count)
-    return min(trial, *_iterate_checkpoints(learner, start, 0, 0)), step_count
+def count_adaptation_steps(run_step_count: int) -> int:
+    """Returns the length of the adaptation for a member that took `run_step_count` steps in the run."""
+    return math.ceil(ADAPTATION_FRACTION * run_step_count)
 
 
-def train_alone(learner: Learner, initial: torch.Tensor, step_count: int) -> Checkpoint:
-    """Returns the best checkpoint of `step_count` steps from `initial`. The search for their rate is not counted."""
-    trial, _ = _search_learning_rate(learner, initial, step_count)
-    learning_rate = ALONE_LEARNING_RATE_RATIO * trial.learning_rate
-    return min(trial, min(_iterate_checkpoints(learner, initial, step_count, learning_rate, ALONE_CHECKPOINT_COUNT)))
+def adapt_version(learner: Learner, version: torch.Tensor, step_count: int) -> torch.Tensor:
+    """Returns the adapted flat adapter. Its validation loss is at most that of `version`."""
+    return _train_candidate(learner, version, step_count).values
 
 
-def _search_learning_rate(learner: Learner, start: torch.Tensor, run_step_count: int) -> tuple[Checkpoint, int]:
-    """Runs trials until the best one has a lower and a higher rate beside it. Returns it and the total step count."""
-    step_count = math.ceil(TRIAL_FRACTION * run_step_count)
-    (best,) = _iterate_checkpoints(learner, start, step_count, INITIAL_LEARNING_RATE)
-    factor: float = LEARNING_RATE_FACTOR
-    for trial_count in range(2, MAXIMUM_TRIAL_COUNT + 1):
-        (trial,) = _iterate_checkpoints(learner, start, step_count, best.learning_rate * factor)
-        if trial < best:
-            best = trial
-        elif trial_count == 2:
-            factor = 1 / factor
-        else:
-            break
-    return best, trial_count * step_count
+def train_alone(learner: Learner, initial: torch.Tensor, step_count: int) -> torch.Tensor:
+    """Returns the better of two runs of `step_count` steps. The first one's scale decides the second one's rate."""
+    first = _train_candidate(learner, initial, step_count)
+    relative_rate = ALONE_RATE_FACTOR if first.scale == 1 else 1 / ALONE_RATE_FACTOR
+    return min(first, _train_candidate(learner, initial, step_count, relative_rate)).values
 
 
-def _iterate_checkpoints(
-    learner: Learner, start: torch.Tensor, step_count: int, learning_rate: float, checkpoint_count: int = 1
-) -> Iterator[Checkpoint]:
-    def create_checkpoint(step: int) -> Checkpoint:
-        loss = learner.compute_validation_loss()
-        return Checkpoint(loss if math.isfinite(loss) else math.inf, step, learning_rate, learner.get_values())
-
+def _train_candidate(learner: Learner, start: torch.Tensor, step_count: int, relative_rate: float = 1) -> _Candidate:
+    """Scaling the change back removes more of its noise and overfitting than of its gain."""
+    peak_rate = relative_rate * RATE_COEFFICIENT * step_count**RATE_EXPONENT
     learning_rates = [
-        learning_rate * min(1, (step + 1) / step_count / WARMUP_FRACTION, (1 - step / step_count) / ANNEAL_FRACTION)
+        peak_rate * min(1, (step + 1) / step_count / WARMUP_FRACTION, (1 - step / step_count) / ANNEAL_FRACTION)
         for step in range(step_count)
     ]
-    for step, _ in enumerate(learner.iterate_steps(start, learning_rates), start=1):
-        if step < step_count and step % math.ceil(step_count / checkpoint_count) == 0:
-            yield create_checkpoint(step)
-    yield create_checkpoint(step_count)
+    trained = learner.train_adapter(start, learning_rates)
+
+    def create_candidate(scale: float) -> _Candidate:
+        values = start.lerp(trained, scale) if scale else start  # 0 times NaN is NaN.
+        loss = learner.compute_validation_loss(values)
+        return _Candidate(loss if math.isfinite(loss) else math.inf, scale, values)
+
+    return min(map(create_candidate, CHANGE_SCALES))

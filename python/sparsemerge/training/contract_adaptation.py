@@ -16,7 +16,7 @@ from tqdm import tqdm
 
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.adaptation import adapt_version, train_alone
+from sparsemerge.training.adaptation import adapt_version, count_adaptation_steps, train_alone
 from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.contract_training import iterate_training_examples
 from sparsemerge.training.coordinate_map import CoordinateMap
@@ -30,7 +30,7 @@ from sparsemerge.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
 
-TIMED_STEP_COUNT = 3
+TIMED_STEP_COUNT = 4
 
 
 @dataclasses.dataclass
@@ -44,7 +44,7 @@ class CorpusLearner:
     validation_examples: list[Example]
     batch_size: int
 
-    def iterate_steps(self, start: torch.Tensor, learning_rates: list[float]) -> Iterator[None]:
+    def train_adapter(self, start: torch.Tensor, learning_rates: list[float]) -> torch.Tensor:
         """Trains an offset from `start`. The map is linear, so this equals training the run's vector itself."""
         self.layout.load_values(start)
         entries = [
@@ -65,12 +65,10 @@ class CorpusLearner:
             with torch.no_grad():
                 for name, tensor, part, offset in entries:
                     tensor.copy_(part + self.coordinate_map.map_tensor(name, offset))
-            yield
-
-    def get_values(self) -> torch.Tensor:
         return self.layout.get_values()
 
-    def compute_validation_loss(self) -> float:
+    def compute_validation_loss(self, values: torch.Tensor) -> float:
+        self.layout.load_values(values)
         return self.trainer.evaluate(self.validation_examples)
 
 
@@ -110,20 +108,27 @@ def adapt_to_corpus(
         layout.load_values(values)
         return {"step_count": step_count, "contract_losses": [trainer.evaluate(examples) for examples in test]}
 
+    def calibrate_learner(values: torch.Tensor) -> torch.Tensor:
+        layout.load_values(values)
+        calibration = calibrate_model(trainer.model, tokenizer, settings.sequence_length)
+        assert calibration is not None  # A causal language model reads text.
+        learner.coordinate_map = calibration.coordinate_map
+        return calibration.plain_values
+
     run_step_count = max(1, record.step_count, round(record.training_seconds / _measure_step_seconds(learner, final)))
     logger.info("adapting version %d to this member's contracts", record.version)
-    adapted, adaptation_step_count = adapt_version(learner, final, run_step_count)
+    if not run_map.tensor_maps:
+        calibrate_learner(final)
+    adaptation_step_count = count_adaptation_steps(run_step_count)
+    adapted = adapt_version(learner, final, adaptation_step_count)
     results = {"base": evaluate_adapter(initial, 0), "consortium": evaluate_adapter(final, record.step_count)}
-    results["adapted"] = evaluate_adapter(adapted.values, adapted.step_count)
+    results["adapted"] = evaluate_adapter(adapted, adaptation_step_count)
     trainer.model.save_pretrained(output_directory, save_embedding_layers=False)
     logger.info("the adapted adapter is in %s", output_directory)
     if trains_alone:
-        logger.info("training alone for %d steps, for comparison", run_step_count + adaptation_step_count)
-        layout.load_values(initial)
-        if calibration := calibrate_model(trainer.model, tokenizer, settings.sequence_length):
-            learner.coordinate_map, initial = calibration.coordinate_map, calibration.plain_values
-        alone = train_alone(learner, initial, run_step_count + adaptation_step_count)
-        results["alone"] = evaluate_adapter(alone.values, alone.step_count)
+        step_count = run_step_count + adaptation_step_count
+        logger.info("training alone for comparison: %d steps at each of two rates", step_count)
+        results["alone"] = evaluate_adapter(train_alone(learner, calibrate_learner(initial), step_count), step_count)
     return results
 
 
@@ -157,5 +162,7 @@ def _sample_examples(
 
 
 def _measure_step_seconds(learner: CorpusLearner, values: torch.Tensor) -> float:
-    end_times = [time.monotonic() for _ in learner.iterate_steps(values, [0] * (1 + TIMED_STEP_COUNT))]
-    return (end_times[-1] - end_times[0]) / TIMED_STEP_COUNT
+    learner.train_adapter(values, [0])  # The first step also generates kernels.
+    start_time = time.monotonic()
+    learner.train_adapter(values, [0] * TIMED_STEP_COUNT)
+    return (time.monotonic() - start_time) / TIMED_STEP_COUNT
