@@ -27,7 +27,7 @@ empty paragraph that holds a section break, and from counting lists with one def
 together. In `.odt` it counted the wrapper items of a resumed list (610 wrong, 34 after the fix). 48 remain wrong in `.rtf`.
 It also drops `noBreakHyphen`, which only a generated test showed.
 
-For `.doc`, office-oxide was adopted first. It leaked text that a style hides, and had no numbers. anydoc has every number
+For `.doc`, office-oxide was adopted first. It has no automatic numbers. anydoc has every number
 but returns hidden and deleted text, so a file with the bytes of such a property is refused. None of the 209 was.
 
 ## PDF

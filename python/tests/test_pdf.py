@@ -88,6 +88,8 @@ def test_hyphens_at_line_ends(lines, expected):
     [
         (PRICE_LINE, "<</Subtype/Redact/Rect[162 750 108 736]>>"),
         (PRICE_LINE, "<</Subtype/Square/IC[0 0 0]/C[0 0 0]/Rect[107 735 163 751]>>"),
+        (PRICE_LINE, "<</Subtype/StrikeOut/Rect[0 0 595 842]/QuadPoints[108 750 162 750 108 736 162 736]>>"),
+        (PRICE_LINE + "108 743 m 162 743 l S", ""),
         (PRICE_LINE + "108 736 54 14 re f", ""),
         (PRICE_LINE + "1 g 108 736 54 14 re f", ""),
         ("108 736 54 14 re f " + PRICE_LINE, ""),
@@ -96,6 +98,11 @@ def test_hyphens_at_line_ends(lines, expected):
 def test_redacted_text_is_skipped_and_reported(page, annotation):
     extraction = extract_pdf_text(create_pdf(page, page_entries=f"/Annots[{annotation}]"))
     assert (extraction.text, list(extraction.omissions)) == ("Pay him today.", ["partly redacted"])
+
+
+@pytest.mark.parametrize("rule", ["108 738.5 54 0.6 re f", "20 743 m 570 743 l S"])
+def test_underlines_and_table_rules_do_not_strike_text(rule):
+    assert read_lines(PRICE_LINE + rule) == ["Pay him 5 million today."]
 
 
 def test_white_text_on_a_dark_shape_is_kept():

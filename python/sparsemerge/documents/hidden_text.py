@@ -11,6 +11,7 @@ from sparsemerge.documents.list_counters import correct_list_counters, get_attri
 
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 REMOVED_TAG = "removed"
+CONTENT_PART = re.compile(r"(?!customXml/|docProps/).*\.xml", re.IGNORECASE)
 RTF_TOKEN = re.compile(rb"\\(v|deleted|mvf|strike|striked|plain|s|footnote|bin)(?![a-zA-Z])(\d*) ?|\\[\\{}]|[{}]")
 RTF_HIDING_WORD = re.compile(rb"\\(v|deleted|mvf)(?![a-zA-Z])")
 # In the terms of [MS-DOC]: sprmCFVanish, or sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel.
@@ -25,10 +26,12 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         if sum(entry.file_size for entry in archive.infolist()) > MAXIMUM_EXPANDED_BYTES:
             raise ValueError(f"it expands to more than {MAXIMUM_EXPANDED_BYTES >> 20} MiB")
-        parts = {name: archive.read(name) for name in archive.namelist() if name.lower().endswith(".xml")}
-        parser = etree.XMLParser(resolve_entities=False, recover=True)
-        parsed = {name: etree.fromstring(part, parser) for name, part in parts.items() if part.strip()}
-        roots = {name: root for name, root in parsed.items() if root is not None}
+        parts = {name: archive.read(name) for name in archive.namelist() if CONTENT_PART.fullmatch(name)}
+        parser = etree.XMLParser(resolve_entities=False)
+        try:
+            roots = {name: etree.fromstring(part.lstrip(), parser) for name, part in parts.items() if part.strip()}
+        except etree.XMLSyntaxError as error:
+            raise ValueError(f"it has a password or is damaged: {error}") from error
         find_hidden = _find_hidden_open_document_elements if "content.xml" in roots else _find_hidden_word_elements
         character_count = 0
         for element in list(find_hidden(list(roots.values()))):

@@ -54,7 +54,7 @@ def extract_pdf_text(content: bytes) -> Extraction:
     if scanned_count:
         omissions["scanned"] = f"{scanned_count} of {scanned_count + len(pages)} pages are images; run OCR on it"
     if concealed_count:
-        omissions["partly redacted"] = f"{concealed_count} characters under a redaction or otherwise hidden are skipped"
+        omissions["partly redacted"] = f"{concealed_count} redacted, covered or struck-through characters are skipped"
     remove_running_lines(pages)
     return Extraction(join_hyphenated_words("\n".join(line for page in pages for line in order_lines(page))), omissions)
 

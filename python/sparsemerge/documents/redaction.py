@@ -1,4 +1,4 @@
-"""Finds the characters of a PDF page that are marked for redaction, or that a reader cannot see."""
+"""Finds the characters of a PDF page that are marked for redaction, struck through, or that a reader cannot see."""
 
 import ctypes
 import itertools
@@ -13,6 +13,9 @@ from sparsemerge.documents.page_layout import Fragment
 COVERING_ANNOTATIONS = {raw.FPDF_ANNOT_SQUARE, raw.FPDF_ANNOT_HIGHLIGHT, raw.FPDF_ANNOT_INK, raw.FPDF_ANNOT_POLYGON}
 # In points. Smaller shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 5
+MAXIMUM_RULE_HEIGHT, MAXIMUM_RULE_OVERHANG = 3, 8
+# Above the baseline, as fractions of the line height.
+MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.12, 0.5
 RENDERED_SIZE_PIXELS = 2000
 # In gray levels of 255.
 MINIMUM_CONTRAST = 8
@@ -59,8 +62,11 @@ def find_concealed_characters(
     page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str, has_layers: bool
 ) -> set[int]:
     """Returns indices into `text`. A page that could cover or hide text is rendered, to see which glyphs appear."""
-    concealed = set(_find_characters(text_page, text, list_redacted_areas(page)))
-    covers = [Fragment("", *page.get_bbox())] if has_layers else list(_find_covers(page, text_page))
+    shapes = list(_find_shapes(page, text_page))
+    covers = [shape for shape in shapes if shape.height >= MINIMUM_COVER_SIZE]
+    covers += [Fragment("", *page.get_bbox())] if has_layers else []
+    areas = [*list_redacted_areas(page), *_find_struck_areas(page, text_page, shapes)]
+    concealed = set(_find_characters(text_page, text, areas))
     if covered := _find_characters(text_page, text, covers):
         concealed.update(_select_invisible_characters(page, text_page, covered))
     return concealed
@@ -78,8 +84,36 @@ def _find_characters(text_page: pypdfium2.PdfTextPage, text: str, areas: list[Fr
     return list(itertools.compress(indices, is_inside))
 
 
-def _find_covers(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> Iterator[Fragment]:
-    """Yields the boxes of markup annotations, and of filled shapes that are dark or drawn after the text in them."""
+def _find_struck_areas(
+    page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, shapes: list[Fragment]
+) -> Iterator[Fragment]:
+    """Yields the areas of strike-out annotations, and of rules that begin and end in the middle of a line of text."""
+    points, x, baseline = raw.FS_QUADPOINTSF(), ctypes.c_double(), ctypes.c_double()
+    for annotation in iterate_annotations(page):
+        if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_STRIKEOUT:
+            for index in range(count := raw.FPDFAnnot_CountAttachmentPoints(annotation)):
+                raw.FPDFAnnot_GetAttachmentPoints(annotation, index, points)
+                corners = numpy.frombuffer(points, numpy.float32).reshape(4, 2)
+                yield Fragment("", *corners.min(axis=0), *corners.max(axis=0))
+            if not count:
+                yield get_annotation_box(annotation)
+    for rule in (shape for shape in shapes if shape.height < MAXIMUM_RULE_HEIGHT):
+        y = (rule.bottom + rule.top) / 2
+        for end in (rule.left, rule.right):
+            index = raw.FPDFText_GetCharIndexAtPos(
+                text_page, end, y, 2 * MAXIMUM_RULE_OVERHANG, 2 * MAXIMUM_RULE_HEIGHT
+            )
+            if not raw.FPDFText_GetCharOrigin(text_page, index, x, baseline):
+                break
+            line = Fragment("", *text_page.get_charbox(index, loose=True))
+            if not MINIMUM_STRIKE_HEIGHT * line.height < y - baseline.value < MAXIMUM_STRIKE_HEIGHT * line.height:
+                break
+        else:
+            yield line._replace(left=rule.left, right=rule.right)
+
+
+def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> Iterator[Fragment]:
+    """Yields the boxes of markup annotations, rules, and filled shapes that are dark or drawn after their text."""
     for annotation in iterate_annotations(page):
         if raw.FPDFAnnot_GetSubtype(annotation) in COVERING_ANNOTATIONS:
             yield get_annotation_box(annotation)
@@ -97,10 +131,13 @@ def _find_covers(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
                 raw.FPDFPageObj_GetMatrix(item, inner := raw.FS_MATRIX())
                 children = map(_get_form_object, itertools.repeat(item), range(raw.FPDFFormObj_CountObjects(item)))
                 yield from visit_objects(children, pypdfium2.PdfMatrix.from_raw(inner).multiply(matrix))
-            elif raw.FPDFPath_GetDrawMode(item, fill_mode, is_stroked) and fill_mode.value:
+            elif raw.FPDFPath_GetDrawMode(item, fill_mode, is_stroked) and (fill_mode.value or is_stroked.value):
                 raw.FPDFPageObj_GetBounds(item, *bounds)
                 left, bottom, right, top = matrix.on_rect(*(bound.value for bound in bounds))
-                if min(width := right - left, height := top - bottom) < MINIMUM_COVER_SIZE:
+                width, height = right - left, top - bottom
+                if height < MAXIMUM_RULE_HEIGHT < width:
+                    yield Fragment("", left, bottom, right, top)
+                if not fill_mode.value or min(width, height) < MINIMUM_COVER_SIZE:
                     continue
                 raw.FPDFPageObj_GetFillColor(item, *color)
                 index = raw.FPDFText_GetCharIndexAtPos(text_page, left + width / 2, bottom + height / 2, width, height)
