@@ -11,6 +11,7 @@ from transformers import AutoTokenizer
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger
+from sparsemerge.training.step_size import RateController
 
 PRIVATE_RUN = {"privacy.epsilon": 8}
 
@@ -67,7 +68,7 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, ad
 def test_ledger_precedes_each_release_and_its_loss_stops_training(
     consortium, adapter_directory, train_privately, monkeypatch
 ):
-    directory, recorded_rounds = consortium.enroll_member("firm"), []
+    directory, recorded_rounds, token_counts = consortium.enroll_member("firm"), [], []
     path, backup_directory = directory / FILE_NAME, directory.with_name("backup")
     submit_delta = AgentClient.submit_delta
 
@@ -75,6 +76,7 @@ def test_ledger_precedes_each_release_and_its_loss_stops_training(
         recorded_rounds.append((task.round, Ledger.read_file(directory).runs[task.run_id].last_round))
         submit_delta(client, task, *arguments)
 
+    monkeypatch.setattr(RateController, "add_tokens", lambda controller, count: token_counts.append(count))
     monkeypatch.setattr(AgentClient, "submit_delta", record_submission)
     consortium.create_run(adapter_directory, rounds=9, **PRIVATE_RUN)
     train_privately(directory, stop_round=2)
@@ -94,6 +96,7 @@ def test_ledger_precedes_each_release_and_its_loss_stops_training(
         train_privately(directory)
     assert consortium.run_command("member", "status", "--directory=firm")["privacy"]["is_lost"]
     assert recorded_rounds == [(1, 1), (2, 2), (3, 3)]
+    assert not any(token_counts), "the size of a sampled batch must not reach step-size control"
 
 
 def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_directory, train_privately, monkeypatch):

@@ -13,7 +13,7 @@ from sparsemerge.documents.page_layout import Fragment
 COVERING_ANNOTATIONS = {raw.FPDF_ANNOT_SQUARE, raw.FPDF_ANNOT_HIGHLIGHT, raw.FPDF_ANNOT_INK, raw.FPDF_ANNOT_POLYGON}
 # In points. Smaller shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 5
-MAXIMUM_RULE_HEIGHT, MAXIMUM_RULE_OVERHANG = 3, 8
+MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_RULE_OVERHANG = 3, 4, 8
 # Above the baseline, as fractions of the line height.
 MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.12, 0.5
 RENDERED_SIZE_PIXELS = 2000
@@ -135,7 +135,7 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
                 raw.FPDFPageObj_GetBounds(item, *bounds)
                 left, bottom, right, top = matrix.on_rect(*(bound.value for bound in bounds))
                 width, height = right - left, top - bottom
-                if height < MAXIMUM_RULE_HEIGHT < width:
+                if height < MAXIMUM_RULE_HEIGHT and width > MINIMUM_RULE_WIDTH:
                     yield Fragment("", left, bottom, right, top)
                 if not fill_mode.value or min(width, height) < MINIMUM_COVER_SIZE:
                     continue

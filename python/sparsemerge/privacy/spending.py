@@ -29,9 +29,14 @@ class RoundPlan:
     divergence: float
 
 
+def round_contract_count(contract_count: int) -> float:
+    """Returns the approximate count, which is treated as public."""
+    return CONTRACT_COUNT_RATIO ** round(math.log(max(1, contract_count), CONTRACT_COUNT_RATIO))
+
+
 def compute_sample_rate(batch_size: int, contract_count: int) -> float:
     """Returns the probability with which a step samples each contract."""
-    return min(1, batch_size / CONTRACT_COUNT_RATIO ** round(math.log(max(1, contract_count), CONTRACT_COUNT_RATIO)))
+    return min(1, batch_size / round_contract_count(contract_count))
 
 
 class BudgetAccount:

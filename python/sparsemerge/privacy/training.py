@@ -13,7 +13,7 @@ from sparsemerge.agent.client import Run, Task
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.accounting import DEFAULT_DELTA, Budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
-from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate
+from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate, round_contract_count
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main, sum_gradients
 from sparsemerge.training.shared_agent import SharedAgent
 
@@ -22,16 +22,19 @@ logger = logging.getLogger(__name__)
 # Every step adds about the same noise whatever its batch size, so a round is one step with a large batch.
 DEFAULT_STEPS_PER_ROUND = 1
 # The run's derived rate suits many small steps. journal/differential-privacy.md has the measurements of both values.
-LEARNING_RATE_FACTOR = 10
+MAXIMUM_RATE_FACTOR = 10
+# Below this batch size per unit of noise multiplier, the factor falls in proportion: noise would damage the model.
+FULL_RATE_SIGNAL = 140
 
 
-def compute_learning_rate(task: Task, step_count: int) -> float:
-    """Returns the rate from which step-size control starts in a round of `step_count` private steps.
+def compute_learning_rate(task: Task, step_count: int, signal: float = 0) -> float:
+    """Returns the initial rate for `step_count` steps whose batch size is `signal` times their noise multiplier.
 
     It is the task's if the operator has set it, if nothing would correct it, or if the other members may add no noise.
     """
-    is_adjusted = task.privacy and task.local_divergence and task.coordinate_map_path
-    return task.learning_rate * (max(1, LEARNING_RATE_FACTOR / step_count**0.5) if is_adjusted else 1)
+    if not (task.privacy and task.local_divergence and task.coordinate_map_path):
+        return task.learning_rate
+    return task.learning_rate * max(1, MAXIMUM_RATE_FACTOR * min(1, signal / FULL_RATE_SIGNAL) / step_count**0.5)
 
 
 class PrivateTraining:
@@ -135,8 +138,10 @@ class PrivateTraining:
             self._leave_run(task.run_id)
 
     def get_learning_rate(self, task: Task) -> float:
-        """Returns the rate that replaces the task's."""
-        return compute_learning_rate(task, self._count_steps(task))
+        """Returns the rate that replaces the task's in the planned round."""
+        batch_size = min(self.batch_size, round_contract_count(len(self._contracts)))
+        signal = batch_size / self._plan.noise_multiplier if self._plan else 0
+        return compute_learning_rate(task, self._count_steps(task), signal)
 
     def has_steps_left(self) -> bool:
         """Reports whether the round's plan allows another step."""

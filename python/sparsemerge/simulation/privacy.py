@@ -8,7 +8,7 @@ import torch
 
 from sparsemerge.privacy.accounting import Budget, plan_noise
 from sparsemerge.privacy.mechanism import GaussianMechanism
-from sparsemerge.privacy.spending import compute_sample_rate
+from sparsemerge.privacy.spending import compute_sample_rate, round_contract_count
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer
 from sparsemerge.simulation.options import SimulationOptions
@@ -41,6 +41,12 @@ class PrivateSampling:
         sample_rate = compute_sample_rate(options.batch_size, options.stand_in_contracts or len(boundaries) - 1)
         noise_multiplier, _ = plan_noise(Budget(**privacy), sample_rate, options.rounds * member.step_count)
         return cls(boundaries, options.stand_in_contracts, options.batch_size, sample_rate, noise_multiplier)
+
+    @property
+    def signal(self) -> float:
+        """The expected number of sampled contracts over the noise multiplier."""
+        contract_count = round_contract_count(self.stand_in_count or len(self.boundaries) - 1)
+        return self.sample_rate * contract_count / self.noise_multiplier
 
     def compute_gradient(
         self, trainer: BatchedTrainer, adapter: torch.Tensor, train: Examples, generator: np.random.Generator
