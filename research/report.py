@@ -44,9 +44,14 @@ def format_ratio(rows: RowsBySeed, baseline_rows: RowsBySeed, key: str = "loss")
         for seed, baseline in baseline_rows.items()
         if seed in rows
     ]
-    if len(ratios) < len(SEEDS):
-        return f"{statistics.fmean(ratios):.3f} ({len(ratios)} of {len(SEEDS)} seeds)" if ratios else ""
-    return f"{statistics.fmean(ratios):.3f} ({min(ratios):.2f} to {max(ratios):.2f})"
+    return format_values(ratios)
+
+
+def format_values(values: list[float]) -> str:
+    """Returns the mean of one value per seed, with their range or with the number of seeds if some are missing."""
+    if len(values) < len(SEEDS):
+        return f"{statistics.fmean(values):.3f} ({len(values)} of {len(SEEDS)} seeds)" if values else ""
+    return f"{statistics.fmean(values):.3f} ({min(values):.2f} to {max(values):.2f})"
 
 
 def find_shortest_run(results: Results, workload: str) -> tuple[int, float] | None:
@@ -85,6 +90,9 @@ def create_column(results: Results, workload: str) -> dict[str, str]:
             f"10% `{name}`, against none": format_ratio(get_sparse_rows(f"hostile=0.1 attack={name}"), sparse)
             for name in ATTACK_NAMES
         },
+        "`better_than_alone_fraction`": format_values(
+            [row["better_than_alone_fraction"] for row in get_sparse_rows("baseline=alone").values()]
+        ),
         "2-bit against float32 DiLoCo": format_ratio(quantized, diloco),
     }
 
@@ -114,6 +122,9 @@ def print_report() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", nargs="?", type=Path, default=RESULTS_DIRECTORY, help="holds *.jsonl results")
     results = read_results(sorted(parser.parse_args().directory.glob("*.jsonl")))
+    for case, row in list(results.items()):
+        if case.get_value("baseline") == "alone":  # Training alone follows the sparse arm and does not affect it.
+            results.setdefault(Case.from_text(str(case).replace("baseline=alone", "")), row)
     columns = [create_column(results, workload) for workload in WORKLOADS]
     print_table(["", *WORKLOADS], [[name, *(column[name] for column in columns)] for name in columns[0]])
     speedups = [run[1] for workload in TIMED_WORKLOADS if (run := find_shortest_run(results, workload))]

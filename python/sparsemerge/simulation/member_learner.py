@@ -1,6 +1,5 @@
 """Runs the procedures of `sparsemerge-adapt` for one simulated member."""
 
-
 import numpy as np
 import torch
 
