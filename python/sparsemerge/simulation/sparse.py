@@ -139,10 +139,10 @@ class _SparseRun:
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
         start_path = task.version_path if attack and attack not in FALSE_REPORTS else task.start_path
         controller = self.controllers[member.index]
-        learning_rate = compute_learning_rate(task, member.step_count)
-        controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token)
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
+        learning_rate = compute_learning_rate(task, member.step_count, privacy.signal if privacy else 0)
+        controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token)
         return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
 
     def _submit_deltas(
