@@ -141,6 +141,8 @@ class RoundLoop:
             self._count_tokens(),
         ):
             while self.task.state == "train":
+                if self._privacy:
+                    self._privacy.start_round(self.task)
                 if not self._is_overlapping:
                     self._layout.load_values(self._map_file(self.task.start_path))
                     self._layout.store_values(self._reference)
@@ -149,8 +151,6 @@ class RoundLoop:
                 current_round = Round(number, self._controller.learning_rate, self._finish_step)
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
                 bar.refresh()
-                if self._privacy:
-                    self._privacy.start_round(self.task)
                 self._is_round_discarded, self._token_count = False, 0
                 self._round_start_time = self._step_start_time = time.monotonic()
                 yield current_round
@@ -197,14 +197,15 @@ class RoundLoop:
     def _has_budget(self, step_count: int, step_seconds: float) -> bool:
         if self._is_round_discarded or 0 < self.task.local_steps <= step_count:
             return False
-        if self._privacy and not self._privacy.has_steps_left():
-            return False
+        if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
+            return self._privacy.has_steps_left()
         return run_on_main(lambda: self._schedule.has_time(step_seconds + self._probes.round_end_seconds))
 
     def _start_step_control(self) -> None:
         task = self.task
+        learning_rate = self._privacy.get_learning_rate(task) if self._privacy else task.learning_rate
         self._controller.start_round(
-            task.learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token
+            learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token
         )
 
     def _measure_version(self) -> float:
