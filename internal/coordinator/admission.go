@@ -201,7 +201,11 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 		leaveGate := a.enterGate(ctx, save)
 		result, err := a.execute(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
 		leaveGate()
-		a.isDeferred = result.IsDeferred
+		if a.isDeferred = result.IsDeferred; a.isDeferred {
+			if _, err := a.execute(ctx, &round.Command{Hold: &round.Hold{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
+				return "", err
+			}
+		}
 		if !a.isDeferred || !requestsHeartbeat(a.exchange.request) || !a.isConnected.Load() || !a.slot.tryHold() {
 			return result.Outcome, err
 		}

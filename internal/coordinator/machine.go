@@ -17,7 +17,7 @@ type machine struct {
 	mutex sync.RWMutex
 	state *round.State
 	clock roundClock
-	// progress notifies when any member's view, or the result of a deferred update, may have changed.
+	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
 	progress    wait.Broadcaster
 	progressKey progressKey
 	// admissions signals that an update was saved, and enrolments that a member enrolled.
@@ -28,6 +28,7 @@ type machine struct {
 type progressKey struct {
 	viewTag         string
 	hasSavedUpdates bool
+	nextExpiry      time.Duration
 }
 
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
@@ -93,7 +94,10 @@ func (m *machine) Restore(content []byte) error {
 func (m *machine) observeChange(membersChanged bool) {
 	run := m.state.GetLastRun()
 	m.clock.observeRound(run, time.Now())
-	key := progressKey{viewTag: m.state.ComputeViewTag(), hasSavedUpdates: run != nil && run.Round != nil && len(run.Round.Saved) > 0}
+	key := progressKey{viewTag: m.state.ComputeViewTag()}
+	if run != nil && run.Round != nil {
+		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, run.Round.GetNextExpiry()
+	}
 	if membersChanged || key != m.progressKey {
 		m.progressKey = key
 		m.progress.Notify()

@@ -30,6 +30,7 @@ type Command struct {
 	UpdateRun  *UpdateRun  `json:"update_run,omitempty"`
 	OpenRound  *OpenRound  `json:"open_round,omitempty"`
 	Save       *Save       `json:"save,omitempty"`
+	Hold       *Hold       `json:"hold,omitempty"`
 	Tick       *Tick       `json:"tick,omitempty"`
 	Publish    *Publish    `json:"publish,omitempty"`
 
@@ -82,6 +83,7 @@ func (c *Command) getOperation() operation {
 		operation operation
 	}{
 		{c.Save != nil, c.Save},
+		{c.Hold != nil, c.Hold},
 		{c.Tick != nil, c.Tick},
 		{c.Evaluate != nil, c.Evaluate},
 		{c.Invite != nil, c.Invite},

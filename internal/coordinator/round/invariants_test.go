@@ -58,6 +58,19 @@ func newSimulation(seed uint64) *simulation {
 	return s
 }
 
+// submitAt advances the open round to the elapsed time and submits the members' updates.
+func (s *simulation) submitAt(elapsed time.Duration, members []uint32, entryCounts map[uint32]int) {
+	number := s.run.Round.Descriptor.Round
+	s.state.Apply(&round.Command{Tick: &round.Tick{Round: number, Elapsed: elapsed}})
+	for _, member := range members {
+		command := &round.Command{Save: &round.Save{
+			Round: number, Member: member, Weight: 100, PreviousRound: s.run.Participants[member].LastSavedRound,
+			Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member], Statistics: round.Statistics{CycleSeconds: 1e9},
+		}}
+		recordHold(s.state, command, s.state.Apply(command))
+	}
+}
+
 // runRound closes the open round. It returns the entry count of each member that uploaded.
 func (s *simulation) runRound() map[uint32]int {
 	current, entryCounts := s.run.Round, map[uint32]int{}
@@ -79,18 +92,9 @@ func (s *simulation) runRound() map[uint32]int {
 			hostile = append(hostile, member)
 		}
 	}
-	advance := func(elapsed time.Duration, members []uint32) {
-		s.state.Apply(&round.Command{Tick: &round.Tick{Round: current.Descriptor.Round, Elapsed: elapsed}})
-		for _, member := range members {
-			s.state.Apply(&round.Command{Save: &round.Save{
-				Round: current.Descriptor.Round, Member: member, Weight: 100, PreviousRound: s.run.Participants[member].LastSavedRound,
-				Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member], Statistics: round.Statistics{CycleSeconds: 1e9},
-			}})
-		}
-	}
-	advance(time.Millisecond, hostile)
+	s.submitAt(time.Millisecond, hostile, entryCounts)
 	for _, elapsed := range []time.Duration{simulatedCycle, simulatedCycle * 11 / 10, current.GetDeadline()} {
-		advance(elapsed, append(hostile, honest...))
+		s.submitAt(elapsed, append(hostile, honest...), entryCounts)
 	}
 	return entryCounts
 }
@@ -120,6 +124,35 @@ func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 			if action <= behaviourHonestLight {
 				require.Less(t, s.run.Participants[uint32(index+1)].LongestMissedStreak, 10, "seed %d, member %d", seed, index+1)
 			}
+		}
+	}
+}
+
+// Invariant 9 when the honest members need 2 to 4 times the cycle that the settings imply, and a quarter uploads at once.
+func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newSimulation(seed)
+		s.run.Settings.QuorumPercent = 60
+		order := s.random.Perm(len(s.behaviours))
+		for range 20 {
+			current, entryCounts := s.run.Round, map[uint32]int{}
+			var arrived []uint32
+			for position, index := range order {
+				arrivalTime := time.Millisecond
+				if position >= len(order)/4 {
+					arrivalTime = 2*simulatedCycle + 2*simulatedCycle*time.Duration(position)/time.Duration(len(order))
+				}
+				for !current.Closed && current.GetNextExpiry() < arrivalTime {
+					s.submitAt(max(current.GetNextExpiry(), current.Elapsed+1), arrived, entryCounts)
+				}
+				arrived, entryCounts[uint32(index+1)] = append(arrived, uint32(index+1)), simulatedPlan.EntryLimit
+				s.submitAt(arrivalTime, arrived, entryCounts)
+			}
+			require.True(t, current.Closed, "seed %d", seed)
+			s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+		}
+		for member, participant := range s.run.Participants {
+			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
 		}
 	}
 }

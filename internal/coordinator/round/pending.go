@@ -37,11 +37,13 @@ func (r *Round) countMissingUpdates() int {
 	return count
 }
 
-// savePendingUpdates saves every pending update that has or finds a slot, and drops the others.
+// savePendingUpdates saves every pending update that has or finds a slot, and holds the others.
 func (r *Run) savePendingUpdates() {
 	for _, member := range slices.Sorted(maps.Keys(r.Round.Pending)) {
 		if pending := r.Round.Pending[member]; pending.HasSlot || r.Round.countFreeSlots() > 0 {
 			r.saveUpdate(member, pending.Update)
+		} else {
+			r.Round.markHeld(member)
 		}
 		delete(r.Round.Pending, member)
 	}

@@ -89,6 +89,7 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
 		hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
 		delete(round.Reservations.Awaited, c.Member)
+		delete(round.Reservations.Held, c.Member)
 		if missingCount > 0 {
 			if round.Pending == nil {
 				round.Pending = map[uint32]PendingUpdate{}

@@ -112,7 +112,15 @@ func (s *scenario) applyCommand(original round.Command) string {
 		require.Equal(s.t, before, s.encodeState())
 		text += ", no change"
 	}
+	recordHold(s.state, command, result)
 	return text
+}
+
+// recordHold follows a deferred update with the command that its replica commits.
+func recordHold(state *round.State, command *round.Command, result round.Result) {
+	if result.IsDeferred {
+		state.Apply(&round.Command{Hold: &round.Hold{Run: command.Save.Run, Round: command.Save.Round, Member: command.Save.Member}})
+	}
 }
 
 func (s *scenario) encodeState() string {

@@ -16,8 +16,8 @@ const (
 	bytesPerMegabit            = 125_000
 )
 
-// Reservations are the slots of a round's quorum that only the Awaited members may take, until the elapsed time Until.
-// Without them the same slow members would miss every quorum.
+// Reservations are the slots of a round's quorum that only the Awaited members may take. Without them the same slow
+// members would miss every quorum. They expire at the elapsed time Until if a quorum of updates has arrived by then.
 type Reservations struct {
 	Awaited map[uint32]bool `json:"awaited"`
 	Until   time.Duration   `json:"until"`
@@ -25,6 +25,12 @@ type Reservations struct {
 	IsEnforced bool `json:"is_enforced,omitzero"`
 	// UploadTime is the duration of one upload on the slowest supported link.
 	UploadTime time.Duration `json:"upload_time,omitzero"`
+	// Held has the members whose valid update waits for a slot.
+	Held map[uint32]bool `json:"held,omitempty"`
+	// IsOverdue is true if Until passed before a quorum of updates had arrived.
+	IsOverdue bool `json:"is_overdue,omitzero"`
+	// ExtendedUntil is the expiry in an overdue round, or 0 until its quorum of updates has arrived.
+	ExtendedUntil time.Duration `json:"extended_until,omitzero"`
 }
 
 // getTransferTime returns the time that size bytes take on the slowest supported link.
@@ -48,7 +54,7 @@ func (r *Run) GetPreparationTimeout() time.Duration {
 // member that needs one. If there are more such members than slots, they take turns.
 func (r *Run) scheduleRound() {
 	round := r.Round
-	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)*reservationPercent/100, round.GetDeadline()*reservationDeadlinePercent/100-round.Elapsed)
+	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)*reservationPercent/100, round.getLatestExpiry()-round.Elapsed)
 	round.Reservations = Reservations{
 		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true,
 		UploadTime: r.getTransferTime(int64(round.Descriptor.Plan.ByteLimit)),
@@ -66,7 +72,9 @@ func (r *Run) scheduleRound() {
 	getLastTurn := func(member uint32) uint32 {
 		return max(r.Participants[member].LastSavedRound, r.Participants[member].LastExpiredRound)
 	}
-	slices.SortFunc(candidates, func(a, b uint32) int { return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(a, b)) })
+	slices.SortFunc(candidates, func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(r.Participants[a].LastSavedRound, r.Participants[b].LastSavedRound), cmp.Compare(a, b))
+	})
 	for _, member := range candidates[:min(len(candidates), round.Descriptor.QuorumCount)] {
 		round.Reservations.Awaited[member] = true
 	}
@@ -80,30 +88,11 @@ func (r *Run) needsReservation(participant Participant) bool {
 	return !participant.IsAbsent && (participant.LastSavedRound < r.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage))
 }
 
-// expireReservations frees the reserved slots once their time has passed.
-func (r *Run) expireReservations() {
-	if !r.Round.Reservations.IsEnforced || r.Round.Elapsed < r.Round.Reservations.Until {
-		return
-	}
-	for member := range r.Round.Reservations.Awaited {
-		r.changeParticipant(member, func(participant *Participant) { participant.LastExpiredRound = r.Round.Descriptor.Round })
-	}
-	clear(r.Round.Reservations.Awaited)
-}
-
 // releaseReservation frees the slot of a member that will not use it.
 func (r *Run) releaseReservation(member uint32) {
 	if r.Round != nil && r.Round.Reservations.IsEnforced {
 		delete(r.Round.Reservations.Awaited, member)
 	}
-}
-
-// GetNextExpiry returns the elapsed time at which the reservations expire or, if there are none, the round closes.
-func (r *Round) GetNextExpiry() time.Duration {
-	if r.countReservedSlots() > 0 {
-		return r.Reservations.Until
-	}
-	return r.GetDeadline()
 }
 
 func (r *Round) countReservedSlots() int {
