@@ -33,3 +33,13 @@ fraction of the indices of a member with 40 times the others' contracts:
 
 The rise is where that member's entries begin to round to level 2, so the cap should not exceed `learning.step_ratio`.
 Both default to 1.
+
+**A wrong guess:** that a cap at the median suffices. An independent client enrolled two firms of 100,000 contracts and three of a
+million. A light update had just over 5% of the entries, and in a round of two light firms and one heavy one, the delta minus the
+reader's own update had a cosine of 0.96 with the heavy update.
+
+| Option | Flaw |
+| --- | --- |
+| A threshold relative to the largest pending update | a heavy update that arrives after the first saves escapes it |
+| 40% of the entries in place of 5% | a step that is too coarse for one round, as annealing causes, would idle until the deadline |
+| **Count only members with half the cap, and lower the cap until every quorum has three that reach it** | chosen; the cap changes only below 12 members |

@@ -39,3 +39,19 @@ keeps the validated upload and submits it again at each change, if the client as
 `run create`, before they start any member. Round 1 waits only for members that say that they are preparing.
 
 **What it does not stop.** One member that stays in contact and never uploads makes every round 10% longer.
+
+## When the quorum itself is late
+
+A fixed expiry made the quorum first come whenever the servers or most members were slower than the settings: streaks
+reached 16 and 18 in the long runs, and an independent client saw 27 for real agents at `training_seconds = 0.05`.
+
+| Option | Result |
+| --- | --- |
+| Expire at 110% of the quorum's arrival time | not built: at a 4x spread of compute, the slowest member arrives at 143% |
+| Expire once no update has arrived for a while | not built: an early quarter of the members would end the wait for all the others |
+| **Count held updates, and let awaited members be twice as late as the quorum** | chosen; a punctual quorum is unaffected |
+| At least 1 s for every reservation | not built: a silent member would slow each 0.05 s round 20 times |
+| **At least 1 s for a member's 7th to 9th unused reservation** | chosen for a slow minority beside a punctual quorum |
+
+The cost: while the quorum is late, a member that never uploads doubles that lateness. A minority that is slower than the
+settings and than 1 s, beside a punctual quorum, is still not saved; waiting for it would break the 10% bound.

@@ -13,6 +13,11 @@ func runSchedule(t *testing.T, replicaCount int, seed uint64, share float64) {
 	t.Helper()
 	options := getAsynchronousOptions(10)
 	options.CoordinatorCount, options.Seed, options.HostileCount = replicaCount, seed, 1
+	injectFaults(t, options, share)
+}
+
+func injectFaults(t *testing.T, options bench.Options, share float64) {
+	t.Helper()
 	f := startFixture(t, options)
 	faultCount := int(share * float64(f.CountFaults()))
 	f.RunRounds(t.Context(), bench.StopCondition{RoundCount: 1, HasFaults: true, FaultCount: faultCount})
@@ -25,3 +30,10 @@ func runSchedule(t *testing.T, replicaCount int, seed uint64, share float64) {
 func TestEveryFaultWithThreeReplicas(t *testing.T) { runSchedule(t, 3, 1, 1) }
 
 func TestSeededFaultsWithFiveReplicas(t *testing.T) { runSchedule(t, 5, 2, 0.3) }
+
+// With 40 members and 400,000 parameters, the partitions take turns with a period of 2.
+func TestSeededFaultsWithCoordinateMap(t *testing.T) {
+	options := getAsynchronousOptions(40)
+	options.Seed, options.HostileCount, options.ParameterCount, options.HasCoordinateMap = 3, 1, 400_000, true
+	injectFaults(t, options, 0.2)
+}

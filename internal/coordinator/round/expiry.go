@@ -70,7 +70,10 @@ func (r *Run) expireReservations() {
 		return
 	}
 	for member := range reservations.Awaited {
-		r.changeParticipant(member, func(participant *Participant) { participant.LastExpiredRound = round.Descriptor.Round })
+		r.changeParticipant(member, func(participant *Participant) {
+			participant.LastExpiredRound = round.Descriptor.Round
+			participant.ExpiredCount++
+		})
 	}
 	clear(reservations.Awaited)
 }

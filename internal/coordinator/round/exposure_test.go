@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,5 +72,32 @@ func TestTheDefaultWeightCapConcealsMostIndicesOfAHeavyMember(t *testing.T) {
 			t.Logf("%d members, weight_cap_ratio %g: %.2f", memberCount, ratio, measureExposure(t, memberCount, ratio))
 		}
 		require.Less(t, measureExposure(t, memberCount, protocol.GetDefaultRunSettings().WeightCapRatio), 0.5)
+	}
+}
+
+// Invariant 10 for uneven weights, in rounds that reach their quorum and in rounds that end at the deadline.
+func TestEverySavedUpdateHasTwoOthersOfHalfItsWeight(t *testing.T) {
+	for seed := range uint64(300) {
+		s := newSimulation(seed)
+		for _, member := range s.state.Members {
+			member.ContractCount = []uint32{50_000, 100_000, 1_000_000, 2_000_000}[s.random.IntN(4)]
+		}
+		for range 10 {
+			current, entryCounts := s.run.Round, map[uint32]int{}
+			var members []uint32
+			for _, index := range s.random.Perm(len(s.behaviours))[:3+s.random.IntN(len(s.behaviours)-2)] {
+				members, entryCounts[uint32(index+1)] = append(members, uint32(index+1)), simulatedPlan.EntryLimit
+			}
+			for _, elapsed := range []time.Duration{time.Millisecond, 2 * simulatedCycle, 3 * simulatedCycle} {
+				s.submitAt(elapsed, members, entryCounts)
+			}
+			require.Equal(t, len(members) >= current.Descriptor.QuorumCount, current.Closed, "seed %d", seed)
+			s.submitAt(current.GetDeadline(), nil, nil)
+			if updates := current.ListUpdates(); len(updates) > 0 {
+				slices.SortFunc(updates, func(a, b protocol.SavedUpdate) int { return cmp.Compare(b.Weight, a.Weight) })
+				require.GreaterOrEqual(t, updates[2].Weight, updates[0].Weight/2, "seed %d", seed)
+			}
+			s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+		}
 	}
 }

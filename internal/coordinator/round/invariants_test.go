@@ -2,7 +2,9 @@ package round_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,7 +66,7 @@ func (s *simulation) submitAt(elapsed time.Duration, members []uint32, entryCoun
 	s.state.Apply(&round.Command{Tick: &round.Tick{Round: number, Elapsed: elapsed}})
 	for _, member := range members {
 		command := &round.Command{Save: &round.Save{
-			Round: number, Member: member, Weight: 100, PreviousRound: s.run.Participants[member].LastSavedRound,
+			Round: number, Member: member, Weight: s.run.Round.Roster[member], PreviousRound: s.run.Participants[member].LastSavedRound,
 			Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member], Statistics: round.Statistics{CycleSeconds: 1e9},
 		}}
 		recordHold(s.state, command, s.state.Apply(command))
@@ -155,4 +157,24 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
 		}
 	}
+}
+
+// Invariant 9 when a member's fixed costs exceed the whole cycle, and a quorum uploads at once.
+func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
+	s := newSimulation(1)
+	s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, 0.05, 1e6
+	members, entryCounts := slices.Sorted(maps.Keys(s.run.Round.Roster)), map[uint32]int{}
+	for _, member := range members {
+		entryCounts[member] = simulatedPlan.EntryLimit
+	}
+	const latency = 900 * time.Millisecond
+	for range 40 {
+		current := s.run.Round
+		s.submitAt(time.Millisecond, members[1:], entryCounts)
+		s.submitAt(min(current.GetNextExpiry(), latency), members[1:], entryCounts)
+		s.submitAt(latency, members, entryCounts)
+		require.True(t, current.Closed)
+		s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+	}
+	require.Equal(t, 7, s.run.Participants[members[0]].LongestMissedStreak)
 }

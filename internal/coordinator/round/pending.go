@@ -8,6 +8,7 @@ import (
 )
 
 // nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
+// An update below Round.ConcealingWeight is treated as nearly empty too.
 const nearlyEmptyDivisor = 20
 
 // PendingUpdate is a replicated update that is not saved, because too few others would conceal it in the version.

@@ -31,22 +31,20 @@ func (s *State) GetNextRoster(run *Run) map[uint32]uint32 {
 	if len(roster)+suspendedCount < run.Settings.MinimumUpdates {
 		return nil
 	}
-	capWeights(roster, run.Settings.WeightCapRatio, run.Settings.MinimumUpdates)
+	if ratio := run.Settings.WeightCapRatio; ratio > 0 {
+		limit := ratio * float64(run.computeReferenceWeight(roster)) // A single product is rounded alike on every machine.
+		for member, weight := range roster {
+			roster[member] = uint32(min(float64(weight), limit))
+		}
+	}
 	return roster
 }
 
-// capWeights limits each weight to ratio times the lower median, or times the weight that minimumUpdates members reach
-// if that is less. Otherwise the lightest of three members could send only nearly empty updates, and no round would
-// save any. The single product is rounded alike on every machine.
-func capWeights(roster map[uint32]uint32, ratio float64, minimumUpdates int) {
-	if ratio == 0 {
-		return
-	}
+// computeReferenceWeight returns the lower median or, if that is less, the weight that minimum_updates members of every
+// possible quorum reach. A lighter member sends fewer entries, which would not conceal a heavy member's update.
+func (r *Run) computeReferenceWeight(roster map[uint32]uint32) uint32 {
 	weights := slices.Sorted(maps.Values(roster))
-	limit := ratio * float64(weights[min((len(weights)-1)/2, max(0, len(weights)-minimumUpdates))])
-	for member, weight := range roster {
-		roster[member] = uint32(min(float64(weight), limit))
-	}
+	return weights[min((len(weights)-1)/2, max(0, r.ComputeQuorumCount(len(weights))-r.Settings.MinimumUpdates))]
 }
 
 // Withdraw removes a member, at its own request, from the roster of every later round of a run.

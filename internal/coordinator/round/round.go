@@ -23,6 +23,8 @@ type Round struct {
 	Reservations Reservations  `json:"hold"`
 	// Target is the elapsed time at which the members' uploads should be complete, or 0 in a run with local_steps.
 	Target time.Duration `json:"target,omitzero"`
+	// ConcealingWeight is the smallest weight whose update counts towards minimum_updates.
+	ConcealingWeight uint32 `json:"concealing_weight,omitzero"`
 	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
 	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
 }
@@ -57,7 +59,8 @@ func (s *State) GetNextRoundInput(run *Run) (recipe.RoundInput, bool) {
 	roster := s.GetNextRoster(run)
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		participant := run.Participants[member]
-		if participant.LastSavedRound != lastRound {
+		// Reports count for as many rounds as the whole roster needs to be saved: a minority can be most of one quorum.
+		if int(lastRound-participant.LastSavedRound)*run.Settings.QuorumPercent >= 100 {
 			participant.Statistics.VersionDivergence = 0
 		}
 		input.Members = append(input.Members, recipe.Statistics{
@@ -86,6 +89,9 @@ func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, e
 		descriptor.MinimumUpdates, descriptor.MinimumEntries = settings.MinimumUpdates, computeMinimumEntries(plan)
 	}
 	run.Round = &Round{Descriptor: descriptor, Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed}
+	if settings.MinimumUpdates > 1 && settings.WeightCapRatio > 0 {
+		run.Round.ConcealingWeight = run.computeReferenceWeight(roster) / 2
+	}
 	if s.IsUpgraded() {
 		run.LastGain = plan.Gain
 		run.scheduleRound()

@@ -52,6 +52,8 @@ type Participant struct {
 	LongestMissedStreak int    `json:"longest_missed_streak,omitempty"`
 	// LastExpiredRound is the last round in which the member's reservation expired unused.
 	LastExpiredRound uint32 `json:"last_expired_round,omitzero"`
+	// ExpiredCount counts the reservations that expired since the member's last saved update.
+	ExpiredCount int `json:"expired_count,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`

@@ -64,7 +64,7 @@ func (c *Save) decide(s *State, _ *Command) (decision, error) {
 // decideEligible saves, holds or stores as pending the update of a member that may take part in the open round.
 func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 	round := run.Round
-	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries
+	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.ConcealingWeight
 	if pending, isPending := round.Pending[c.Member]; isPending {
 		_, err := c.DecideClosed(pending.Update.Digest)
 		return decision{result: round.deferAsPending(missingCount)}, err
@@ -105,8 +105,8 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 
 func (r *Round) deferAsPending(missingCount int) Result {
 	return Result{IsDeferred: true, Refusal: protocol.Refuse(protocol.CodeUnavailable,
-		"the update is pending: round %d saves none until minimum_updates (%d) members have sent %d or more entries each, and %d are missing; retry",
-		r.Descriptor.Round, r.Descriptor.MinimumUpdates, r.Descriptor.MinimumEntries, missingCount)}
+		"the update is pending: round %d saves none until minimum_updates (%d) members of weight %d or more have sent %d or more entries each, and %d are missing; retry",
+		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.ConcealingWeight), r.Descriptor.MinimumEntries, missingCount)}
 }
 
 func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
@@ -114,6 +114,7 @@ func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
 	r.changeParticipant(member, func(participant *Participant) {
 		participant.LastSavedRound = r.Round.Descriptor.Round
 		participant.SavedCount++
+		participant.ExpiredCount = 0
 	})
 }
 

@@ -14,6 +14,11 @@ const (
 	// reservationDeadlinePercent leaves held members the rest of the deadline for their uploads.
 	reservationDeadlinePercent = 90
 	bytesPerMegabit            = 125_000
+
+	// A member has reservationsPerWindow reservations in the 10 rounds within which it must be saved. Those after the first
+	// ordinaryReservationCount last at least minimumFinalReservation, because a shorter cycle omits the fixed costs of a round.
+	reservationsPerWindow, ordinaryReservationCount = 9, 6
+	minimumFinalReservation                         = time.Second
 )
 
 // Reservations are the slots of a round's quorum that only the Awaited members may take. Without them the same slow
@@ -77,6 +82,9 @@ func (r *Run) scheduleRound() {
 	})
 	for _, member := range candidates[:min(len(candidates), round.Descriptor.QuorumCount)] {
 		round.Reservations.Awaited[member] = true
+		if r.Participants[member].ExpiredCount%reservationsPerWindow >= ordinaryReservationCount {
+			round.Reservations.Until = min(round.Elapsed+max(duration, minimumFinalReservation), round.getLatestExpiry())
+		}
 	}
 }
 

@@ -190,7 +190,7 @@ func TestCheckerAcceptsLevelsThatCancelAtZeroWeight(t *testing.T) {
 
 func TestCheckerAcceptsNineMissedRoundsAndAMemberThatIsNeverOnTime(t *testing.T) {
 	h := newTestHistory(t)
-	h.reader, h.config.MinimumUpdates, h.config.WeightCapRatio = 4, 3, 1.5
+	h.reader, h.config.MinimumUpdates, h.config.WeightCapRatio = 4, 3, 4.5
 	h.readView(testDeadline)
 	for range inclusionWindow - 1 {
 		h.publishUpdates(h.saveUpdates(1, 2, 3)...)

@@ -42,21 +42,25 @@ func (c *Checker) checkInclusion(manifest protocol.Manifest, record *roundRecord
 
 // checkMinimumUpdates verifies that a version with the given updates does not show one member's update to another.
 func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []int) {
-	count := 0
-	for _, entryCount := range entryCounts {
-		if entryCount >= max(1, min(manifest.Plan.EntryLimit, manifest.Plan.ByteLimit)/nearlyEmptyDivisor) {
-			count++
-		}
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	descriptor := c.getRound(manifest.Version).descriptor
+	minimumCap, maximumCap := c.computeWeightCaps(descriptor)
+	countConcealingUpdates := func(weightCap uint32) (count int) {
+		for index, entryCount := range entryCounts {
+			isLight := c.config.WeightCapRatio > 0 && manifest.Updates[index].Weight < uint32(float64(weightCap)/c.config.WeightCapRatio/2)
+			if !isLight && entryCount >= max(1, min(manifest.Plan.EntryLimit, manifest.Plan.ByteLimit)/nearlyEmptyDivisor) {
+				count++
+			}
+		}
+		return count
+	}
 	minimum := c.config.MinimumUpdates
-	if minimum > 1 && len(entryCounts) > 0 && count < minimum {
+	if count := countConcealingUpdates(minimumCap); minimum > 1 && len(entryCounts) > 0 && count < minimum {
 		c.addViolation(MinimumUpdates, "version %d has %d updates that are not nearly empty, expected at least %d", manifest.Version, count, minimum)
 	}
 	// Only nearly empty updates, which do not count for the minimum, can take a round beyond its quorum.
-	descriptor := c.getRound(manifest.Version).descriptor
-	if descriptor != nil && len(manifest.Updates) > descriptor.QuorumCount && (minimum <= 1 || count > minimum) {
+	if descriptor != nil && len(manifest.Updates) > descriptor.QuorumCount && (minimum <= 1 || countConcealingUpdates(maximumCap) > minimum) {
 		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", manifest.Version, len(manifest.Updates), descriptor.QuorumCount)
 	}
 }
@@ -72,9 +76,10 @@ func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, m
 		weights = append(weights, min(c.config.WeightCapRatio*float64(member.Weight), math.MaxUint32))
 	}
 	slices.Sort(weights)
-	rosterCount := 1
+	rosterCount, rank := 1, 0
 	if descriptor != nil {
 		rosterCount = min(max(descriptor.RosterCount, 1), len(weights))
+		rank = min((rosterCount-1)/2, max(0, descriptor.QuorumCount-max(1, c.config.MinimumUpdates)))
 	}
-	return uint32(weights[(rosterCount-1)/2]), uint32(weights[len(weights)-rosterCount+(rosterCount-1)/2])
+	return uint32(weights[rank]), uint32(weights[len(weights)-rosterCount+rank])
 }

@@ -129,8 +129,6 @@ func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-c
 	descriptor, startTime, trainingTime := view.Round, time.Now(), m.fixedTrainingTime
 	if planned := m.planner.PlanTraining(view.View, time.Since(view.receiveTime)); m.isScheduled {
 		trainingTime = planned
-	} else if m.workload.config.ScheduledPercent > 0 { // Beside scheduled members, the others are never the later ones.
-		trainingTime = min(trainingTime, planned)
 	}
 	update, err := m.prepareUpload(view.View)
 	if err != nil {

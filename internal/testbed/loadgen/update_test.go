@@ -18,7 +18,10 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 	t.Helper()
 	settings := recipe.GetDefaultSettings()
 	memberCount, model, weightCap := config.MemberCount, config.getUpdateModel(), computeContractCount(config.MemberCount/2, config.MemberCount)
-	if !config.HasCoordinateMap { // The settings of the real training to which that model is calibrated.
+	// The settings of the real training to which the models are calibrated.
+	if config.HasCoordinateMap && memberCount == 20 {
+		settings.PartitionPeriod = 2
+	} else if !config.HasCoordinateMap {
 		settings.Compression, settings.StepRatio, weightCap = 300, 2, maximumContractCount
 	}
 	input := recipe.RoundInput{ParameterCount: partitioning.GetParameterCount()}
