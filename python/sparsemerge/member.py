@@ -109,7 +109,7 @@ class Member:
             model: A PEFT model with the run's base model and adapter layout.
             tokenizer: If given, it is compared with the run's.
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
-                with each version. The operator receives these numbers.
+                with each version, except after most late hand-overs. The operator receives these numbers.
             objective: The name of what the loop trains. It must be the one that the run declares.
             privacy: Takes every step, with differential privacy. The operator then receives no losses.
         """

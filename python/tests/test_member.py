@@ -14,6 +14,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, Llama
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.rounds import Schedule
 
 
 @pytest.mark.parametrize(
@@ -185,3 +186,12 @@ def test_steps_that_never_change_the_adapter_are_an_error(consortium, base_direc
     member_directory = start_run(consortium, model, base_directory, rounds=5)
     with pytest.raises(sparsemerge.SparsemergeError, match="4 steps of round 2 did not change the adapter"):
         list(add_per_step(member_directory, model, torch.zeros(1), 1.0))
+
+
+def test_late_member_evaluates_every_fourth_version_and_the_last(consortium, base_directory, monkeypatch):
+    monkeypatch.setattr(Schedule, "is_round_closed", lambda schedule: True)
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=6)
+    parameter = next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
+    list(add_per_step(member_directory, model, parameter, 1e-4))
+    assert [point["version"] for point in consortium.get_run()["losses"]] == [3, 6]

@@ -20,7 +20,7 @@ from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
-from sparsemerge.training.step_control import SharedProbes
+from sparsemerge.training.step_control import LOCAL_PASS_COUNT, SharedProbes
 from sparsemerge.training.step_size import RateController
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
 
@@ -32,6 +32,10 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_SECONDS = 0.5
 # A loss scaler skips its first steps, which can be all those of one short round.
 MAXIMUM_UNCHANGED_ROUNDS = 1
+# A member whose version probe takes more than this share of a round probes only one pair of versions per interval.
+MAXIMUM_PROBE_SHARE, SLOW_PROBE_INTERVAL = 0.05, 8
+# A late member that evaluates starts the next round late too, so it may skip this many versions in a row.
+MAXIMUM_SKIPPED_EVALUATIONS = 3
 
 
 class Round:
@@ -70,11 +74,16 @@ class Schedule:
     def has_time(self, step_seconds: float) -> bool:
         """Returns whether the round is open, and a step of `step_seconds` ends before the upload must start."""
         if status := self._poll_status():
-            if status["round"] != self._task.round or not status["round_open"]:
+            if self._shows_closed_round(status):
                 return False
             if status["task_id"] == self._task.id:
                 self._end_time = time.monotonic() + status["training_seconds_remaining"]
         return time.monotonic() + step_seconds <= self._end_time
+
+    def is_round_closed(self) -> bool:
+        """Returns whether a hand-over now would be too late for the task's round."""
+        status = self._agent.poll_status()
+        return status is not None and self._shows_closed_round(status)
 
     def get_progress(self, start_time: float) -> float:
         """Returns the elapsed fraction of a round that started at `start_time`."""
@@ -88,6 +97,9 @@ class Schedule:
     def is_overlap_finished(self) -> bool:
         """Returns whether the next task is there, or the time for training without it is spent."""
         return time.monotonic() >= self._end_time or bool((status := self._poll_status()) and status["task_ready"])
+
+    def _shows_closed_round(self, status: dict) -> bool:
+        return status["round"] != self._task.round or not status["round_open"]
 
     def _poll_status(self) -> dict | None:
         if time.monotonic() - self._status_time < STATUS_INTERVAL_SECONDS:
@@ -131,8 +143,8 @@ class RoundLoop:
         self._probes = SharedProbes(model, layout, self._reference, torch.tensor(probe_tokens))
         self._controller = RateController()
         self._is_overlapping = self._is_round_discarded = False
-        self._round_start_time = self._step_start_time = 0.0
-        self._unchanged_round_count = self._token_count = 0
+        self._round_start_time = self._step_start_time = self._longest_training_seconds = 0.0
+        self._unchanged_round_count = self._skipped_evaluation_count = self._token_count = 0
         self._base_loss: float | None = None
 
     def __iter__(self) -> Iterator[Round]:
@@ -199,17 +211,25 @@ class RoundLoop:
             return False
         if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
             return self._privacy.has_steps_left()
-        return run_on_main(lambda: self._schedule.has_time(step_seconds + self._probes.round_end_seconds))
+        pass_count = LOCAL_PASS_COUNT * self._controller.is_measurement_due(step_count + 1) + self._is_probe_due()
+        return run_on_main(lambda: self._schedule.has_time(step_seconds + pass_count * self._probes.pass_seconds))
 
     def _start_step_control(self) -> None:
         task = self.task
+        self._longest_training_seconds = max(self._longest_training_seconds, task.training_seconds)
         learning_rate = self._privacy.get_learning_rate(task) if self._privacy else task.learning_rate
         self._controller.start_round(
             learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token
         )
 
+    def _is_probe_due(self) -> bool:
+        """Returns whether this member reports the divergence of the task's version."""
+        is_fast = self._probes.pass_seconds <= MAXIMUM_PROBE_SHARE * self._longest_training_seconds
+        is_requested = self._has_probes and self.task.version_divergence > 0
+        return is_requested and (is_fast or self.task.version % SLOW_PROBE_INTERVAL < 2)
+
     def _measure_version(self) -> float:
-        if not (self._has_probes and self.task.version_divergence):
+        if not run_on_main(self._is_probe_due):
             return 0
         return self._probes.measure_version(self.task.version, self._map_file(self.task.version_path))
 
@@ -222,13 +242,18 @@ class RoundLoop:
         self._report_tokens()
         self._controller.finish_round(self._probes, max(1, current_round.step_count))
         run_on_main(lambda: self._write_delta(current_round))
-        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, self._measure_version())
+        is_late = run_on_main(self._schedule.is_round_closed)
+        version_divergence = 0 if is_late else self._measure_version()
+        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, version_divergence)
         self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
         self._is_overlapping &= not self._privacy  # A private round is planned from its task.
         if self._is_overlapping:
             self._schedule.start_overlap()
             self._layout.store_values(self._reference)
-        if self._evaluate:  # Evaluating after the hand-over overlaps it with the upload and the wait for the quorum.
+        if is_late and self._skipped_evaluation_count < MAXIMUM_SKIPPED_EVALUATIONS:
+            self._skipped_evaluation_count += 1
+        elif self._evaluate:  # Evaluating after the hand-over overlaps it with the upload and the wait for the quorum.
+            self._skipped_evaluation_count = 0
             self._evaluate_version()
             if self._is_overlapping:
                 self._layout.load_values(self._reference)
