@@ -6,7 +6,7 @@ package recipe
 
 import "fmt"
 
-const defaultDecay = 0.45
+const defaultDecay = 0.5
 
 // Settings are the operator's learning settings. The defaults derive from the adapter and the roster.
 type Settings struct {
@@ -50,7 +50,7 @@ type Settings struct {
 // GetDefaultSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultSettings() Settings {
 	return Settings{
-		Decay: defaultDecay, StepAhead: 0.5, AnnealFraction: 0.5,
+		Decay: defaultDecay, StepAhead: 0.6, AnnealFraction: 0.5,
 		StepRatio: 1, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }

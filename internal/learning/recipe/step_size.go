@@ -8,25 +8,26 @@ import (
 // journal/step-size-control.md has the measurements behind these values.
 const (
 	// The members' set point and the versions' limit, in nats per token.
-	defaultLocalDivergence, defaultVersionDivergence = 0.07, 0.1
+	defaultLocalDivergence, defaultVersionDivergence = 0.09, 0.07
 	// tokenDivergence is Plan.DivergencePerToken at a gain equal to the member count, in a run of referenceRoundCount rounds.
 	tokenDivergence, referenceRoundCount = 3.5e-6, 20
 	// The same learning rate changes the predictions this much more in round 1, where all steps point the same way.
 	firstRoundExcess = 1.5
 
-	calibratedLearningRate = 1.5e-3
+	calibratedLearningRate = 1.8e-3
 	learningRatePerRMS     = 0.25
 	maximumLearningRate    = 4e-3
 	// fullModuleRateFactor applies to State.HasFullModules without a map, where a classifier collapses at the full rate.
 	fullModuleRateFactor = 0.2
 
-	// referenceGain suits referenceMemberCount members at defaultCompression and defaultDecay.
-	referenceGain, referenceMemberCount = 7, 20
-	memberExponent, compressionExponent = 0.3, 0.6
+	// referenceGain suits referenceMemberCount members at defaultCompression and defaultDecay. A gain 1.4 times as high
+	// oscillates in the directions in which local training converges, whatever the learning rate.
+	referenceGain, referenceMemberCount = 5.8, 20
+	memberExponent, compressionExponent = 0.22, 0.6
 	// minimumLossRate keeps the gain above 0 at decay 1.
 	minimumLossRate = 0.02
 	// maximumGainMemberCount ends the growth of the gain: beyond it, curvature and not noise limits the step.
-	maximumGainMemberCount = 300
+	maximumGainMemberCount = 200
 
 	// The divergence grows with the square of the gain and is reported one round late. A larger exponent oscillates.
 	correctionExponent                   = 0.15
