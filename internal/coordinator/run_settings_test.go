@@ -131,3 +131,24 @@ func TestARunUpdateExtendsAFinishedRunWithNewSettings(t *testing.T) {
 	require.Equal(t, 7, f.waitForRound(member, 3).Round.LocalSteps)
 	require.Len(t, f.listAudit(protocol.EventRunUpdated), 3)
 }
+
+func TestARunRequestWithoutMinimumUpdatesGetsTheDefaultOrARefusal(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{2, 3} {
+		f := startRun(t, memberCount, func(*protocol.RunSettings) {})
+		operator, settings := f.cluster.Operator, protocol.GetDefaultRunSettings()
+		require.NoError(t, operator.Client.ControlRun(f.getContext(), f.run, protocol.ActionStop))
+		f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool { return view.RunState == protocol.RunFinished })
+		settings.MinimumMembers, settings.MinimumUpdates, settings.WeightCapRatio = 1, 0, 0
+		specification := protocol.Specification{
+			FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: 1, Tensors: []protocol.Tensor{{Name: "weight", Shape: []int{1}, DType: "F32"}},
+		}
+		_, err := operator.CreateRun(f.getContext(), "second", settings, specification, []float32{0})
+		if memberCount < 3 {
+			require.ErrorContains(t, err, "upgrade this command")
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, 3, f.waitForRound(f.members[0], 1).Round.MinimumUpdates)
+		}
+	}
+}

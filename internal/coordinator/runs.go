@@ -16,9 +16,11 @@ import (
 
 func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	ctx := exchange.request.Context()
-	// A client that does not know minimum_updates omits it.
-	request := protocol.RunRequest{Settings: protocol.RunSettings{MinimumUpdates: 1}}
+	var request protocol.RunRequest
 	if err := exchange.readJSON(&request); err != nil {
+		return nil, err
+	}
+	if err := c.addOmittedSettings(&request.Settings); err != nil {
 		return nil, err
 	}
 	if err := request.Validate(); err != nil {
@@ -74,6 +76,23 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)
+}
+
+// addOmittedSettings applies the default protection against exposure for a client of release 0.1.0, which cannot set it.
+func (c *coordinator) addOmittedSettings(settings *protocol.RunSettings) (err error) {
+	if settings.MinimumUpdates != 0 {
+		return nil
+	}
+	defaults := protocol.GetDefaultRunSettings()
+	settings.MinimumUpdates, settings.WeightCapRatio = defaults.MinimumUpdates, defaults.WeightCapRatio
+	settings.MinimumMembers = max(settings.MinimumMembers, defaults.MinimumMembers)
+	c.machine.read(func(state *round.State) {
+		if len(state.Members) < defaults.MinimumUpdates {
+			err = protocol.Refuse(protocol.CodeConflict, "%d members are invited, below minimum_updates (%d); invite more, or upgrade this command, with which %s",
+				len(state.Members), defaults.MinimumUpdates, protocol.SmallConsortiumAdvice)
+		}
+	})
+	return err
 }
 
 // readSpecification returns a validated specification.

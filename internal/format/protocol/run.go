@@ -125,7 +125,7 @@ func (s RunSettings) Validate() error {
 		}
 	}
 	if s.MinimumMembers < s.MinimumUpdates {
-		return Refuse(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
+		return Refuse(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); raise minimum_members. Only %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
 	}
 	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= 1 && s.WeightCapRatio <= maximumWeightCapRatio) {
 		return Refuse(CodeMalformed, "weight_cap_ratio is %g, expected 1 to %g, or 0 for no cap", s.WeightCapRatio, maximumWeightCapRatio)
