@@ -29,7 +29,9 @@ On real processes, with default retention, one other member that uploads without
 | 2.36M | 5 Mbit/s | 1 | 8 | 0.93 D |
 | 20M | 50 Mbit/s | 1 | 6 | 0.88 D |
 
-A delta block has up to 2M values, so a small adapter gains little from prefixes.
+Those runs cut deltas only at blocks of up to 2M values, so a small adapter received each delta whole: an independent check
+measured 1.49 D at 1.09M parameters. The coordinator now encodes the first two blocks again for the exact prefix, which gives a
+small adapter the figures of a large one: 1.13 D at s = 0.5.
 
 **Wrong guess.** The first design made one request for the rest of the vector, which the coordinator ended at the next
 version. It passed on the simulated link and failed on real sockets: the buffers took a whole small adapter at once, and

@@ -114,6 +114,11 @@ func (c *coordinator) handleDeltaPrefix(exchange *exchange) (any, error) {
 	}
 	defer file.Close()
 	prefix, err := codec.CutDelta(file, length)
+	if err == nil {
+		c.trimMutex.Lock()
+		prefix, err = codec.TrimDelta(prefix, length)
+		c.trimMutex.Unlock()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type coordinator struct {
 	weights      weightsCache
 	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
 	partitioning atomic.Pointer[codec.Partitioning]
+	// trimMutex lets one request at a time spend CPU time and memory on encoding a part of a delta.
+	trimMutex sync.Mutex
 }
 
 // Run serves one replica until ctx ends or the replica fails.

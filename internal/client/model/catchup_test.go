@@ -42,6 +42,8 @@ type simulatedRun struct {
 	// Reads fail once sentBytes reaches disconnectionBytes.
 	sentBytes, disconnectionBytes int
 	progressPath                  string
+	// isSmall makes the vector stand for itself, and not for a 40M adapter.
+	isSmall bool
 }
 
 // newSimulatedRun returns a run in which the transfer of a delta takes deltaShare of a round.
@@ -123,6 +125,9 @@ func (r *simulatedRun) OpenDeltaPrefix(_ context.Context, _ protocol.RunID, vers
 		return nil, protocol.Refuse(protocol.CodeGone, "version %d has no retained delta", version)
 	}
 	prefix, err := codec.CutDelta(bytes.NewReader(r.delta), length)
+	if err == nil && r.isSmall {
+		prefix, err = codec.TrimDelta(bytes.NewReader(r.delta), length)
+	}
 	return &linkReader{run: r, getPart: func() []byte {
 		content, err := io.ReadAll(prefix)
 		require.NoError(r.t, err)
@@ -150,6 +155,14 @@ func TestCatchUpCompletesWhileVersionsArePublished(t *testing.T) {
 		t.Logf("delta share %.2f: %.3f times the dense size in %d rounds", deltaShare, float64(run.sentBytes)/denseSize, run.newest.Version)
 		require.Less(t, float64(run.sentBytes), expectedLimit*denseSize)
 	}
+}
+
+func TestCatchUpOfAnAdapterWithOneDeltaBlockStaysWithinTheLimit(t *testing.T) {
+	run := newSimulatedRun(t, 0.5)
+	run.isSmall = true
+	require.NoError(t, run.runCatchUp())
+	t.Logf("%.3f times the dense size", float64(run.sentBytes)/denseSize)
+	require.Less(t, float64(run.sentBytes), 1.25*denseSize)
 }
 
 func TestCatchUpContinuesAfterEachRestart(t *testing.T) {

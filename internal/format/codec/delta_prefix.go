@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 )
@@ -24,6 +25,26 @@ func CutDelta(delta io.ReaderAt, minimumLength int) (io.Reader, error) {
 	}
 	binary.LittleEndian.PutUint32(header[1:], uint32(length))
 	return io.MultiReader(bytes.NewReader(header), io.NewSectionReader(delta, headerSize, end-headerSize)), nil
+}
+
+// TrimDelta returns a delta of at least the first length sums of delta. If delta has at most two blocks' worth of sums, of
+// which over a tenth is surplus, it encodes exactly length sums again.
+func TrimDelta(delta io.Reader, length int) (io.Reader, error) {
+	fullLength, delta, err := ReadDeltaLength(delta)
+	if err != nil || fullLength > 2*MaximumBlockLength || length >= fullLength*9/10 {
+		return delta, err
+	}
+	full, fullError := NewPartitioning(fullLength)
+	trimmed, trimmedError := NewPartitioning(length)
+	if err := errors.Join(fullError, trimmedError); err != nil {
+		return nil, err
+	}
+	sums := make([]int32, length)
+	if err := ReadDelta(full, delta, func(start int, part []int32) { copy(sums[min(start, length):], part) }); err != nil {
+		return nil, err
+	}
+	content, err := EncodeSparseDelta(trimmed, sums)
+	return bytes.NewReader(content), err
 }
 
 // ReadDeltaLength returns the parameter count that delta declares, and a reader of the whole delta.
