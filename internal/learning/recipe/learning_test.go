@@ -100,3 +100,21 @@ func TestErrorFeedbackLearnsWhatTopKAloneMisses(t *testing.T) {
 	settings.Decay = 0
 	require.Greater(t, trainQuadratic(t, settings), 0.9, "the problem must be unsolvable without error feedback")
 }
+
+func TestDefaultDecaySendsAPersistentEntryThatIsNeverTheLargest(t *testing.T) {
+	partitioning, err := codec.NewPartitioning(2)
+	require.NoError(t, err)
+	for decay, isSent := range map[float64]bool{recipe.GetDefaultSettings().Decay: true, 0: false} {
+		plan := recipe.Plan{Step: 1, NormBound: 100, EntryBound: 100, Gain: 1, Anneal: 1, Decay: decay, EntryLimit: 1, ByteLimit: 2048}
+		var sentIndices []uint32
+		residual := make([]float32, 2)
+		for range 4 {
+			require.NoError(t, sparsify.Accumulate(residual, []float32{10, 6}, plan))
+			update, err := sparsify.BuildUpdate(partitioning, residual, plan, 1, rand.New(rand.NewPCG(1, 2)))
+			require.NoError(t, err)
+			sparsify.Subtract(residual, 0, update.Entries, sparsify.GetLevelValue(plan, 1))
+			sentIndices = append(sentIndices, update.Entries.Indices...)
+		}
+		require.Equal(t, isSent, slices.Contains(sentIndices, 1), "decay %g", decay)
+	}
+}
