@@ -16,6 +16,8 @@ from sparsemerge.agent.client import AgentClient
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.rounds import Schedule
 
+FIXED_RATE = {"learning.learning_rate": 1e-3}
+
 
 @pytest.mark.parametrize(
     ("dtype", "adapter_name", "lora_options"),
@@ -132,6 +134,7 @@ def deltas(monkeypatch):
 
 
 def add_per_step(member_directory, model, parameter, change, step_seconds=0.0):
+    """Step-size control rescales the sum, unless the run has FIXED_RATE."""
     with sparsemerge.Member(member_directory) as member:
         for current_round in member.iterate_rounds(model, evaluate=lambda: compute_loss(model)):
             for index in current_round.iterate_steps():
@@ -144,7 +147,9 @@ def add_per_step(member_directory, model, parameter, change, step_seconds=0.0):
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
 def test_16_bit_adapter_reports_small_steps_and_no_rounding(consortium, base_directory, deltas, dtype):
     options = {"modules_to_save": ["ln_f"], "target_modules": ["c_attn", "wpe"]}
-    member_directory = start_run(consortium, create_model(base_directory, **options), base_directory, rounds=2)
+    member_directory = start_run(
+        consortium, create_model(base_directory, **options), base_directory, rounds=2, **FIXED_RATE
+    )
     model = create_model(base_directory, dtype, **options)
     next(parameter for name, parameter in model.named_parameters() if "lora_A" in name).requires_grad_(False)
     parameter = model.transformer.ln_f.modules_to_save["default"].weight
@@ -168,7 +173,7 @@ def test_adapter_that_is_saved_during_a_round_is_ordinary(consortium, base_direc
 
 def test_overlap_hands_over_every_step_once(consortium, base_directory, deltas):
     model = create_model(base_directory)
-    settings = {"rounds": 3, "local_steps": 0, "training_seconds": 1, "overlap": "true"}
+    settings = {"rounds": 3, "local_steps": 0, "training_seconds": 1, "overlap": "true", **FIXED_RATE}
     member_directory = start_run(consortium, model, base_directory, **settings)
     parameter = next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
 

@@ -32,10 +32,12 @@ def test_model_that_would_not_equal_the_export_is_refused(base_directory, tmp_pa
     specification = create_specification(create_model(base_directory), base_directory, tmp_path)
     merged, unfrozen = create_model(base_directory), create_model(base_directory)
     merged.merge_adapter()
+    reconfigured = AutoModelForCausalLM.from_pretrained(base_directory, activation_function="relu", resid_pdrop=0.5)
     unfrozen.transformer.ln_f.requires_grad_()
     for model, expected in [
         (PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(base_directory), tmp_path), "is frozen"),
         (merged, "is merged"),
+        (PeftModel.from_pretrained(reconfigured, tmp_path, is_trainable=True), "activation_function='relu'"),
         (unfrozen, r"2 trainable tensors are not part.*ln_f\.weight"),
         (create_model(base_directory, init_lora_weights="pissa"), "init_lora_weights='pissa'"),
         (create_model(base_directory, use_rslora=True), "use_rslora is True"),

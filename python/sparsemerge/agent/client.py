@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import logging
 import subprocess
 from pathlib import Path
 from typing import IO, Any, TypeVar
@@ -16,6 +17,9 @@ REQUEST_TIMEOUT_SECONDS = 300
 ANNOUNCEMENT_TIMEOUT_SECONDS = 0.2
 # Declares that the trainer honours the run's coordinate map, privacy and objective, or refuses to train.
 PROTOCOL_HEADERS = {"Sparsemerge-Protocol": "2"}
+
+# At the level INFO, every poll of the agent would be logged.
+logging.getLogger("httpx2").addFilter(lambda record: " http://agent/" not in record.getMessage())
 
 
 class AgentUnavailableError(SparsemergeError):

@@ -15,7 +15,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.calibration import Calibration, calibrate_coordinates
 from sparsemerge.training.examples import encode_public_text
-from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model
+from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model, select_output_settings
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable
 from sparsemerge.training.predictions import accepts_text
@@ -51,6 +51,7 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         choices,
         tokenizer_digest=compute_tokenizer_digest(tokenizer, choices.objective),
         base_model_samples=samples,
+        base_model_config=select_output_settings(model),
         probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
     )
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 from typing import Any
 
 import torch
@@ -17,6 +18,11 @@ SAMPLES_PER_TENSOR = 8
 FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 # The rounding errors of bfloat16 and float16 add up if the operator loaded one and the member the other.
 RELATIVE_TOLERANCE, ABSOLUTE_TOLERANCE = 2**-7, 2**-24
+# The configuration keys that change a model's output without changing its weights.
+OUTPUT_KEY_PATTERN = re.compile(
+    r"rope|rotary|alibi|window|layer_types|softcap|scal(e|ar|ing)|multiplier|_eps|_act$|activation(_function)?$|_per_tok"
+    r"|^n(um)?_\w*(layer|head)s?$"
+)
 # Exercises case folding, accents, digits and whitespace, which equal vocabularies do not determine.
 PROBE_TEXT = 'This AGREEMENT (the "Licence"), dated 31 März 2024,\n\tcosts  €1,250.50 under § 7.'
 
@@ -52,8 +58,29 @@ def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]],
             problem = "has other values"
         raise SparsemergeError(
             f"the base model differs from the run's: tensor {name} {problem}. "
-            f"Use the same revision of {expected_name!r} as the operator"
+            f"Use the same revision of {expected_name!r} as the operator. If that checkpoint lacks the tensor, it is "
+            "random at each load, and the operator must add it to modules_to_save"
         )
+
+
+def select_output_settings(model: PeftModel) -> dict[str, Any]:
+    """Returns the JSON values of the base configuration's keys that match OUTPUT_KEY_PATTERN, with dicts flattened."""
+    settings = {}
+    for key, value in json.loads(model.config.get_text_config().to_json_string(use_diff=False)).items():
+        if OUTPUT_KEY_PATTERN.search(key):
+            settings |= {f"{key}.{name}": item for name, item in value.items()} if type(value) is dict else {key: value}
+    return settings
+
+
+def check_base_config(model: PeftModel, expected_settings: dict[str, Any]) -> None:
+    """Compares the keys that both sides have, because releases of transformers name some differently."""
+    settings = select_output_settings(model) if expected_settings else {}
+    for key, expected in expected_settings.items():
+        if settings.get(key, expected) != expected:
+            raise SparsemergeError(
+                f"the base model differs from the run's: its configuration has {key}={settings[key]!r}, expected "
+                f"{expected!r}. Load it with the same config.json and options as the operator"
+            )
 
 
 def compute_tokenizer_digest(tokenizer: PreTrainedTokenizerBase, objective: str | None) -> str:

@@ -7,7 +7,7 @@ from typing import Any
 
 from sparsemerge.errors import SparsemergeError
 
-# Version 1 has no objective and no probe tokens.
+# Version 1 has only the first four fields.
 FORMAT_VERSION = 2
 BUILT_IN_OBJECTIVES = ("text", "completion", "chat")
 
@@ -21,6 +21,7 @@ class TrainerSettings:
     tokenizer_digest: str | None = None
     base_model_samples: dict[str, list[float]] = dataclasses.field(default_factory=dict)
     objective: str | None = None
+    base_model_config: dict[str, Any] = dataclasses.field(default_factory=dict)
     probe_tokens: list[list[int]] = dataclasses.field(default_factory=list)
 
     @classmethod

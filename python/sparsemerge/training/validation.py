@@ -11,7 +11,7 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.examples import IGNORED_LABEL
-from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
+from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
 
@@ -47,6 +47,7 @@ def check_model(
     check_trainable_tensors(model, layout)
     base_model = expected_config["base_model_name_or_path"]
     check_base_model(model, settings.base_model_samples, base_model)
+    check_base_config(model, settings.base_model_config)
     if tokenizer is not None:
         check_tokenizer(tokenizer, settings, base_model)
     for name in OUTPUT_SETTINGS:
