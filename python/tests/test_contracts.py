@@ -65,6 +65,7 @@ def create_file(path, content):
         ("spaces.txt", TEXT.replace(" ", "\xa0").replace("\n", " \n").encode()),
         ("decomposed.md", TEXT.replace("ü", "u\u0308").encode()),
         (os.fsdecode(b"latin-\xfc.txt"), TEXT.encode()),
+        ("redline.md", f"~~old text~~{TEXT}<!-- note -->".encode()),
         ("western.txt", TEXT.encode("cp1252")),
         ("notepad.txt", TEXT.encode("utf-16")),
         ("no-mark.txt", TEXT.encode("utf-16-le")),

@@ -75,6 +75,15 @@ def test_word_text_that_is_not_displayed_is_skipped(is_strict):
     assert extraction.omissions["partly hidden"].startswith("36 characters")
 
 
+def test_illegible_text_is_skipped():
+    white = '<w:color w:val="FFFFFF"/>'
+    runs = [("secret", style) for style in (white, '<w:highlight w:val="black"/>', '<w:sz w:val="2"/>')]
+    word = create_word_file(format_paragraph(*runs, ("Rent", white + '<w:shd w:fill="000080"/>')))
+    rtf = rb"{\rtf1{\colortbl;\red255\green255\blue255;\red0\green0\blue0;}\cf1 secret\highlight2 Rent\cf0 secret\par}"
+    assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
+    assert extract_html_text('<b style="color:#fff">secret</b>Rent<i style="background: black">secret').text == "Rent"
+
+
 def test_word_text_boxes_fields_and_special_characters():
     box = f"<v:textbox><w:txbxContent>{format_paragraph('Box')}</w:txbxContent></v:textbox>"
     body = format_paragraph(

@@ -105,6 +105,22 @@ def test_underlines_and_table_rules_do_not_strike_text(rule):
     assert read_lines(PRICE_LINE + rule) == ["Pay him 5 million today."]
 
 
+@pytest.mark.parametrize(
+    "operators",
+    [
+        "1 g {}",
+        "3 Tr {}",
+        "0.1 0 0 0.1 0 0 cm {}",
+        "{} 14 w 55 703 m 170 703 l S",
+        "{} 120 0 0 14 55 696 cm BI /W 1 /H 1 /CS /G /BPC 8 ID a EI",
+    ],
+)
+def test_illegible_text_is_skipped(operators):
+    assert read_lines(PRICE_LINE + operators.format(draw_lines("secret terms", top=700))) == [
+        "Pay him 5 million today."
+    ]
+
+
 def test_white_text_on_a_dark_shape_is_kept():
     assert read_lines("50 736 200 14 re f 1 g " + PRICE_LINE) == ["Pay him 5 million today."]
 

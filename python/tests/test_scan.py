@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from sparsemerge.commands.scan import add_scan_arguments, run_scan
+from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
 from sparsemerge.documents.contracts import EXTRACTORS
 
 
@@ -63,6 +63,16 @@ def test_exclusion_as_people_type_it(scan_files, pattern, tmp_path):
 def test_exclusion_that_matches_nothing_is_reported(scan_files, caplog):
     scan_files(["a.txt"], "--exclude", "acne")
     assert "--exclude 'acne' matches nothing" in caplog.text
+
+
+def test_exclusion_survives_a_restart_without_the_flag(tmp_path):
+    (tmp_path / "member").mkdir()
+    for name in ("shared", "withheld"):
+        (tmp_path / f"{name}.txt").write_text(name)
+    for patterns in (["withheld*"], []):
+        arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=patterns, scan_only=False)
+        with open_corpus(arguments) as corpus:
+            assert list(map(corpus.get_passage, corpus.list_passages(is_held_out=False))) == ["shared"]
 
 
 def test_parser_crash_affects_one_file(scan_files, monkeypatch, caplog):

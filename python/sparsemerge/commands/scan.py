@@ -23,6 +23,7 @@ from sparsemerge.errors import SparsemergeError
 logger = logging.getLogger(__name__)
 
 LOGGED_PROBLEM_COUNT = 20
+EXCLUSIONS_FILE_NAME = "exclusions.txt"
 
 
 def add_scan_arguments(parser: argparse.ArgumentParser) -> None:
@@ -73,13 +74,22 @@ def open_corpus(arguments: argparse.Namespace) -> Iterator[Corpus]:
     except filelock.Timeout:
         raise SparsemergeError(f"another trainer is using {directory}; stop it first") from None
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
+        if not arguments.scan_only and arguments.exclude:
+            (directory / EXCLUSIONS_FILE_NAME).write_bytes(os.fsencode("\n".join(_list_exclusions(arguments)) + "\n"))
         _scan_contracts(corpus, arguments, directory / "data-problems.log")
         yield corpus
 
 
+def _list_exclusions(arguments: argparse.Namespace) -> list[str]:
+    """Adds the patterns of earlier training, so that a restart without --exclude reads nothing that was withheld."""
+    path = arguments.directory / EXCLUSIONS_FILE_NAME
+    stored_patterns = os.fsdecode(path.read_bytes()).splitlines() if path.exists() else []
+    return list(dict.fromkeys(filter(None, stored_patterns + arguments.exclude)))
+
+
 def _scan_contracts(corpus: Corpus, arguments: argparse.Namespace, problems_path: Path | None) -> None:
     """Updates `corpus` and logs the counts. Every problem is written to `problems_path`, or else logged."""
-    summary = corpus.scan_files(arguments.data, arguments.exclude)
+    summary = corpus.scan_files(arguments.data, _list_exclusions(arguments))
     for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT if problems_path else None):
         logger.warning("%s", message)
     counts = ", ".join(f"{count} {kind}" for kind, count in summary.problem_counts.items())
@@ -106,7 +116,7 @@ def _get_record(contract: Contract) -> dict[str, Any]:
 
 def _print_contracts(arguments: argparse.Namespace) -> None:
     contract_count = 0
-    items = list_files_with_progress(arguments.data, arguments.exclude, arguments.directory)
+    items = list_files_with_progress(arguments.data, _list_exclusions(arguments), arguments.directory)
     try:
         for path, results in read_files(items, _get_record):
             for result in results:

@@ -5,12 +5,13 @@ import gzip
 import io
 import json
 import lzma
+import re
 import unicodedata
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from sparsemerge.documents.extraction import Extraction, Problem, detect_encoding
+from sparsemerge.documents.extraction import Extraction, Problem, describe_hidden_text, detect_encoding
 from sparsemerge.documents.html import extract_html_text
 from sparsemerge.documents.listing import list_files
 from sparsemerge.documents.office import extract_office_text
@@ -25,6 +26,7 @@ JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
     ".jsonl.gz": gzip.open,
     ".jsonl.xz": lzma.open,
 }
+HIDDEN_MARKDOWN = re.compile(r"<!--.*?(-->|$)|(?<!~)~~[^~\s][^~]*(?<=\S)~~(?!~)", re.DOTALL)
 RECORD_FORMS = 'a JSON object with the string "text", the strings "prompt" and "completion", or the list "messages"'
 
 
@@ -32,8 +34,15 @@ def _decode_text(content: bytes) -> str:
     return content.decode(detect_encoding(content))
 
 
+def _extract_markdown(content: bytes) -> Extraction:
+    text = _decode_text(content)
+    visible_text = HIDDEN_MARKDOWN.sub("", text)
+    return Extraction(visible_text, describe_hidden_text(len(text) - len(visible_text)))
+
+
 EXTRACTORS: dict[str, Callable[[bytes], Extraction]] = {
-    **dict.fromkeys([".txt", ".md"], lambda content: Extraction(_decode_text(content))),
+    ".txt": lambda content: Extraction(_decode_text(content)),
+    ".md": _extract_markdown,
     **dict.fromkeys([".html", ".htm", ".xhtml"], lambda content: extract_html_text(_decode_text(content))),
     **dict.fromkeys([".docx", ".docm", ".dotx", ".dotm", ".doc", ".odt", ".ott", ".rtf"], extract_office_text),
     ".pdf": extract_pdf_text,

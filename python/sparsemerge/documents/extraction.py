@@ -9,6 +9,9 @@ TEXT_ENCODINGS = [
     *("ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"),
     *("cp1252", "cp1251", "cp1253", "cp932", "cp949", "gb18030"),
 ]
+COLOR_NAMES = {"black": "000000", "000": "000000", "white": "ffffff", "fff": "ffffff"}
+COLOR_NAMES |= dict.fromkeys(["auto", "none", "transparent"], "")
+MAXIMUM_TINY_POINTS = 2
 ROMAN_NUMERALS = {
     **{1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"},
     **{10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"},
@@ -39,6 +42,17 @@ def describe_hidden_text(character_count: int) -> dict[str, str]:
     """Returns the omissions of a document with `character_count` hidden characters."""
     detail = f"{character_count} characters of hidden or struck-through text are skipped"
     return {"partly hidden": detail} if character_count else {}
+
+
+def is_illegible(color: str | None, background: str | None, size_points: float | None, is_in_table: bool) -> bool:
+    """Reports whether text is tiny, or has the color of its background. None stands for the default value.
+
+    A table or text box can have a background that the caller does not know.
+    """
+    color, background = ((value or "").lower().lstrip("#") for value in (color, background))
+    color, background = (COLOR_NAMES.get(value, value) for value in (color, background))
+    is_tiny = size_points is not None and size_points <= MAXIMUM_TINY_POINTS
+    return is_tiny or (color or "000000") == (background or ("" if is_in_table else "ffffff"))
 
 
 def detect_encoding(content: bytes) -> str:

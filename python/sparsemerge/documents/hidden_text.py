@@ -7,13 +7,22 @@ from collections.abc import Iterator
 
 from lxml import etree
 
+from sparsemerge.documents.extraction import is_illegible
 from sparsemerge.documents.list_counters import correct_list_counters, get_attribute
 
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 REMOVED_TAG = "removed"
 CONTENT_PART = re.compile(r"(?!customXml/|docProps/).*\.xml", re.IGNORECASE)
-RTF_TOKEN = re.compile(rb"\\(v|deleted|mvf|strike|striked|plain|s|footnote|bin)(?![a-zA-Z])(\d*) ?|\\[\\{}]|[{}]")
-RTF_HIDING_WORD = re.compile(rb"\\(v|deleted|mvf)(?![a-zA-Z])")
+ILLEGIBLE_WORD_VALUES = etree.XPath(
+    "//@*[. = 'FFFFFF' or . = 'ffffff' or . = 'black' or (. = '000000' and local-name() = 'fill')"
+    " or (. <= 4 and local-name(..) = 'sz')]"
+)
+RTF_COLOR = re.compile(rb"\\red(\d+)\s*\\green(\d+)\s*\\blue(\d+)")
+RTF_TOKEN = re.compile(
+    rb"\\(cf|highlight|fs|intbl|pard|v|deleted|mvf|strike|striked|plain|s|footnote|bin)(?![a-zA-Z])(\d*) ?"
+    rb"|\\[\\{}]|[{}]"
+)
+RTF_HIDING_WORDS = (b"v", b"deleted", b"mvf", b"strike", b"striked", b"footnote")
 # In the terms of [MS-DOC]: sprmCFVanish, or sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel.
 BINARY_HIDING_PROPERTY = re.compile(rb"\x3c\x08[\x01\x81]|\x00\x08[\x01\x81].{0,250}\x63\x48", re.DOTALL)
 
@@ -65,6 +74,21 @@ def _get_word_flag(element: etree._Element, path: str) -> bool | None:
     return None if value is None else value not in ("0", "false", "off")
 
 
+def _find_illegible_word_text(root: etree._Element) -> Iterator[etree._Element]:
+    for properties in {value.getparent().getparent() for value in ILLEGIBLE_WORD_VALUES(root)}:
+        color, highlight, size = (
+            get_attribute(properties.find(f"{{*}}{tag}"), "val") for tag in ("color", "highlight", "sz")
+        )
+        ancestors = list(properties.iterancestors("{*}r", "{*}p", "{*}tc", "{*}txbxContent"))
+        fills = [get_attribute(element.find("*/{*}shd"), "fill") for element in ancestors]
+        # On dark shading, unlike under a highlight, Word displays the automatic color as white.
+        shading = next((fill for fill in fills if fill not in (None, "auto") and color not in (None, "auto")), None)
+        if is_illegible(
+            color, highlight or shading, int(size) / 2 if size and size.isdecimal() else None, len(ancestors) > 2
+        ):
+            yield from properties.getparent().iterchildren("{*}t")
+
+
 def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
     styles: Styles = {
         get_attribute(style, "styleId"): (
@@ -86,6 +110,9 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
     tags = ["{*}vanish", "{*}del", "{*}moveFrom", "{*}sectPr"]
     tags += ["{*}r", "{*}pPr"] if any(is_hidden for _, is_hidden in styles.values()) else []
     elements = (element for root in roots for element in root.iter(tags))
+    for root in roots:
+        yield from (row for row in root.iter("{*}tr") if row.find("{*}trPr/{*}del") is not None)
+        yield from _find_illegible_word_text(root)
     for paragraph in dict.fromkeys(item for element in elements for item in element.iterancestors("{*}p")):
         is_inherited = has_hidden_style(paragraph, "{*}pPr/{*}pStyle") or any(
             has_hidden_style(table, "{*}tblPr/{*}tblStyle") for table in paragraph.iterancestors("{*}tbl")
@@ -93,7 +120,7 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
         has_content = False
         for run in paragraph.iter("{*}r"):
             if is_hidden(run, is_inherited):
-                yield run
+                yield from (child for child in run.iterchildren("{*}*") if not child.tag.endswith("fldChar"))
             elif next(run.iterancestors("{*}del", "{*}moveFrom"), None) is None:
                 has_content |= len(run) > len(run.findall("{*}rPr"))
         # A section break, and a paragraph that is hidden or deleted with its mark, take no automatic number.
@@ -105,8 +132,10 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
 
 def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
     styles: Styles = {}
+    text_properties = {}
     for style in (style for root in roots for style in root.iter("{*}style")):
-        display = get_attribute(style.find("{*}text-properties"), "display")
+        properties = text_properties[get_attribute(style, "name")] = style.find("{*}text-properties")
+        display = get_attribute(properties, "display")
         is_hidden = None if display is None else display != "true"
         styles[get_attribute(style, "name")] = (get_attribute(style, "parent-style-name"), is_hidden)
     for root in roots:
@@ -116,8 +145,18 @@ def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator
                 yield from field.iterancestors("{*}p", "{*}h")
         for element in root.iter("{*}p", "{*}h", "{*}span", "{*}section"):
             is_displayed = get_attribute(element, "display", default="true") == "true"
-            if not is_displayed or _is_style_hidden(styles, get_attribute(element, "style-name")):
+            name = get_attribute(element, "style-name")
+            if not is_displayed or _is_style_hidden(styles, name):
                 yield element
+            elif (properties := text_properties.get(name)) is not None and element.find("{*}span") is None:
+                color, background, size = (
+                    get_attribute(properties, key) for key in ("color", "background-color", "font-size")
+                )
+                is_in_table = bool(list(element.iterancestors("{*}table-cell", "{*}frame")))
+                if is_illegible(
+                    color, background, float(size[:-2]) if size and size.endswith("pt") else None, is_in_table
+                ):
+                    yield element
 
 
 def may_have_hidden_binary_text(content: bytes) -> bool:
@@ -126,28 +165,39 @@ def may_have_hidden_binary_text(content: bytes) -> bool:
 
 
 def strike_hidden_rtf_text(content: bytes) -> bytes:
-    """Returns RTF in which hidden text and tracked deletions are struck through."""
-    if not RTF_HIDING_WORD.search(content):
-        return content
+    """Returns RTF in which hidden and illegible text and tracked deletions are struck through."""
+    colors = {
+        index: bytes(map(int, color.groups())).hex()
+        for index, entry in enumerate(content.partition(rb"\colortbl")[2].partition(b"}")[0].split(b";"))
+        if (color := RTF_COLOR.search(entry))
+    }
+
+    def is_hidden(state: dict[bytes, int]) -> bool:
+        color, background = (colors.get(state.get(word) or -1) for word in (b"cf", b"highlight"))
+        size_points = state.get(b"fs", 24) / 2
+        return any(map(state.get, RTF_HIDING_WORDS)) or is_illegible(color, background, size_points, b"intbl" in state)
+
     output, offset = bytearray(), 0
-    groups: list[set[bytes]] = [set()]  # The control words that hide the text of each open group.
+    groups: list[dict[bytes, int]] = [{}]  # The parameters of the control words in each open group.
     while match := RTF_TOKEN.search(content, offset):
         word, parameter = match.groups()
         end = match.end() + (int(parameter or 0) if word == b"bin" else 0)
         output += content[offset:end]
         offset = end
         if match[0] == b"{":
-            groups.append(set(groups[-1]))
+            groups.append(dict(groups[-1]))
         elif match[0] == b"}" and len(groups) > 1:
             groups.pop()
         elif word and word != b"bin":
-            active, was_hidden = groups[-1], bool(groups[-1])
+            was_hidden = is_hidden(groups[-1])
             if word == b"plain":
-                active &= {b"footnote"}
-            elif parameter == b"0":
-                active.discard(word)
-            elif word != b"s" and (word != b"footnote" or was_hidden):
-                active.add(word)
-            if active or was_hidden:
-                output += rb"\strike " if active else rb"\strike0 "
+                groups[-1] = {key: value for key, value in groups[-1].items() if key in (b"footnote", b"intbl")}
+            elif word == b"pard":
+                groups[-1].pop(b"intbl", None)
+            else:  # A footnote stays hidden if its reference is.
+                groups[-1][word] = was_hidden if word == b"footnote" else int(parameter or 1)
+            if is_hidden(groups[-1]):
+                output += rb"\strike "
+            elif was_hidden:
+                output += rb"\strike0 "
     return bytes(output) + content[offset:]

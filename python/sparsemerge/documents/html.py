@@ -9,14 +9,14 @@ from inscriptis.css_profiles import CSS_PROFILES
 from inscriptis.html_engine import Inscriptis
 from inscriptis.model.config import ParserConfig
 
-from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_label
+from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_label, is_illegible
 
 HIDING_DECLARATION = re.compile(
     r"display\s*:\s*none|visibility\s*:\s*hidden|text-decoration[^;]*line-through"
-    r"|mso-hide\s*:\s*all|mso-element\s*:\s*comment",
+    r"|opacity\s*:\s*0(?![.\d])|font-size\s*:\s*(0(?![.\d])|[12](\.0)?p[tx])|mso-hide\s*:\s*all|mso-element\s*:\s*comment",
     re.IGNORECASE,
 )
-STYLE_COMMENT = re.compile(r"/\*.*?(\*/|$)|<!--|-->", re.DOTALL)
+STYLE_COMMENT = re.compile(r"/\*.*?(\*/|$)|<!--|-->|@media\s+print\s*\{([^{}]*\{[^{}]*\})*\s*\}", re.DOTALL)
 LIST_MARKERS = {"a": "lower_alpha", "A": "upper_alpha", "i": "lower_roman", "I": "upper_roman"}
 
 
@@ -34,7 +34,8 @@ def extract_html_text(markup: str) -> Extraction:
         number = _parse_number(ordered_list.get("start", ""), 1)
         for item in ordered_list.findall("li"):
             number = _parse_number(item.get("value", ""), number)
-            label = format_list_label(LIST_MARKERS.get(ordered_list.get("type"), "decimal"), number)
+            marker = _get_style(ordered_list, "list-style(?:-type)?") or LIST_MARKERS.get(ordered_list.get("type"), "")
+            label = format_list_label(marker.replace("latin", "alpha"), number)
             first = item[0] if len(item) and item[0].tag == "p" and not (item.text or "").strip() else item
             first.text = f"{label} {first.text or ''}"
             item.tag, number = "div", number + 1
@@ -49,9 +50,25 @@ def _parse_number(text: str, default: int) -> int:
     return int(text) if text.isdecimal() else default
 
 
+def _get_style(element: lxml.html.HtmlElement, name_pattern: str) -> str | None:
+    match = re.search(rf"(?:^|;)\s*{name_pattern}\s*:\s*([^;\s]+)", element.get("style", ""), re.IGNORECASE)
+    return match[1] if match else None
+
+
+def _has_background_color(element: lxml.html.HtmlElement) -> bool:
+    """Reports whether the text of `element` has the color of its background."""
+    chain = [element, *element.iterancestors()]
+    colors = [_get_style(item, "color") or item.get("color") for item in chain]
+    backgrounds = [_get_style(item, "background(?:-color)?") or item.get("bgcolor") for item in chain]
+    color, background = (next(filter(None, values), None) for values in (colors, backgrounds))
+    return is_illegible(color, background, None, any(item.tag == "table" for item in chain))
+
+
 def _find_hidden_elements(root: lxml.html.HtmlElement) -> list[lxml.html.HtmlElement]:
     elements = root.xpath("//del | //s | //strike | //template | //*[@hidden]")
     elements += [element for element in root.xpath("//*[@style]") if HIDING_DECLARATION.search(element.get("style"))]
+    leaves = root.xpath("//*[not(*) and text() and ancestor-or-self::*[@style or @color or @bgcolor]]")
+    elements += filter(_has_background_color, leaves)
     for rule in STYLE_COMMENT.sub("", "".join(root.xpath("//style/text()"))).split("}"):
         prelude, _, declarations = rule.rpartition("{")
         for selector in prelude.rpartition("{")[2].split(",") if HIDING_DECLARATION.search(declarations) else ():

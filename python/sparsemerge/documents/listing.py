@@ -18,14 +18,14 @@ def _compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:
     return re.compile("|".join(map(fnmatch.translate, patterns)), re.IGNORECASE)
 
 
-# Where operating systems, file servers and synchronization tools keep deleted files and earlier versions.
+# Where operating systems, file servers and synchronization tools keep deleted files and earlier versions, apart
+# from directories whose names begin with a period.
 RETENTION_DIRECTORY = _compile_patterns(
     [
-        *("$recycle.bin", "recycler", "recycled", "[#@.]recycle", ".@recycle", "recycle bin", ".recycle_bin"),
-        *(".trash*", "trash", "trashbox", "network trash folder", ".deleted", "lost+found", "dfsrprivate"),
-        *("[.~#]snapshot", "[.@]snapshots", ".snap", ".zfs", ".ckpt*", "@gmt-*", "@recently-snapshot", "@sharesnap"),
-        *("system volume information", "backups.backupdb", ".documentrevisions-v100", ".stversions", ".sync"),
-        *(".dropbox.cache", ".git", ".svn", ".hg"),
+        *("*recyclebin", "*recycle?bin", "recycler", "recycled", "[#@]recycle", "trash", "trashbox", "*trashbin*"),
+        *("network trash folder", "deleted items", "deleted files", "lost+found", "dfsrprivate", "_gsdata_"),
+        *("[~#]snapshot", "@snapshots", "@gmt-*", "@recently-snapshot", "@sharesnap", "system volume information"),
+        *("backups.backupdb", "files_versions", "filehistory", "preservationholdlibrary"),
     ]
 )
 # Lock files and metadata, which hold no contract and are not reported.
@@ -96,8 +96,8 @@ class _PathFilter:
             if patterns := [pattern for pattern, expression in self._exclusions.items() if expression.match(text)]:
                 self.unmatched.difference_update(patterns)
                 return Problem(str(path), "excluded", f"it matches --exclude {patterns[0]!r}")
-            if RETENTION_DIRECTORY.match(candidate.name):
-                return Problem(str(path), "skipped", f"{candidate.name!r} holds deleted files or earlier versions")
+            if RETENTION_DIRECTORY.match(candidate.name) or (candidate.name.startswith(".") and candidate.is_dir()):
+                return Problem(str(path), "skipped", f"{candidate.name!r} can hold deleted files or earlier versions")
         return None
 
     def _compile_exclusion(self, pattern: str) -> re.Pattern[str]:

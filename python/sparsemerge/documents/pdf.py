@@ -35,7 +35,6 @@ MAXIMUM_STAMP_LENGTH = 400
 def extract_pdf_text(content: bytes) -> Extraction:
     """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
     pages, scanned_count, concealed_count = [], 0, 0
-    has_layers = b"/OCProperties" in content
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
             document.init_forms()
@@ -46,7 +45,7 @@ def extract_pdf_text(content: bytes) -> Extraction:
                 if _is_scanned(pdf_page, text):
                     scanned_count += 1
                     continue
-                if concealed := find_concealed_characters(pdf_page, text_page, text, has_layers):
+                if concealed := find_concealed_characters(pdf_page, text_page, text):
                     concealed_count += len(concealed)
                     text = "".join(" " if offset in concealed else character for offset, character in enumerate(text))
                 pages.append(_read_page(pdf_page, text_page, text, direction))

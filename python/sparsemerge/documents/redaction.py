@@ -8,9 +8,11 @@ import numpy
 import pypdfium2
 from pypdfium2 import raw
 
+from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS
 from sparsemerge.documents.page_layout import Fragment
 
 COVERING_ANNOTATIONS = {raw.FPDF_ANNOT_SQUARE, raw.FPDF_ANNOT_HIGHLIGHT, raw.FPDF_ANNOT_INK, raw.FPDF_ANNOT_POLYGON}
+COVERING_ANNOTATIONS |= {raw.FPDF_ANNOT_STAMP, raw.FPDF_ANNOT_FREETEXT, raw.FPDF_ANNOT_LINE, raw.FPDF_ANNOT_CIRCLE}
 # In points. Smaller shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 5
 MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_RULE_OVERHANG = 3, 4, 8
@@ -19,7 +21,9 @@ MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.12, 0.5
 RENDERED_SIZE_PIXELS = 2000
 # In gray levels of 255.
 MINIMUM_CONTRAST = 8
-MAXIMUM_DARK_LEVEL = 80
+MAXIMUM_DARK_LEVEL, MINIMUM_WHITE_LEVEL = 80, 245
+# Beyond so many text objects a page has one per glyph, and only one in TEXT_SAMPLING_PERIOD is examined.
+EXAMINED_TEXT_COUNT, TEXT_SAMPLING_PERIOD = 300, 8
 # As a fraction of the line height. A thinner glyph, such as "l" or "-", fills its box and so has no contrast.
 MINIMUM_GLYPH_SIZE = 0.2
 
@@ -58,13 +62,10 @@ def list_redacted_areas(page: pypdfium2.PdfPage) -> list[Fragment]:
     ]
 
 
-def find_concealed_characters(
-    page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str, has_layers: bool
-) -> set[int]:
+def find_concealed_characters(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str) -> set[int]:
     """Returns indices into `text`. A page that could cover or hide text is rendered, to see which glyphs appear."""
-    shapes = list(_find_shapes(page, text_page))
+    shapes = list(dict.fromkeys(_find_shapes(page, text_page)))
     covers = [shape for shape in shapes if shape.height >= MINIMUM_COVER_SIZE]
-    covers += [Fragment("", *page.get_bbox())] if has_layers else []
     areas = [*list_redacted_areas(page), *_find_struck_areas(page, text_page, shapes)]
     concealed = set(_find_characters(text_page, text, areas))
     if covered := _find_characters(text_page, text, covers):
@@ -112,8 +113,17 @@ def _find_struck_areas(
             yield line._replace(left=rule.left, right=rule.right)
 
 
+def _is_in_layer(item: raw.FPDF_PAGEOBJECT) -> bool:
+    for index in range(raw.FPDFPageObj_CountMarks(item)):
+        name = (ctypes.c_ushort * 3)()
+        raw.FPDFPageObjMark_GetName(raw.FPDFPageObj_GetMark(item, index), name, ctypes.sizeof(name), ctypes.c_ulong())
+        if bytes(name) == "OC\0".encode("utf-16-le"):
+            return True
+    return False
+
+
 def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> Iterator[Fragment]:
-    """Yields the boxes of markup annotations, rules, and filled shapes that are dark or drawn after their text."""
+    """Yields the boxes of rules and of what could cover text, and the page's box if text could be invisible."""
     for annotation in iterate_annotations(page):
         if raw.FPDFAnnot_GetSubtype(annotation) in COVERING_ANNOTATIONS:
             yield get_annotation_box(annotation)
@@ -121,23 +131,45 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
     bounds, color = [ctypes.c_float() for _ in range(4)], [ctypes.c_uint() for _ in range(4)]
     earlier_text: set[int] = set()
 
+    page_box = Fragment("", *page.get_bbox())
+
+    def may_be_invisible(item: raw.FPDF_PAGEOBJECT) -> bool:
+        raw.FPDFPageObj_GetFillColor(item, *color)
+        raw.FPDFPageObj_GetBounds(item, *bounds)
+        left, bottom, right, top = (bound.value for bound in bounds)
+        return (
+            min(color[0].value, color[1].value, color[2].value) >= MINIMUM_WHITE_LEVEL
+            or not color[3].value
+            or (top - bottom <= MAXIMUM_TINY_POINTS and right - left > MINIMUM_RULE_WIDTH)
+            or raw.FPDFTextObj_GetTextRenderMode(item) == raw.FPDF_TEXTRENDERMODE_INVISIBLE
+            or _is_in_layer(item)
+        )
+
     def visit_objects(addresses: Iterator[int], matrix: pypdfium2.PdfMatrix) -> Iterator[Fragment]:
         for address in addresses:
             if (kind := _get_object_type(address)) == raw.FPDF_PAGEOBJ_TEXT:
                 earlier_text.add(address)
+                is_examined = len(earlier_text) <= EXAMINED_TEXT_COUNT or len(earlier_text) % TEXT_SAMPLING_PERIOD == 0
+                if is_examined and may_be_invisible(ctypes.cast(address, raw.FPDF_PAGEOBJECT)):
+                    yield page_box
                 continue
             item = ctypes.cast(address, raw.FPDF_PAGEOBJECT)
             if kind == raw.FPDF_PAGEOBJ_FORM:
                 raw.FPDFPageObj_GetMatrix(item, inner := raw.FS_MATRIX())
                 children = map(_get_form_object, itertools.repeat(item), range(raw.FPDFFormObj_CountObjects(item)))
                 yield from visit_objects(children, pypdfium2.PdfMatrix.from_raw(inner).multiply(matrix))
+            elif kind == raw.FPDF_PAGEOBJ_IMAGE and earlier_text:
+                raw.FPDFPageObj_GetBounds(item, *bounds)
+                yield Fragment("", *matrix.on_rect(*(bound.value for bound in bounds)))
             elif raw.FPDFPath_GetDrawMode(item, fill_mode, is_stroked) and (fill_mode.value or is_stroked.value):
                 raw.FPDFPageObj_GetBounds(item, *bounds)
                 left, bottom, right, top = matrix.on_rect(*(bound.value for bound in bounds))
                 width, height = right - left, top - bottom
                 if height < MAXIMUM_RULE_HEIGHT and width > MINIMUM_RULE_WIDTH:
                     yield Fragment("", left, bottom, right, top)
-                if not fill_mode.value or min(width, height) < MINIMUM_COVER_SIZE:
+                raw.FPDFPageObj_GetStrokeWidth(item, stroke_width := ctypes.c_float())
+                is_thick = is_stroked.value and stroke_width.value >= MINIMUM_COVER_SIZE
+                if not (fill_mode.value or is_thick) or min(width, height) < MINIMUM_COVER_SIZE:
                     continue
                 raw.FPDFPageObj_GetFillColor(item, *color)
                 index = raw.FPDFText_GetCharIndexAtPos(text_page, left + width / 2, bottom + height / 2, width, height)
@@ -156,22 +188,26 @@ def _select_invisible_characters(
     bitmap = page.render(scale=RENDERED_SIZE_PIXELS / max(page.get_size()), grayscale=True)
     pixels, converter = bitmap.to_numpy(), bitmap.get_posconv(page)
 
+    has_image = any(page.get_objects([raw.FPDF_PAGEOBJ_IMAGE]))
+
     def is_invisible(index: int) -> bool | None:
         """Returns None for a glyph that is too thin to tell."""
         left, bottom, right, top = text_page.get_charbox(index)
+        line = Fragment("", *text_page.get_charbox(index, loose=True))
+        line_height = max(line.height, line.right - line.left)
+        if 0 < line_height <= 1.25 * MAXIMUM_TINY_POINTS:
+            return True
         corners = converter.to_bitmap(left, bottom), converter.to_bitmap(right, top)
         columns, rows = (
             slice(max(0, min(values) + 1), max(0, max(values) - 1)) for values in zip(*corners, strict=True)
         )
         if (area := pixels[rows, columns]).size and area.max() - area.min() >= MINIMUM_CONTRAST:
             return False
-        line = Fragment("", *text_page.get_charbox(index, loose=True))
-        line_height = max(line.height, line.right - line.left)
         if min(area.shape[:2]) < 2 or min(right - left, top - bottom) < MINIMUM_GLYPH_SIZE * line_height:
             return None
         # This mode marks the result of OCR, whose boxes only approximate the glyphs in the image.
         mode = raw.FPDFTextObj_GetTextRenderMode(raw.FPDFText_GetTextObject(text_page, index))
-        return mode != raw.FPDF_TEXTRENDERMODE_INVISIBLE or bool(area.max() <= MAXIMUM_DARK_LEVEL)
+        return mode != raw.FPDF_TEXTRENDERMODE_INVISIBLE or not has_image or bool(area.max() <= MAXIMUM_DARK_LEVEL)
 
     results = {index: is_invisible(index) for index in indices}
     for index in indices:

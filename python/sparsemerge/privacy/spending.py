@@ -70,13 +70,15 @@ class BudgetAccount:
         ledger = self._ledger
         if (status["privacy"] or {}).get("is_lost"):
             raise create_ledger_error(self._directory, "was lost or rolled back")
-        saved_round = status["last_saved_round"] if status.get("run_id") == self._run.run_id else 0
-        if saved_round <= self._get_entry().last_round:
+        if status.get("run_id") != self._run.run_id:
             return
-        if not (ledger or self._run.privacy or status["state_loss_count"]):
-            logger.warning(
-                "the budget does not cover this member's updates up to round %d, which were not private", saved_round
+        saved_round = status["last_saved_round"]
+        if not ledger and status["accepted_sequence"]:
+            raise SparsemergeError(
+                "this member has trained without privacy in this run, and later updates would carry the residual of "
+                "those rounds; start private training with the next run"
             )
+        if saved_round <= self._get_entry().last_round:
             return
         # The next run has no such evidence, so the ledger keeps it.
         ledger = ledger or Ledger(self._total_budgets[0], ORDERS[-1])
@@ -98,9 +100,7 @@ class BudgetAccount:
         if not self._ledger:
             budgets = self._total_budgets + self._run_budgets
             _, order = max(plan_noise(budget, sample_rate, step_count * round_count) for budget in budgets)
-            self._ledger = Ledger(
-                self._total_budgets[0], order, runs={task.run_id: RunEntry(last_round=task.round - 1)}
-            )
+            self._ledger = Ledger(self._total_budgets[0], order)
         divergence = self._get_remainder(self._ledger) / round_count
         noise_multiplier = compute_noise_multiplier(divergence, self._ledger.order, sample_rate, step_count)
         return (
