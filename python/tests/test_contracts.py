@@ -65,7 +65,6 @@ def create_file(path, content):
         ("spaces.txt", TEXT.replace(" ", "\xa0").replace("\n", " \n").encode()),
         ("decomposed.md", TEXT.replace("ü", "u\u0308").encode()),
         (os.fsdecode(b"latin-\xfc.txt"), TEXT.encode()),
-        ("redline.md", f"~~old text~~{TEXT}<!-- note -->".encode()),
         ("western.txt", TEXT.encode("cp1252")),
         ("notepad.txt", TEXT.encode("utf-16")),
         ("no-mark.txt", TEXT.encode("utf-16-le")),
@@ -120,6 +119,12 @@ def test_bad_json_lines_are_named_and_the_others_are_read(tmp_path):
     items = list(read_contracts(path))
     assert [type(item) for item in items] == [Contract, Problem, Problem, Problem, Problem, Contract]
     assert [item.location for item in items[1:-1]] == [f"{path}:{number}" for number in (2, 3, 4, 5)]
+
+
+def test_hidden_markdown_is_skipped_and_reported(tmp_path):
+    create_file(tmp_path / "redline.md", f"~~old text~~{TEXT}<!-- note -->".encode())
+    problem, contract = read_contracts(tmp_path)
+    assert (problem.kind, contract.text) == ("partly hidden", TEXT)
 
 
 def test_link_cycle_is_read_once(tmp_path):
