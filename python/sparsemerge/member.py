@@ -13,7 +13,7 @@ from transformers import PreTrainedTokenizerBase
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError
-from sparsemerge.privacy.requirement import check_training_without_privacy
+from sparsemerge.privacy.requirement import check_private_tensors, check_training_without_privacy
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.models import keep_quantized_layers_differentiable
@@ -111,7 +111,7 @@ class Member:
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
                 with each version, except after most late hand-overs. The operator receives these numbers.
             objective: The name of what the loop trains. It must be the one that the run declares.
-            privacy: Takes every step, with differential privacy. The operator then receives no losses.
+            privacy: Takes every step, with differential privacy. The operator then receives no held-out losses.
         """
         self._model_changes.close()
         run = self.get_run()
@@ -136,6 +136,7 @@ class Member:
             self._model_changes.enter_context(master_weights.cast_on_access())
             self._model_changes.enter_context(watch_labels(model, settings.objective))
             if privacy:
+                check_private_tensors(layout)
                 self._model_changes.enter_context(privacy.start_run(self._agent, self.directory, run))
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses

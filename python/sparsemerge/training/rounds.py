@@ -16,6 +16,7 @@ from tqdm import tqdm
 from sparsemerge.agent.client import Task
 from sparsemerge.agent.tensor_files import map_tensor, write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.privacy.public_loss import compute_public_loss
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
@@ -139,6 +140,7 @@ class RoundLoop:
         self._schedule = Schedule(agent, task)
         # The next delta is relative to these values, which are rounded as the model's tensors are.
         self._reference = torch.empty(layout.parameter_count)
+        self._probe_tokens = probe_tokens
         self._has_probes = bool(probe_tokens)
         self._probes = SharedProbes(model, layout, self._reference, torch.tensor(probe_tokens))
         self._controller = RateController()
@@ -252,7 +254,7 @@ class RoundLoop:
             self._layout.store_values(self._reference)
         if is_late and self._skipped_evaluation_count < MAXIMUM_SKIPPED_EVALUATIONS:
             self._skipped_evaluation_count += 1
-        elif self._evaluate:  # Evaluating after the hand-over overlaps it with the upload and the wait for the quorum.
+        elif self._evaluate or self._privacy:  # After the hand-over, this overlaps the upload and the quorum wait.
             self._skipped_evaluation_count = 0
             self._evaluate_version()
             if self._is_overlapping:
@@ -299,6 +301,10 @@ class RoundLoop:
             self._agent.report_evaluation(
                 self.task, self.losses[self.task.version], self._base_loss, is_private=bool(self._privacy)
             )
+        if self.task.privacy and self._has_probes and self._model.active_peft_config.task_type == "CAUSAL_LM":
+            with _disable_adapter(self._model):
+                base_loss = compute_public_loss(self._model, self._probe_tokens)
+            self._agent.send_losses(self.task, compute_public_loss(self._model, self._probe_tokens), base_loss)
 
     def _map_file(self, path: str) -> torch.Tensor:
         try:

@@ -83,14 +83,19 @@ class SharedAgent:
 
     def report_evaluation(self, task: Task, loss: float, base_loss: float, is_private: bool) -> None:
         """Logs the held-out losses of `task.version` and of the base model, and reports them unless `is_private`."""
+        logger.info("version %d: held-out loss %.4f (base model: %.4f)", task.version, loss, base_loss)
+        if not is_private:
+            self.send_losses(task, loss, base_loss)
 
-        def send_losses() -> None:
-            logger.info("version %d: held-out loss %.4f (base model: %.4f)", task.version, loss, base_loss)
-            if math.isfinite(loss + base_loss) and not is_private:
+    def send_losses(self, task: Task, loss: float, base_loss: float) -> None:
+        """Sends the losses of `task.version` and of the base model to the operator, if they are finite."""
+
+        def send_request() -> None:
+            if math.isfinite(loss + base_loss):
                 with contextlib.suppress(ObsoleteTaskError):
                     self._repeat_request(lambda: self._client.report_evaluation(task, loss, base_loss))
 
-        run_on_main(send_losses)
+        run_on_main(send_request)
 
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Takes the member out of the roster of the run's later rounds."""
