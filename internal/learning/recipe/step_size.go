@@ -32,7 +32,9 @@ const (
 	// The divergence grows with the square of the gain and is reported one round late. A larger exponent oscillates.
 	correctionExponent                   = 0.15
 	minimumCorrection, maximumCorrection = 0.5, 1.25
-	minimumRelativeGain                  = 0.05
+	// Without reports the gain returns slowly to its derived value, which grows as members join.
+	unreportedCorrection = 1.05
+	minimumRelativeGain  = 0.05
 )
 
 // setStepSizes sets the learning rate, the gain and their set points. An explicit value has no set point.
@@ -77,7 +79,7 @@ func (p Plan) correctGain(input RoundInput) float64 {
 			divergences = append(divergences, member.VersionDivergence)
 		}
 	}
-	correction := 1.0
+	correction := unreportedCorrection
 	if input.hasEnoughReports(len(divergences)) {
 		correction = clamp(math.Pow(p.VersionDivergence/computeMedian(divergences), correctionExponent), minimumCorrection, maximumCorrection)
 	}

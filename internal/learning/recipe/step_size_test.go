@@ -53,6 +53,16 @@ func TestMinorityCannotSteerTheGain(t *testing.T) {
 	}
 }
 
+func TestGainFollowsAGrowingRosterWithoutReports(t *testing.T) {
+	input := createInput(400, 0.1)
+	expected := PlanRound(GetDefaultSettings(), calibrated, input).Gain
+	input.PreviousGain = PlanRound(GetDefaultSettings(), calibrated, createInput(3, 0.1)).Gain
+	for range 20 {
+		input.PreviousGain = PlanRound(GetDefaultSettings(), calibrated, input).Gain
+	}
+	require.InEpsilon(t, expected, input.PreviousGain, 1e-12)
+}
+
 func TestGainDoesNotUndoTheAnnealing(t *testing.T) {
 	input := createReports(1e-4)
 	input.TrainedRoundCount, input.PreviousGain = 55, 8
