@@ -121,6 +121,15 @@ def test_illegible_text_is_skipped(operators):
     ]
 
 
+def test_thin_glyphs_under_a_transparent_annotation_are_kept():
+    page = (
+        draw_lines("Art. I", top=700)
+        + draw_lines("\N{EM DASH}", left=102, top=700)
+        + draw_lines("1.1", left=114, top=700)
+    )
+    assert read_lines(page, page_entries="/Annots[<</Subtype/Square/Rect[0 0 595 842]>>]") == ["Art. I \N{EM DASH} 1.1"]
+
+
 def test_white_text_on_a_dark_shape_is_kept():
     assert read_lines("50 736 200 14 re f 1 g " + PRICE_LINE) == ["Pay him 5 million today."]
 

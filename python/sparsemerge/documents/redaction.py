@@ -24,8 +24,6 @@ MINIMUM_CONTRAST = 8
 MAXIMUM_DARK_LEVEL, MINIMUM_WHITE_LEVEL = 80, 245
 # Beyond so many text objects a page has one per glyph, and only one in TEXT_SAMPLING_PERIOD is examined.
 EXAMINED_TEXT_COUNT, TEXT_SAMPLING_PERIOD = 300, 8
-# As a fraction of the line height. A thinner glyph, such as "l" or "-", fills its box and so has no contrast.
-MINIMUM_GLYPH_SIZE = 0.2
 
 # A page can have one object per glyph. These prototypes use addresses, which are faster than pointer objects.
 _get_page_object = ctypes.cast(
@@ -123,7 +121,7 @@ def _is_in_layer(item: raw.FPDF_PAGEOBJECT) -> bool:
 
 
 def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> Iterator[Fragment]:
-    """Yields the boxes of rules and of what could cover text, and the page's box if text could be invisible."""
+    """Yields the boxes of rules and of what could cover text, or could be invisible text."""
     for annotation in iterate_annotations(page):
         if raw.FPDFAnnot_GetSubtype(annotation) in COVERING_ANNOTATIONS:
             yield get_annotation_box(annotation)
@@ -133,14 +131,14 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
 
     page_box = Fragment("", *page.get_bbox())
 
-    def may_be_invisible(item: raw.FPDF_PAGEOBJECT) -> bool:
+    def may_be_invisible(item: raw.FPDF_PAGEOBJECT, is_glyph: bool) -> bool:
         raw.FPDFPageObj_GetFillColor(item, *color)
         raw.FPDFPageObj_GetBounds(item, *bounds)
         left, bottom, right, top = (bound.value for bound in bounds)
         return (
             min(color[0].value, color[1].value, color[2].value) >= MINIMUM_WHITE_LEVEL
             or not color[3].value
-            or (top - bottom <= MAXIMUM_TINY_POINTS and right - left > MINIMUM_RULE_WIDTH)
+            or (top - bottom <= MAXIMUM_TINY_POINTS and right - left > MINIMUM_RULE_WIDTH and not is_glyph)
             or raw.FPDFTextObj_GetTextRenderMode(item) == raw.FPDF_TEXTRENDERMODE_INVISIBLE
             or _is_in_layer(item)
         )
@@ -149,9 +147,12 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
         for address in addresses:
             if (kind := _get_object_type(address)) == raw.FPDF_PAGEOBJ_TEXT:
                 earlier_text.add(address)
-                is_examined = len(earlier_text) <= EXAMINED_TEXT_COUNT or len(earlier_text) % TEXT_SAMPLING_PERIOD == 0
-                if is_examined and may_be_invisible(ctypes.cast(address, raw.FPDF_PAGEOBJECT)):
-                    yield page_box
+                is_sampled = len(earlier_text) > EXAMINED_TEXT_COUNT
+                if is_sampled and len(earlier_text) % TEXT_SAMPLING_PERIOD:
+                    continue
+                if may_be_invisible(ctypes.cast(address, raw.FPDF_PAGEOBJECT), is_sampled):
+                    box = Fragment("", *matrix.on_rect(*(bound.value for bound in bounds)))
+                    yield page_box if is_sampled else box._replace(top=box.top + MINIMUM_COVER_SIZE)  # It is no rule.
                 continue
             item = ctypes.cast(address, raw.FPDF_PAGEOBJECT)
             if kind == raw.FPDF_PAGEOBJ_FORM:
@@ -190,27 +191,32 @@ def _select_invisible_characters(
 
     has_image = any(page.get_objects([raw.FPDF_PAGEOBJ_IMAGE]))
 
-    def is_invisible(index: int) -> bool | None:
-        """Returns None for a glyph that is too thin to tell."""
+    def read_pixels(index: int, margin: int) -> numpy.ndarray:
         left, bottom, right, top = text_page.get_charbox(index)
+        ranges = zip(converter.to_bitmap(left, bottom), converter.to_bitmap(right, top), strict=True)
+        columns, rows = (slice(max(0, min(values) - margin), max(0, max(values) + margin)) for values in ranges)
+        return pixels[rows, columns]
+
+    def has_contrast(area: numpy.ndarray) -> bool:
+        return bool(area.size and area.max() - area.min() >= MINIMUM_CONTRAST)
+
+    def is_invisible(index: int) -> bool | None:
+        """Returns None if only the edge of the glyph's box has contrast: it is thin, or at the edge of a cover."""
         line = Fragment("", *text_page.get_charbox(index, loose=True))
-        line_height = max(line.height, line.right - line.left)
-        if 0 < line_height <= 1.25 * MAXIMUM_TINY_POINTS:
+        if 0 < max(line.height, line.right - line.left) <= 1.25 * MAXIMUM_TINY_POINTS:
             return True
-        corners = converter.to_bitmap(left, bottom), converter.to_bitmap(right, top)
-        columns, rows = (
-            slice(max(0, min(values) + 1), max(0, max(values) - 1)) for values in zip(*corners, strict=True)
-        )
-        if (area := pixels[rows, columns]).size and area.max() - area.min() >= MINIMUM_CONTRAST:
+        if has_contrast(read_pixels(index, -1)):
             return False
-        if min(area.shape[:2]) < 2 or min(right - left, top - bottom) < MINIMUM_GLYPH_SIZE * line_height:
-            return None
+        area = read_pixels(index, 2)
         # This mode marks the result of OCR, whose boxes only approximate the glyphs in the image.
         mode = raw.FPDFTextObj_GetTextRenderMode(raw.FPDFText_GetTextObject(text_page, index))
-        return mode != raw.FPDF_TEXTRENDERMODE_INVISIBLE or not has_image or bool(area.max() <= MAXIMUM_DARK_LEVEL)
+        if has_image and mode == raw.FPDF_TEXTRENDERMODE_INVISIBLE and area.min(initial=255) > MAXIMUM_DARK_LEVEL:
+            return False
+        return None if has_contrast(area) else True
 
     results = {index: is_invisible(index) for index in indices}
     for index in indices:
         nearest_first = (results.get(index + offset) for offset in (0, -1, 1, -2, 2, -3, 3))
-        if next((result for result in nearest_first if result is not None), False):
+        is_digit = chr(raw.FPDFText_GetUnicode(text_page, index)).isdigit()  # No digit is thin.
+        if next((result for result in nearest_first if result is not None), is_digit):
             yield index
