@@ -1,7 +1,10 @@
 """Private members on a real cluster."""
 
+import itertools
+import json
 import shutil
 
+import peft
 import pytest
 import torch
 from consortium import TIMEOUT_SECONDS, wait_until
@@ -52,9 +55,11 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, ad
     wait_until(lambda: trainer.poll() is not None or consortium.get_run()["version"] >= 1)
     trainer.kill()
     trainer.wait()
-    trainer = consortium.start_trainer("firm", contracts_directory, "--follow")
+    trainer = consortium.start_trainer("firm", contracts_directory, "--follow", "--precision=float32")
     wait_until(lambda: trainer.poll() is not None or "waiting for the next run" in consortium.read_log("firm"))
-    assert "held-out loss" in consortium.read_log("firm") and not consortium.get_run().get("losses")
+    model = peft.AutoPeftModelForCausalLM.from_pretrained(consortium.directory / "firm" / "adapter")
+    tokens = torch.tensor(json.loads((adapter_directory / "sparsemerge.json").read_text())["probe_tokens"])
+    assert consortium.get_run()["losses"][-1]["loss"] == pytest.approx(model(tokens, labels=tokens).loss.item(), 1e-4)
 
     consortium.create_run(adapter_directory, rounds=2)
     assert trainer.wait(TIMEOUT_SECONDS) == 1
@@ -106,6 +111,13 @@ def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_d
                 pass
 
     directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=9)
+    with sparsemerge.Member(directory) as member:
+        list(itertools.islice(member.iterate_rounds(create_model(base_directory)), 2))
+    with pytest.raises(sparsemerge.SparsemergeError, match="residual"):
+        train_privately(directory, epsilon=5)
+    consortium.run_command("run", "stop")
+
     consortium.create_run(adapter_directory, rounds=9)
     train_privately(directory, stop_round=2, epsilon=5)
     with pytest.raises(sparsemerge.SparsemergeError, match="step is not private"):
