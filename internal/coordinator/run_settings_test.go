@@ -138,7 +138,7 @@ func TestARunRequestWithoutMinimumUpdatesGetsTheDefaultOrARefusal(t *testing.T) 
 		f := startRun(t, memberCount, func(*protocol.RunSettings) {})
 		operator, settings := f.cluster.Operator, protocol.GetDefaultRunSettings()
 		require.NoError(t, operator.Client.ControlRun(f.getContext(), f.run, protocol.ActionStop))
-		f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool { return view.RunState == protocol.RunFinished })
+		f.waitForView(f.members[0], func(view client.View) bool { return view.RunState == protocol.RunFinished })
 		settings.MinimumMembers, settings.MinimumUpdates, settings.WeightCapRatio = 1, 0, 0
 		specification := protocol.Specification{
 			FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: 1, Tensors: []protocol.Tensor{{Name: "weight", Shape: []int{1}, DType: "F32"}},

@@ -50,10 +50,10 @@ func (f *fixture) startMembers(members []*testMember, trainingTime time.Duration
 	})
 }
 
-// waitForView reports readiness until isExpected accepts the member's view.
-func (f *fixture) waitForView(member *testMember, readiness protocol.Readiness, isExpected func(client.View) bool) client.View {
+// waitForView polls as an idle member until isExpected accepts the member's view.
+func (f *fixture) waitForView(member *testMember, isExpected func(client.View) bool) client.View {
 	for ctx, tag := f.getContext(), ""; ; {
-		view, err := member.PollView(ctx, tag, readiness)
+		view, err := member.PollView(ctx, tag, protocol.ReadinessIdle)
 		require.NoError(f, err)
 		if tag = view.Tag; isExpected(view) {
 			return view
@@ -63,7 +63,7 @@ func (f *fixture) waitForView(member *testMember, readiness protocol.Readiness, 
 
 // waitForVersion does not count as a contact of any member.
 func (f *fixture) waitForVersion(version uint32) client.View {
-	return f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool { return view.Version >= version })
+	return f.waitForView(f.members[0], func(view client.View) bool { return view.Version >= version })
 }
 
 // startPolling keeps a view request of the member open until stopPolling is called.
@@ -114,7 +114,7 @@ func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *te
 	f.startMembers(f.members[:8], 0)
 	// The deadline is beyond the test's timeout, so only the expiry of the reservations lets these rounds close.
 	var longestHoldSeconds float64
-	f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool {
+	f.waitForView(f.members[0], func(view client.View) bool {
 		longestHoldSeconds = max(longestHoldSeconds, view.Member.HoldSeconds)
 		return view.Version >= 6
 	})
@@ -133,7 +133,7 @@ func TestAMemberDelaysNoRoundDuringItsOutageAndIsAwaitedOnItsReturn(t *testing.T
 
 	f.startPolling(returning, protocol.ReadinessReady)
 	returnVersion := f.waitForVersion(0).Version
-	held := f.waitForView(f.members[0], protocol.ReadinessIdle, func(view client.View) bool { return view.Member.HoldSeconds > 0 })
+	held := f.waitForView(f.members[0], func(view client.View) bool { return view.Member.HoldSeconds > 0 })
 	require.LessOrEqual(t, held.Version, returnVersion+1)
 	f.submitUpdate(returning.Client, f.signUpdate(returning.key, f.createHeader(returning, held.Version+1), 10, 1), protocol.OutcomeSaved)
 }

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,16 +142,28 @@ type gatedRound struct {
 	wait    func()
 }
 
-// startGatedRound returns once the members have their updates ready and their connections open.
+// startGatedRound returns once the members have their updates ready and their connections open. The first permits
+// go to minimum_updates members whose weight counts towards that minimum.
 func (f fixture) startGatedRound() gatedRound {
 	round := gatedRound{fixture: f, permits: make(chan struct{}, protocol.MaximumMemberCount), start: f.Workload.GetProgress()}
 	readyContext, reportReady := context.WithCancel(f.t.Context())
+	const halfMedianContractCount = 160_000
+	var releasedCount atomic.Int64
+	minimumReleased := make(chan struct{})
 	round.wait = f.runInBackground(func() error {
 		defer reportReady()
-		return f.Workload.RunRound(f.t.Context(), func(ctx context.Context, _ int) bool {
-			reportReady()
+		return f.Workload.RunRound(f.t.Context(), func(ctx context.Context, index int) bool {
+			if reportReady(); f.Workload.GetContractCount(index) < halfMedianContractCount {
+				select {
+				case <-minimumReleased:
+				case <-ctx.Done():
+				}
+			}
 			select {
 			case <-round.permits:
+				if int(releasedCount.Add(1)) == protocol.GetDefaultRunSettings().MinimumUpdates {
+					close(minimumReleased)
+				}
 			case <-ctx.Done():
 			}
 			return true

@@ -65,6 +65,9 @@ type RunSettings struct {
 	// LocalSteps ends local training before TrainingSeconds; 0 means no step limit.
 	LocalSteps int `json:"local_steps" toml:"local_steps"`
 	// Overlap lets members continue to train during their upload and download, and add those steps to the next round.
+	// With 15% more steps it lowered the loss by 0.004 to 0.01 in a model without a cluster. It is off because the added delay
+	// reduces the gain's stability margin, and it is unmeasured through a cluster. Turn it on when transfers take a large share
+	// of the round; see journal/step-size-control.md.
 	Overlap bool `json:"overlap,omitzero" toml:"overlap"`
 	// SlowestLinkMbit is the slowest link, in Mbit/s, on which a member still trains for TrainingSeconds in each round.
 	SlowestLinkMbit float64 `json:"slowest_link_mbit" toml:"slowest_link_mbit"`

@@ -130,20 +130,27 @@ func TestRoundsWithoutEvidenceSuspendNobody(t *testing.T) {
 			return Score{Weight: 1_000_000, EntryCount: 20_000, Agreement: 5}
 		},
 	} {
-		_, suspensions := accumulateRounds(State{}, 300, getScore)
+		_, suspensions := accumulateRounds(State{}, 1000, getScore)
 		require.Empty(t, suspensions, name)
 	}
 }
 
-func TestReturningMemberIsSuspendedAgainOnlyIfItStillOpposes(t *testing.T) {
-	withFirstAgreement := func(agreement float64) func(uint32) Score {
-		return func(member uint32) Score {
-			if member == 0 {
-				return Score{Weight: 1, Agreement: agreement}
-			}
-			return Score{Weight: 1, Agreement: 4}
+func withFirstAgreement(agreement float64) func(uint32) Score {
+	return func(member uint32) Score {
+		if member == 0 {
+			return Score{Weight: 1, Agreement: agreement}
 		}
+		return Score{Weight: 1, Agreement: 4}
 	}
+}
+
+func TestHonestRoundsDoNotDelayALaterSuspension(t *testing.T) {
+	state, _ := accumulateRounds(State{}, 20, withFirstAgreement(10))
+	_, suspensions := accumulateRounds(state, 2, withFirstAgreement(-4))
+	require.Len(t, suspensions, 1)
+}
+
+func TestReturningMemberIsSuspendedAgainOnlyIfItStillOpposes(t *testing.T) {
 	suspended, suspensions := accumulateRounds(State{}, 2, withFirstAgreement(-4))
 	require.Len(t, suspensions, 1)
 

@@ -102,7 +102,7 @@ func (w *Workload) ReleaseCluster(ctx context.Context) error {
 func (w *Workload) inviteMembers(ctx context.Context) (invitations []protocol.Invitation, err error) {
 	var invitees []operator.Invitee
 	prefix := fmt.Sprintf("%s%08x", namePrefix, rand.Uint32()) // The names of revoked members stay taken.
-	for index, rank := range rand.New(rand.NewPCG(w.config.Seed, 0)).Perm(w.config.MemberCount) {
+	for index, rank := range w.drawRanks() {
 		name := fmt.Sprintf("%s-%d", prefix, index)
 		w.contractCounts[name] = computeContractCount(rank, w.config.MemberCount)
 		invitees = append(invitees, operator.Invitee{Name: name, ContractCount: w.contractCounts[name]})
@@ -116,6 +116,15 @@ func (w *Workload) inviteMembers(ctx context.Context) (invitations []protocol.In
 		invitations = append(invitations, invitation)
 	}
 	return invitations, err
+}
+
+// GetContractCount returns the contract count of the member with the given index.
+func (w *Workload) GetContractCount(index int) uint32 {
+	return computeContractCount(w.drawRanks()[index], w.config.MemberCount)
+}
+
+func (w *Workload) drawRanks() []int {
+	return rand.New(rand.NewPCG(w.config.Seed, 0)).Perm(w.config.MemberCount)
 }
 
 func computeContractCount(rank, memberCount int) uint32 {
