@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,6 +18,8 @@ type roundOpener struct {
 	// preparingRun could have opened round 1 since preparationStart, and waits for its members; otherwise it is zero.
 	preparingRun     protocol.RunID
 	preparationStart time.Time
+	// quorumReadyTime is when a quorum of that run's members was first ready, or zero.
+	quorumReadyTime time.Time
 }
 
 // computeNextPlan returns nil if no round may open.
@@ -57,9 +60,9 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 	})
 	if opening != nil && opening.Round == 1 {
 		if o.preparingRun != opening.Run {
-			o.preparingRun, o.preparationStart = opening.Run, time.Now()
+			o.preparingRun, o.preparationStart, o.quorumReadyTime = opening.Run, time.Now(), time.Time{}
 		}
-		if timeout := o.getPreparationTimeout(ctx); time.Since(o.preparationStart) < timeout {
+		if o.shouldAwaitPreparation(ctx) {
 			return nil
 		}
 	}
@@ -70,24 +73,25 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 	return err
 }
 
-// getPreparationTimeout returns how long round 1 waits for the members that are preparing now.
-func (o *roundOpener) getPreparationTimeout(ctx context.Context) (timeout time.Duration) {
+// shouldAwaitPreparation reports whether round 1 waits for the members that are preparing now.
+func (o *roundOpener) shouldAwaitPreparation(ctx context.Context) (shouldWait bool) {
 	readiness := o.collectReadiness(ctx)
 	o.machine.read(func(state *round.State) {
 		run := state.GetLastRun()
-		roster, preparingCount := state.GetNextRoster(run), 0
+		roster, counts := state.GetNextRoster(run), map[protocol.Readiness]int{}
 		for member := range roster {
-			if readiness[member] == protocol.ReadinessPreparing {
-				preparingCount++
-			}
+			counts[readiness[member]]++
 		}
-		switch {
+		switch quorumCount, preparingCount := run.ComputeQuorumCount(len(roster)), counts[protocol.ReadinessPreparing]; {
 		case preparingCount == 0:
-		case len(roster)-preparingCount >= run.ComputeQuorumCount(len(roster)):
-			timeout = run.GetPreparationTimeout()
+		case counts[protocol.ReadinessReady] >= quorumCount:
+			o.quorumReadyTime = cmp.Or(o.quorumReadyTime, time.Now())
+			shouldWait = time.Since(o.quorumReadyTime) < protocol.ConvertSeconds(run.Settings.TrainingSeconds)
+		case len(roster)-preparingCount >= quorumCount:
+			shouldWait = time.Since(o.preparationStart) < run.GetPreparationTimeout()
 		default: // An open round could not reach its quorum either.
-			timeout = max(run.GetPreparationTimeout(), run.GetDeadline())
+			shouldWait = time.Since(o.preparationStart) < max(run.GetPreparationTimeout(), run.GetDeadline())
 		}
 	})
-	return timeout
+	return shouldWait
 }

@@ -160,3 +160,18 @@ func TestRoundOneWaitsForPreparingMembersUpToATimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadyQuorumWaitsOnlyOneTrainingTimeForAPreparingMember(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 3, func(settings *protocol.RunSettings) {
+		// The first download on this link takes longer than the test's timeout.
+		settings.MinimumMembers, settings.TrainingSeconds, settings.SlowestLinkMbit = 4, 1, 0.01
+	})
+	f.startPolling(f.members[0], protocol.ReadinessReady)
+	f.startPolling(f.members[1], protocol.ReadinessReady)
+	f.startPolling(f.members[2], protocol.ReadinessPreparing)
+	start := time.Now()
+	require.NoError(t, f.updateRun(func(settings *protocol.RunSettings) { settings.MinimumMembers = 3 }))
+	f.waitForRound(f.members[0], 1)
+	require.Greater(t, time.Since(start), time.Second)
+}
