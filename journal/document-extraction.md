@@ -46,19 +46,22 @@ Agreement is the recall of word triples against `pdftotext -layout` (GPL, so not
 
 With default settings none does the job, and the two that separate columns agree less on real files. We keep PDFium's
 drawing order unless the geometry contradicts it. Files in which a page number interrupts a sentence fell from 260 to 1.
-Of 253 line-end hyphens, 249 now stay. The layout and the search for covering shapes raise the time from 23 to 34 ms per file.
+Of 253 line-end hyphens, 249 now stay. The layout and the search for covering shapes raised the time from 23 to 34 ms per file.
 
 Wrong guesses:
 
 - Rendering every page that has a filled shape took 142 ms per file, because browsers draw a white background. Only dark
   shapes and those drawn after their text are candidates now (43 ms). Raw addresses in the object loop gave the rest.
 - "A glyph whose box has one color is covered" removed the letter l from 100 of 209 files.
+- Testing only the inside of the box still removed r, I and periods from 17 files once white text made whole pages candidates.
+  A glyph now needs a uniform box with a margin, or invisible neighbors.
+- Searching the file's bytes for `/OCProperties` missed hidden layers in files with object streams.
 - A rule for headers that ignored the distance between pages removed a clause that opens a page of each of ten amendments.
 
 ## Encodings
 
-On CUAD's 510 contracts saved as Windows-1252, charset-normalizer misread 45, chardet 3, and chardet without the other
-Latin code pages none. Unrestricted, chardet also misread "Fee: £100".
+On CUAD's 510 contracts saved as Windows-1252, charset-normalizer misread 45, chardet 3, and chardet with only Unicode
+and Windows code pages none. Unrestricted, chardet also misread "Fee: £100".
 
 ## The sample
 

@@ -4,10 +4,10 @@ import dataclasses
 
 import chardet
 
-# Other Latin code pages are absent, because the detector confuses them with Windows-1252.
+# DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
 TEXT_ENCODINGS = [
     *("ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"),
-    *("cp1252", "cp1251", "cp1253", "cp932", "cp949", "gb18030"),
+    *("cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"),
 ]
 COLOR_NAMES = {"black": "000000", "000": "000000", "white": "ffffff", "fff": "ffffff"}
 COLOR_NAMES |= dict.fromkeys(["auto", "none", "transparent"], "")
