@@ -1,13 +1,15 @@
+import peft
 import pytest
 import torch
-from tiny_models import create_model
+import transformers
+from tiny_models import SIZES, VOCABULARY_SIZE, create_model
 
 from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import encode_public_text
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import load_tokenizer
-from sparsemerge.training.predictions import compute_predictions
+from sparsemerge.training.predictions import accepts_text, compute_predictions
 from sparsemerge.training.second_moments import SecondMoment
 
 ADAPTER_OPTIONS = {
@@ -56,5 +58,26 @@ def test_calibration_keeps_the_model_and_normalizes_its_sensitivity(base_directo
         layout.load_values(vector)
         torch.testing.assert_close(compute_predictions(model, tokens).logits, expected.logits, atol=1e-4, rtol=0)
         state = model.state_dict()
+        layout.load_values(torch.zeros_like(vector))
+        model.load_state_dict(state)
     torch.testing.assert_close(layout.get_values(), calibration.plain_values)
     torch.testing.assert_close(dict(state), dict(model.state_dict()))
+
+
+@pytest.mark.parametrize("kind", ["encoder-decoder classifier", "multiple choice"])
+def test_calibration_supports_heads_that_need_a_special_input(base_directory, kind):
+    if kind == "multiple choice":
+        base_model = transformers.BertForMultipleChoice(transformers.BertConfig(**SIZES))
+    else:
+        config = transformers.BartConfig(vocab_size=VOCABULARY_SIZE, d_model=32, encoder_layers=1, decoder_layers=1)
+        config.eos_token_id = load_tokenizer(base_directory).eos_token_id
+        base_model = transformers.BartForSequenceClassification(config)
+    model = peft.get_peft_model(base_model, peft.LoraConfig(target_modules=["value", "v_proj"], task_type="SEQ_CLS"))
+    calibration = calibrate_model(model, load_tokenizer(base_directory), 64)
+    assert sorted(calibration.coordinate_map.tensor_maps) == AdapterLayout(model).names
+    assert calibration.plain_values.isfinite().all()
+
+
+def test_a_dual_encoder_does_not_accept_text_alone():
+    with torch.device("meta"):
+        assert not accepts_text(transformers.CLIPModel(transformers.CLIPConfig()))

@@ -103,8 +103,8 @@ class CoordinateMap:
     def attach_to_model(self, model: torch.nn.Module, layout: AdapterLayout) -> Iterator[None]:
         """Makes `layout.tensors` hold the run's coordinates, and converts them to plain weights on exit.
 
-        The Parameter objects stay the same, so any optimizer steps in the run's coordinates. The model's state dict,
-        and so `save_pretrained`, still has the plain weights under their usual names.
+        The Parameter objects stay the same, so any optimizer steps in the run's coordinates. State dicts, whether
+        saved or loaded, still have the plain weights under their usual names.
         """
         with contextlib.ExitStack() as stack:
             for name, model_name in zip(layout.names, layout.model_names, strict=True):
@@ -116,9 +116,18 @@ class CoordinateMap:
                 stack.callback(parametrize.remove_parametrizations, module, attribute)
                 hook = module.register_state_dict_post_hook(functools.partial(_store_plain_tensor, attribute))
                 stack.callback(hook.remove)
+                load_tensor = functools.partial(_load_plain_tensor, self.tensor_maps[name], attribute)
+                stack.enter_context(module.register_load_state_dict_pre_hook(load_tensor))
             yield
 
 
 def _store_plain_tensor(attribute: str, module: torch.nn.Module, state: dict[str, Any], prefix: str, _: Any) -> None:
     del state[f"{prefix}parametrizations.{attribute}.original"]
     state[prefix + attribute] = getattr(module, attribute).detach()
+
+
+def _load_plain_tensor(
+    tensor_map: TensorMap, attribute: str, module: torch.nn.Module, state: dict[str, Any], prefix: str, *_: Any
+) -> None:
+    if (plain := state.pop(prefix + attribute, None)) is not None:
+        state[f"{prefix}parametrizations.{attribute}.original"] = tensor_map.invert_values(plain.float())

@@ -49,13 +49,17 @@ class Predictions:
 
 
 def accepts_text(model: Any) -> bool:
-    """Returns whether token ids alone are a valid input of the model."""
-    return getattr(model, "main_input_name", None) == "input_ids"
+    """Returns whether token ids alone are a valid input. A dual encoder such as CLIP also needs its other input."""
+    return getattr(model, "main_input_name", None) == "input_ids" and not hasattr(model, "get_text_features")
 
 
 def compute_predictions(model: Any, tokens: torch.Tensor, call_model: Callable[..., Any] | None = None) -> Predictions:
     """Runs `model`, or `call_model` in its place, on tokens [sequence, position]."""
     has_features = model.get_output_embeddings() is None
+    if has_features and model.config.is_encoder_decoder:  # Its classification head reads the state at the EOS token.
+        tokens = torch.nn.functional.pad(tokens[:, :-1], (0, 1), value=model.config.eos_token_id)
+    if any(type(module).__name__.endswith("ForMultipleChoice") for module in model.modules()):
+        tokens = tokens[:, None]  # [sequence, choice, position]
     inputs: dict[str, Any] = {"input_ids": tokens.to(model.device), "output_hidden_states": has_features}
     if model.config.is_encoder_decoder:
         inputs["decoder_input_ids"] = inputs["input_ids"]
