@@ -23,7 +23,7 @@ RENDERED_SIZE_PIXELS = 2000
 MINIMUM_CONTRAST = 8
 MAXIMUM_DARK_LEVEL, MINIMUM_WHITE_LEVEL = 80, 245
 # Beyond so many text objects a page has one per glyph, and only one in TEXT_SAMPLING_PERIOD is examined.
-EXAMINED_TEXT_COUNT, TEXT_SAMPLING_PERIOD = 300, 8
+EXAMINED_TEXT_COUNT, TEXT_SAMPLING_PERIOD = 1000, 8
 
 # A page can have one object per glyph. These prototypes use addresses, which are faster than pointer objects.
 _get_page_object = ctypes.cast(
@@ -76,7 +76,12 @@ def _find_characters(text_page: pypdfium2.PdfTextPage, text: str, areas: list[Fr
     if not areas or not text.strip():
         return []
     indices = [index for index, character in enumerate(text) if not character.isspace()]
-    x, y = numpy.array([text_page.get_charbox(index) for index in indices]).reshape(-1, 2, 2).mean(axis=1).T
+    handle, (left, right, bottom, top) = text_page.raw, (ctypes.c_double() for _ in range(4))
+    corner_sums = []
+    for index in indices:
+        raw.FPDFText_GetCharBox(handle, index, left, right, bottom, top)
+        corner_sums.append((left.value + right.value, bottom.value + top.value))
+    x, y = numpy.array(corner_sums).T / 2
     is_inside = numpy.zeros(len(indices), bool)
     for area in areas:
         is_inside |= (area.left <= x) & (x <= area.right) & (area.bottom <= y) & (y <= area.top)
@@ -129,7 +134,7 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
     bounds, color = [ctypes.c_float() for _ in range(4)], [ctypes.c_uint() for _ in range(4)]
     earlier_text: set[int] = set()
 
-    page_box = Fragment("", *page.get_bbox())
+    page_box, object_count = Fragment("", *page.get_bbox()), raw.FPDFPage_CountObjects(page)
 
     def may_be_invisible(item: raw.FPDF_PAGEOBJECT, is_glyph: bool) -> bool:
         raw.FPDFPageObj_GetFillColor(item, *color)
@@ -147,7 +152,7 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
         for address in addresses:
             if (kind := _get_object_type(address)) == raw.FPDF_PAGEOBJ_TEXT:
                 earlier_text.add(address)
-                is_sampled = len(earlier_text) > EXAMINED_TEXT_COUNT
+                is_sampled = max(object_count, len(earlier_text)) > EXAMINED_TEXT_COUNT
                 if is_sampled and len(earlier_text) % TEXT_SAMPLING_PERIOD:
                     continue
                 if may_be_invisible(ctypes.cast(address, raw.FPDF_PAGEOBJECT), is_sampled):
@@ -179,7 +184,7 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
                 if is_dark or nearest_text.value in earlier_text:
                     yield Fragment("", left, bottom, right, top)
 
-    items = map(_get_page_object, itertools.repeat(page.raw), range(raw.FPDFPage_CountObjects(page)))
+    items = map(_get_page_object, itertools.repeat(page.raw), range(object_count))
     yield from visit_objects(items, pypdfium2.PdfMatrix())
 
 
