@@ -46,9 +46,9 @@ func printReport(output io.Writer, report *health.Report) {
 		} else {
 			printRun(output, report.Runs[len(report.Runs)-1])
 		}
-		stateCounts := map[protocol.MemberState]uint64{}
+		stateCounts := map[string]uint64{}
 		for _, member := range report.Members {
-			stateCounts[member.State]++
+			stateCounts[describeMemberState(member)]++
 		}
 		fmt.Fprintf(output, "Members\t%s\n", formatCounts(stateCounts))
 		fmt.Fprintf(output, "Refusals\t%s\nStale updates\t%d\n\n", formatCounts(report.RunRefusals.Refusals), report.RunRefusals.StaleCount)

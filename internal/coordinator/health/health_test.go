@@ -61,3 +61,10 @@ func TestNotesStateEachMembersCondition(t *testing.T) {
 		require.Equal(t, expected, AnnotateMembers([]protocol.MemberStatus{member}, now)[0].Note)
 	}
 }
+
+func TestLoweringTheMinimumIsNotAdvisedOnceEveryMemberHasWithdrawn(t *testing.T) {
+	require.Contains(t, DescribeMissingMembers(protocol.Status{
+		Runs:    []protocol.RunStatus{{State: protocol.RunRunning, Settings: protocol.GetDefaultRunSettings()}},
+		Members: []protocol.MemberStatus{{State: protocol.MemberActive, Withdrawn: true}},
+	}), "every active member has withdrawn")
+}

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -55,6 +56,9 @@ func DescribeMissingMembers(status protocol.Status) string {
 		return ""
 	}
 	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", requiredCount-activeCount)
+	if activeCount == 0 && slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Withdrawn }) {
+		return "every active member has withdrawn; end the run with `sparsemerge run stop`, or invite other members"
+	}
 	// The cluster refuses to lower minimum_updates once members have relied on it.
 	if count := max(1, activeCount); count < run.Settings.MinimumUpdates && run.TrainedRoundCount == 0 {
 		message += fmt.Sprintf(". To train with only %d, run `sparsemerge run update --set minimum_members=%[1]d --set minimum_updates=%[1]d`; %s",

@@ -27,7 +27,7 @@ function createPrivacyBadge({ privacy }) {
 export function renderSummary(run, members) {
   updateContent("run-name", run?.name ?? "No run");
   updateContent("run-state", run ? [createBadge(runTones[run.state] ?? "neutral", run.state), " ", createPrivacyBadge(run.settings)] : []);
-  const activeCount = members.filter((member) => member.state === "active").length;
+  const activeCount = members.filter((member) => member.state === "active" && !member.withdrawn).length;
   const outOfContactCount = members.filter((member) => member.out_of_contact).length;
   const merge = run?.last_merge;
   const missing = ["–", run?.trained_round_count ? "the last round was empty" : "no merged round yet"];
