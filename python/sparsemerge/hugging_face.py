@@ -1,6 +1,7 @@
 """Runs a Hugging Face Trainer as a member."""
 
 import contextlib
+import functools
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from sparsemerge.training.data_position import RepeatingLoader
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import check_precision
 from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.validation import check_labels
 
 # The run, not the Trainer, decides when training ends.
 UNLIMITED_STEP_COUNT = 2**31 - 1
@@ -81,17 +83,19 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
 
     with Member(member_directory) as member, contextlib.ExitStack() as cleanup:
         record = RunRecord.resume_run(member.directory, member.get_run().run_id)
+        settings = member.get_trainer_settings()
         if trainer.args.bf16 or trainer.args.fp16:
             dtype = torch.bfloat16 if trainer.args.bf16 else torch.float16
-            check_precision(trainer.model, member.get_trainer_settings().probe_tokens, dtype)
+            check_precision(trainer.model, settings.probe_tokens, dtype)
         rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective)
         callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.directory))
         if callback.learning_rate is None:
             return
         trainer.add_callback(callback)
         cleanup.callback(trainer.remove_callback, callback)
+        check_batch = functools.partial(check_labels, trainer.model, settings.objective)
         get_loader = trainer.get_train_dataloader
-        trainer.get_train_dataloader = lambda: RepeatingLoader(get_loader(), record)
+        trainer.get_train_dataloader = lambda: RepeatingLoader(get_loader(), record, check_batch)
         cleanup.callback(setattr, trainer, "get_train_dataloader", get_loader)
         trainer.train()
         if callback.learning_rate is not None:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+import torch
 from peft import PeftConfig, PeftModel
 from transformers import PreTrainedTokenizerBase
 
@@ -44,6 +45,7 @@ class Member:
         losses: The held-out loss of each version that the last iterate_rounds has evaluated.
         coordinate_map: The map of that run, if it has one.
         final_task: The agent's description of the final version, once iterate_rounds has finished.
+        final_tensors: That version's plain tensors, before they are rounded to a 16-bit model's dtype.
     """
 
     def __init__(self, member_directory: str | Path) -> None:
@@ -51,6 +53,7 @@ class Member:
         self.losses: dict[int, float] = {}
         self._agent = SharedAgent(self.directory)
         self.coordinate_map: CoordinateMap | None = None
+        self.final_tensors: dict[str, torch.Tensor] = {}
         self.final_task: Task | None = None
         self._model_changes = contextlib.ExitStack()
 
@@ -141,6 +144,11 @@ class Member:
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses
             yield from rounds
+            map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor
+            self.final_tensors = {
+                name: map_tensor(name, tensor.detach()).to("cpu", copy=True)
+                for name, tensor in zip(layout.names, layout.tensors, strict=True)
+            }
         self.final_task = rounds.task
         logger.info("the run finished at version %d; %s", rounds.task.version, format_counters(self.get_status()))
 

@@ -102,7 +102,8 @@ def test_labels_must_match_the_objective(consortium, base_directory, tmp_path):
     masked_rows = [{"input_ids": row, "labels": row.masked_fill(torch.arange(24) < 8, -100)} for row in TOKENS]
 
     def run_trainer(rows, **options):
-        trainer = Trainer(create_model(base_directory), create_arguments(tmp_path), train_dataset=rows)
+        arguments = create_arguments(tmp_path, label_smoothing_factor=0.1)  # The model then receives no labels.
+        trainer = Trainer(create_model(base_directory), arguments, train_dataset=rows)
         sparsemerge.train(trainer, member_directory=member_directory, **options)
 
     with pytest.raises(sparsemerge.SparsemergeError, match="objective is 'completion', but this trainer's is 'text'"):

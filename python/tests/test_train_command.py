@@ -38,7 +38,9 @@ main()
 def adapter_directory(base_directory, tmp_path_factory):
     directory = tmp_path_factory.mktemp("initial")
     tokenizer = AutoTokenizer.from_pretrained(base_directory)
-    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, directory, sequence_length=64)
+    sparsemerge.save_initial_adapter(
+        create_model(base_directory, modules_to_save=["ln_f"]), tokenizer, directory, sequence_length=64
+    )
     return directory
 
 
@@ -114,7 +116,9 @@ def test_follow_joins_later_runs_and_keeps_every_result(
 ):
     member_directory = consortium.enroll_member("firm")
     local_copy = shutil.copytree(base_directory, tmp_path / "local-copy")
-    trainer = consortium.start_trainer("firm", contracts_directory, "--follow", "--base-model", local_copy)
+    trainer = consortium.start_trainer(
+        "firm", contracts_directory, "--follow", "--precision=bfloat16", "--base-model", local_copy
+    )
 
     def wait_for_log(text, count):
         wait_until(lambda: trainer.poll() is not None or consortium.read_log("firm").count(text) >= count)
@@ -166,6 +170,7 @@ def test_two_processes_train_chat_records_on_a_4_bit_base_as_one_member(consorti
 
     assert process.wait(TIMEOUT_SECONDS) == 0
     assert re.findall(r"round (\d): trained", consortium.read_log("firm")) == ["1", "2", "3"]
+    assert re.search(r"4-bit quantization changes this model's predictions by 0\.\d+", consortium.read_log("firm"))
     losses = consortium.get_run()["losses"]
     assert losses[-1]["loss"] < losses[0]["loss"]
     check_equal_adapters(member_directory / "adapter", consortium.export_adapter())

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 import torch
 from peft import PeftModel
+from safetensors.torch import save_file
 from torch.utils.tensorboard import SummaryWriter
 
 from sparsemerge.documents.corpus import Corpus
@@ -166,6 +167,7 @@ def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord
     directory, staging_directory = member.directory / "adapter", member.directory / "adapter.new"
     shutil.rmtree(staging_directory, ignore_errors=True)
     model.save_pretrained(staging_directory, save_embedding_layers=False)
+    save_file(member.final_tensors, staging_directory / "adapter_model.safetensors", {"format": "pt"})
     settings.write_file(staging_directory)
     assert member.final_task
     record.version = member.final_task.version

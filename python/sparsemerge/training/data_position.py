@@ -1,7 +1,7 @@
 """Repeats a Trainer's batches without end, and resumes them after a restart."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from accelerate import skip_first_batches
@@ -17,10 +17,12 @@ class RepeatingLoader:
     It has the length of `loader`. Without one it never ends, because the Trainer does not notice such an end.
     """
 
-    def __init__(self, loader: Any, record: RunRecord) -> None:
+    def __init__(self, loader: Any, record: RunRecord, check_first_batch: Callable[[Any], None]) -> None:
         self._loader = loader
         self._record = record
-        self._batches = self._iterate_batches()
+        batches = self._iterate_batches()
+        check_first_batch(first_batch := next(batches))
+        self._batches = itertools.chain([first_batch], batches)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._loader, name)

@@ -65,7 +65,7 @@ def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]],
 
 def select_output_settings(model: PeftModel) -> dict[str, Any]:
     """Returns the JSON values of the base configuration's keys that match OUTPUT_KEY_PATTERN, with dicts flattened."""
-    settings = {}
+    settings: dict[str, Any] = {}
     for key, value in json.loads(model.config.get_text_config().to_json_string(use_diff=False)).items():
         if OUTPUT_KEY_PATTERN.search(key):
             settings |= {f"{key}.{name}": item for name, item in value.items()} if type(value) is dict else {key: value}

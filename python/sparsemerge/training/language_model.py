@@ -19,7 +19,8 @@ from sparsemerge.training.hardware import choose_attention, choose_device, confi
 from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
-from sparsemerge.training.precision import choose_dtype
+from sparsemerge.training.precision import REFUSED_DIVERGENCE, choose_dtype, predict_in_float32
+from sparsemerge.training.predictions import compute_predictions
 from sparsemerge.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
@@ -149,10 +150,15 @@ def load_trainer(
     tokens = encode_public_text(tokenizer, settings.sequence_length)
     dtype = choose_dtype(model, tokens, device) if options.precision == "auto" else getattr(torch, options.precision)
     if options.load_in_4bit:
+        expected = predict_in_float32(model, tokens[:1], device)
         del model
         quantization = BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_compute_dtype=dtype)
         placement = {"dtype": dtype, "device_map": {"": device}, "quantization_config": quantization}
         model = load_model(base_model, config, attn_implementation=attention, **placement)
+        with torch.no_grad():
+            divergence = expected.compute_divergence(compute_predictions(model, tokens[:1]))
+        level = logging.WARNING if divergence > REFUSED_DIVERGENCE else logging.INFO
+        logger.log(level, "4-bit quantization changes this model's predictions by %.3f nats", divergence)
         fuse_linear_layers(model)
     else:
         prepare_model(model, device, dtype)

@@ -14,7 +14,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.fingerprints import list_quantized_modules
 from sparsemerge.training.hardware import supports_bfloat16
 from sparsemerge.training.models import list_blocks
-from sparsemerge.training.predictions import compute_predictions, disable_dropout
+from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
 
 logger = logging.getLogger(__name__)
 
@@ -58,14 +58,20 @@ def check_precision(model: Any, tokens: list[list[int]], autocast_dtype: torch.d
 
 
 @torch.no_grad()
+def predict_in_float32(model: torch.nn.Module, tokens: torch.Tensor, device: torch.device) -> Predictions:
+    """Returns the predictions of a model of any dtype, computed in float32 on `device`."""
+    with _convert_model(model, device, torch.float32):
+        return compute_predictions(model, tokens)
+
+
+@torch.no_grad()
 def _compare_with_float32(
     model: torch.nn.Module, tokens: torch.Tensor, device: torch.device, create_context: Callable[[], Any]
 ) -> float:
     total = 0.0
     with disable_dropout(model):
         for batch in tokens.split(max(1, TOKENS_PER_PASS // tokens.shape[1])):
-            with _convert_model(model, device, torch.float32):
-                expected = compute_predictions(model, batch)
+            expected = predict_in_float32(model, batch, device)
             with create_context():
                 total += expected.compute_divergence(compute_predictions(model, batch)) * len(batch)
     return total / len(tokens)

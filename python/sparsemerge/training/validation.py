@@ -1,6 +1,7 @@
 """Refuses a model that would not train the run's adapter, or whose logits would differ from the export's."""
 
 import json
+from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -111,14 +112,19 @@ def watch_labels(model: PeftModel, objective: str | None) -> RemovableHandle:
         if tokens is None or labels is None or not torch.is_grad_enabled():
             return
         handle.remove()
-        if model.active_peft_config.task_type == "CAUSAL_LM" and objective in BUILT_IN_OBJECTIVES:
-            _check_labels(tokens, labels, objective)
+        check_labels(model, objective, {"input_ids": tokens, "labels": labels})
 
     handle = model.register_forward_pre_hook(check_batch, with_kwargs=True)
     return handle
 
 
-def _check_labels(tokens: torch.Tensor, labels: torch.Tensor, objective: str | None) -> None:
+def check_labels(model: PeftModel, objective: str | None, batch: Mapping[str, torch.Tensor]) -> None:
+    """Refuses a causal model's batch whose labels contradict a built-in `objective`."""
+    if model.active_peft_config.task_type != "CAUSAL_LM" or objective not in BUILT_IN_OBJECTIVES:
+        return
+    tokens, labels = batch.get("input_ids"), batch.get("labels")
+    if tokens is None or labels is None or tokens.shape != labels.shape:
+        return
     is_prompt = (labels == IGNORED_LABEL).cummin(-1).values
     prompt_token_count = max(len(row[mask].unique()) for row, mask in zip(tokens, is_prompt, strict=True))
     if objective == "text" and prompt_token_count > SPECIAL_PREFIX_TOKEN_COUNT:
