@@ -20,7 +20,7 @@ from sparsemerge.simulation.attacks import FALSE_REPORTS, apply_attack
 from sparsemerge.simulation.dataset import Examples, load_dataset
 from sparsemerge.simulation.options import ATTACK_NAMES, SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses, create_members
-from sparsemerge.simulation.report import read_baselines
+from sparsemerge.simulation.report import check_initial_loss, read_baselines
 
 
 def start_simulator(base_directory, data_path, *flags):
@@ -43,6 +43,7 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     flags = ["--members=10", "--rounds=6", "--hostile=0.1", "--attack=empty", "--baseline=dense"]
+    flags += ["--baseline=dense-whitened", "--evaluation-tokens=4096"]
     processes = [
         start_simulator(base_directory, contracts_directory, *flags, *machine_flags)
         for machine_flags in (
@@ -63,12 +64,24 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
     assert report["inclusion_rate_min"] > 0
     assert report["refusals"] == {}
 
-    options = {"data": contracts_directory, "rounds": 6, "hostile": 0.1, "rank": 8, "base_model": str(base_directory)}
+    options = {
+        "evaluation_tokens": 4096,
+        "data": contracts_directory,
+        "rounds": 6,
+        "hostile": 0.1,
+        "rank": 8,
+        "base_model": str(base_directory),
+    }
     baseline_path = tmp_path / "baseline" / "report.json"
     one_machine = read_baselines(baseline_path, SimulationOptions(members=10, **options))
     assert one_machine["dense"]["loss"] == pytest.approx(report["dense_loss"], abs=1e-3)
+    assert one_machine["dense_whitened"]["loss"] == pytest.approx(report["dense_whitened_loss"], abs=1e-3)
+    assert report["dense_whitened_loss"] < report["initial_loss"] - 0.05
     with pytest.raises(SparsemergeError, match="has members 10, but this run has 20"):
         read_baselines(baseline_path, SimulationOptions(members=20, **options))
+    check_initial_loss(baseline_path, report["initial_loss"])
+    with pytest.raises(SparsemergeError, match="train the baselines again"):
+        check_initial_loss(baseline_path, report["initial_loss"] + 0.1)
 
 
 def test_classification_learns_the_labels(base_directory, tmp_path):

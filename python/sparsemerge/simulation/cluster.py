@@ -41,12 +41,13 @@ class Cluster:
 
     def create_run(self, options: SimulationOptions, adapter_directory: Path) -> None:
         """Creates a run whose first round opens when every member has joined."""
+        overrides = dict(item.partition("=")[::2] for item in options.set or [])
         settings = [
             f"rounds={options.rounds}",
             f"minimum_members={options.members}",
             f"minimum_updates={min(MINIMUM_UPDATES, options.members)}",
             f"deadline_seconds={DEADLINE_SECONDS}",
-            f"training_seconds={TRAINING_SECONDS}",
+            *([] if "deadline_seconds" in overrides else [f"training_seconds={TRAINING_SECONDS}"]),
             f"local_steps={options.local_steps}",
             *(options.set or []),
         ]

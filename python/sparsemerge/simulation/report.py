@@ -17,6 +17,8 @@ WORKLOAD_OPTIONS = (
     *("members", "rounds", "seed", "task", "base_model", "rank", "local_steps", "compute_spread", "size_spread"),
     *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit", "canaries"),
 )
+# Twice the change of the loss that the precision rule allows.
+INITIAL_LOSS_TOLERANCE = 0.02
 # The reference deployment of `modeled_seconds`.
 REFERENCE_PARAMETER_COUNT, REFERENCE_BITS_PER_SECOND = 40e6, 5e6
 TRAINING_AND_PUBLICATION_SECONDS = 61
@@ -48,6 +50,16 @@ def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
     if data_name != options.data.name:
         raise SparsemergeError(f"{path} has data {data_name}, but this run has {options.data.name}")
     return {key: report[key] for key in map(get_report_key, BASELINE_NAMES) if key in report}
+
+
+def check_initial_loss(path: Path, initial_loss: float) -> None:
+    """Refuses an earlier report whose baselines started from another loss."""
+    expected = json.loads(path.read_text())["initial_loss"]
+    if not abs(initial_loss - expected) <= INITIAL_LOSS_TOLERANCE:
+        raise SparsemergeError(
+            f"{path} has initial_loss {expected:.3f}, but this run has {initial_loss:.3f}, so the data or --precision "
+            "differs; train the baselines again"
+        )
 
 
 def create_report(

@@ -23,7 +23,7 @@ from sparsemerge.simulation.initial_version import broadcast_directory, create_a
 from sparsemerge.simulation.machines import MachineGroup
 from sparsemerge.simulation.options import BASELINE_NAMES, TASK_TYPES, SimulationOptions
 from sparsemerge.simulation.population import create_members
-from sparsemerge.simulation.report import create_report, get_report_key, read_baselines
+from sparsemerge.simulation.report import check_initial_loss, create_report, get_report_key, read_baselines
 from sparsemerge.simulation.shared_model import choose_shared_dtype, prepare_shared_model
 from sparsemerge.simulation.sparse import run_sparse_arm
 from sparsemerge.simulation.workers import WorkerPool
@@ -34,6 +34,8 @@ from sparsemerge.training.models import create_lora_config, load_model, load_tok
 from sparsemerge.training.saved_adapter import read_coordinate_map, read_plain_values
 
 logger = logging.getLogger(__name__)
+
+ADAPTER_NAME = "adapter"
 
 
 def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
@@ -66,7 +68,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
             parent_directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory("", "sparsemerge-", options.work_directory)))
-        adapter_directory = directory / "adapter"
+        adapter_directory = directory / ADAPTER_NAME
         if needs_adapter and options.machine_index == 0:
             create_adapter_directory(options, model, tokenizer, adapter_directory)
         prepare_shared_model(model)
@@ -81,33 +83,47 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
             coordinate_map = read_coordinate_map(adapter_directory, layout)
             initial_values = coordinate_map.invert_values(layout, read_plain_values(adapter_directory, layout))
         experiment = Experiment(options, dataset, members, local_members, initial_values, directory, workers, machines)
-
-        initial_path = directory / "initial.f32"
-        write_tensor(initial_path, initial_values)
-        base_losses = experiment.evaluate_examples(initial_path, dataset.validation)
-        initial = {**experiment.evaluate_test_split(initial_path), "validation_loss": float(base_losses.mean())}
-        logger.info(
-            "%d parameters; %d %s workers; validation_loss %.6g",
-            *(len(initial_values), workers.worker_count, workers.dtype, initial["validation_loss"]),
-        )
-        audit = CanaryAudit(experiment, canaries) if canaries else None
-        sparse = None if options.baseline_only else run_sparse_arm(experiment, adapter_directory, base_losses, audit)
-        plain_workers = workers.select_plain_coordinates()
-        plain_experiment = dataclasses.replace(experiment, initial_values=plain_values, workers=plain_workers)
-        for name in BASELINE_NAMES:
-            if name in (options.baseline or []):
-                baselines[get_report_key(name)] = run_baseline(
-                    experiment if name == "dense-whitened" else plain_experiment, name
-                )
-        report = create_report(experiment, initial, sparse, baselines)
-        if audit and sparse:
-            report |= audit.create_report(initial_path, report["privacy"]["delta"] if report["privacy"] else 0)
-        if "alone" in (options.baseline or []):
-            alone = compare_with_training_alone(experiment, initial_path, experiment.final_path)
-            report |= {"better_than_alone_fraction": alone.pop("better_than_alone_fraction"), "alone": alone}
+        report = _run_arms(experiment, plain_values, baselines, canaries)
     if options.output_directory:
         (options.output_directory / "report.json").write_text(json.dumps(report, indent=1))
     return report if options.machine_index == 0 else None
+
+
+def _run_arms(
+    experiment: Experiment, plain_values: torch.Tensor, baselines: dict[str, Any], canaries: Canaries | None
+) -> dict[str, Any]:
+    """Returns the report. Baselines without a map start from `plain_values`, as PEFT initialized them."""
+    options, dataset, workers = experiment.options, experiment.dataset, experiment.workers
+    initial_path = experiment.directory / "initial.f32"
+    write_tensor(initial_path, experiment.initial_values)
+    base_losses = experiment.evaluate_examples(initial_path, dataset.validation)
+    initial = {**experiment.evaluate_test_split(initial_path), "validation_loss": float(base_losses.mean())}
+    if options.baseline_report:
+        check_initial_loss(options.baseline_report, initial["loss"])
+    logger.info(
+        "%d parameters; %d %s workers; validation_loss %.6g",
+        *(len(plain_values), workers.worker_count, workers.dtype, initial["validation_loss"]),
+    )
+    audit = CanaryAudit(experiment, canaries) if canaries else None
+    sparse = (
+        None
+        if options.baseline_only
+        else run_sparse_arm(experiment, experiment.directory / ADAPTER_NAME, base_losses, audit)
+    )
+    plain_workers = workers.select_plain_coordinates()
+    plain_experiment = dataclasses.replace(experiment, initial_values=plain_values, workers=plain_workers)
+    for name in BASELINE_NAMES:
+        if name in (options.baseline or []):
+            baselines[get_report_key(name)] = run_baseline(
+                experiment if name == "dense-whitened" else plain_experiment, name
+            )
+    report = create_report(experiment, initial, sparse, baselines)
+    if audit and sparse:
+        report |= audit.create_report(initial_path, report["privacy"]["delta"] if report["privacy"] else 0)
+    if "alone" in (options.baseline or []):
+        alone = compare_with_training_alone(experiment, initial_path, experiment.final_path)
+        report |= {"better_than_alone_fraction": alone.pop("better_than_alone_fraction"), "alone": alone}
+    return report
 
 
 def _create_model(options: SimulationOptions, dataset: Dataset, tokenizer: PreTrainedTokenizerBase) -> PeftModel:

@@ -82,28 +82,20 @@ class _SparseRun:
         self.threads = threads
         self.base_losses = base_losses
         self.audit = audit
+        self.previous_path = experiment.directory / "previous.f32"
         self.controllers = {agent.member.index: RateController() for agent in agents}
 
     def run_rounds(self) -> dict[str, Any]:
         experiment = self.experiment
         status = self._wait_for_version(0)
-        version_path, previous_path = self._wait_for_tasks(status), experiment.directory / "previous.f32"
-        shutil.copyfile(version_path, previous_path)
+        version_path = self._wait_for_tasks(status)
+        shutil.copyfile(version_path, self.previous_path)
         curve = LearningCurve(experiment, "sparse")
         for round_number in curve.iterate_rounds():
             start_time = time.monotonic()
             jobs = {agent: self._create_job(agent.member, agent.task) for agent in self.agents if agent.task}
-            measurement = experiment.workers.measure_divergence(previous_path, version_path)
-            results = experiment.workers.train_members(list(jobs.values()))
-            self.controllers |= {index: result.controller for index, result in results.items()}
-            local_divergences = [result.divergence for result in results.values() if result.divergence]
-            step_sizes = {
-                "gain": status["runs"][-1]["round"]["descriptor"]["plan"]["gain"],
-                "learning_rate": statistics.median(job.controller.learning_rate for job in jobs.values()),
-                "local_divergence": statistics.median(local_divergences or [0]),
-                "version_divergence": max(0.0, float(np.fmin(measurement.result(), MAXIMUM_DIVERGENCE_REPORT))),
-            }
-            shutil.copyfile(version_path, previous_path)
+            gain = status["runs"][-1]["round"]["descriptor"]["plan"]["gain"]
+            step_sizes = {"gain": gain, **self._train_members(list(jobs.values()), version_path)}
             step_count = experiment.machines.sum_number(sum(job.member.step_count for job in jobs.values()))
             training_seconds = time.monotonic() - start_time
             self._submit_deltas(jobs, round_number, step_sizes["version_divergence"])
@@ -129,6 +121,20 @@ class _SparseRun:
             "validation_loss": curve.points[-1]["validation_loss"],
             "curve": curve.points,
             "status": status,
+        }
+
+    def _train_members(self, jobs: list[TrainingJob], version_path: Path) -> dict[str, float]:
+        """Returns this machine's median step sizes, and the version's divergence, which is the same for all members."""
+        measurement = self.experiment.workers.measure_divergence(self.previous_path, version_path)
+        results = self.experiment.workers.train_members(jobs)
+        self.controllers |= {index: result.controller for index, result in results.items()}
+        version_divergence = max(0.0, float(np.fmin(measurement.result(), MAXIMUM_DIVERGENCE_REPORT)))
+        shutil.copyfile(version_path, self.previous_path)
+        local_divergences = [result.divergence for result in results.values() if result.divergence]
+        return {
+            "learning_rate": statistics.median(job.controller.learning_rate for job in jobs),
+            "local_divergence": statistics.median(local_divergences or [0]),
+            "version_divergence": version_divergence,
         }
 
     def _is_attacking(self, member: SimulatedMember, round_number: int) -> bool:
