@@ -14,11 +14,12 @@ import (
 
 // writeCoordinateMap gives an adapter the map plain = 4 * (x + 3 * mean(x)).
 func (s shell) writeCoordinateMap(adapterName string) {
+	count := len(s.readAdapter(adapterName))
 	header := fmt.Sprintf(`{"layer.lora_A.weight.diagonal":{"dtype":"F32","shape":[%[1]d],"data_offsets":[0,%[2]d]},
 		"layer.lora_A.weight.vectors":{"dtype":"F32","shape":[%[1]d,1],"data_offsets":[%[2]d,%[3]d]},
 		"layer.lora_A.weight.coefficients":{"dtype":"F32","shape":[1],"data_offsets":[%[3]d,%[4]d]}}`,
-		parameterCount, 4*parameterCount, 8*parameterCount, 8*parameterCount+4)
-	values := slices.Concat(slices.Repeat([]float32{4}, parameterCount), slices.Repeat([]float32{1}, parameterCount), []float32{3.0 / parameterCount})
+		count, 4*count, 8*count, 8*count+4)
+	values := slices.Concat(slices.Repeat([]float32{4}, count), slices.Repeat([]float32{1}, count), []float32{3 / float32(count)})
 	content, err := binary.Append(append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...), binary.LittleEndian, values)
 	require.NoError(s.t, err)
 	s.writeFile(adapterName+"/"+adapter.CoordinateMapFileName, string(content))
