@@ -10,7 +10,8 @@ Trainer's 58 would be 86% of it. A profile of our step has 70% of the time in ma
 **Result** (docs/trainer-performance.md): 1.6 times the stock Trainer on SmolLM2-360M, 1.7 in float32, and 3.8 on distilgpt2, most
 of which is its float32 default. Against `bf16=True` it is 1.3 and 1.7. **The goal is missed on SmolLM2-360M.** Every figure
 here is from one thread of a machine with a load of 40 to 120 on 32 cores, so differences below about 20% are not established. A
-measurement with 8 threads on an idle machine ran past its time limit without output, and no GPU could be had.
+measurement with 8 threads on an idle machine ran past its time limit without output, and no GPU could be had. One run each
+with 8 threads on the loaded machine gave 204 tokens/s against the stock Trainer's 133.
 
 Each change removed alone, on SmolLM2-360M, three runs:
 

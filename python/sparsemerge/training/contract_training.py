@@ -57,7 +57,7 @@ def train_on_corpus(
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
 
-    def evaluate() -> float:
+    def compute_held_out_loss() -> float:
         return trainer.evaluate(held_out[get_rank() :: count_processes()])
 
     privacy = None
@@ -69,7 +69,7 @@ def train_on_corpus(
     record = RunRecord.resume_run(member.directory, run.run_id)
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
         rounds = member.iterate_rounds(
-            trainer.model, tokenizer, evaluate if held_out else None, objective=objective, privacy=privacy
+            trainer.model, tokenizer, compute_held_out_loss if held_out else None, objective=objective, privacy=privacy
         )
         for current_round in rounds:
             start_time, token_count, losses = time.monotonic(), 0, []

@@ -62,7 +62,7 @@ def _apply_linear(layer: Any, inputs: torch.Tensor, factors: tuple[Any, Any, flo
     return outputs.view(*inputs.shape[:-1], len(weight))
 
 
-def _multiply(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
+def _compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
     """Returns inputs @ weight.T + addend in the dtype of `inputs`. It may overwrite `addend`."""
     weight = weight.to(inputs.dtype)
     if USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32 and inputs.numel():
@@ -77,30 +77,30 @@ class _FrozenLinear(torch.autograd.Function):
 
     @staticmethod
     def forward(context: Any, inputs: Any, weight: Any, bias: Any, down: Any, up: Any, scaling: float) -> torch.Tensor:
-        outputs = _multiply(inputs, weight)
+        outputs = _compute_product(inputs, weight)
         if bias is not None:
             outputs += bias
         if down is None:
             context.save_for_backward(weight)
             return outputs
-        hidden = _multiply(inputs, down)
+        hidden = _compute_product(inputs, down)
         if scaling != 1:
             hidden *= scaling
         context.scaling = scaling
         context.save_for_backward(weight, inputs, hidden, down, up)
-        return _multiply(hidden, up, outputs)
+        return _compute_product(hidden, up, outputs)
 
     @staticmethod
     def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
         weight, *lora_tensors = context.saved_tensors
         gradient = gradient.contiguous()
-        input_gradient = _multiply(gradient, weight.T) if context.needs_input_grad[0] else None
+        input_gradient = _compute_product(gradient, weight.T) if context.needs_input_grad[0] else None
         if not lora_tensors:
             return input_gradient, None, None, None, None, None
         inputs, hidden, down, up = lora_tensors
-        hidden_gradient = _multiply(gradient, up.T)
+        hidden_gradient = _compute_product(gradient, up.T)
         if context.scaling != 1:
             hidden_gradient *= context.scaling
         if input_gradient is not None:
-            input_gradient = _multiply(hidden_gradient, down.T, input_gradient)
-        return input_gradient, None, None, _multiply(hidden_gradient.T, inputs.T), gradient.T.mm(hidden), None
+            input_gradient = _compute_product(hidden_gradient, down.T, input_gradient)
+        return input_gradient, None, None, _compute_product(hidden_gradient.T, inputs.T), gradient.T.mm(hidden), None
