@@ -237,7 +237,11 @@ func (s shell) submitValues(trained *firm, task *member.Task, values []float32) 
 	delta, err := binary.Append(nil, binary.LittleEndian, values)
 	require.NoError(s.t, err)
 	require.NoError(s.t, os.WriteFile(task.ResultPath, delta, 0o600))
-	require.NoError(s.t, trained.trainer.SubmitDelta(s.t.Context(), task, 1))
+	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1}
+	if task.CoordinateMapPath != "" {
+		request.VersionDivergence = 0.05
+	}
+	require.NoError(s.t, trained.trainer.SubmitDeltaRequest(s.t.Context(), request))
 }
 
 func (s shell) submitLoss(trained *firm, task *member.Task, loss float64) {
