@@ -84,6 +84,16 @@ def test_illegible_text_is_skipped():
     assert extract_html_text('<b style="color:#fff">secret</b>Rent<i style="background: black">secret').text == "Rent"
 
 
+def test_legibility_follows_styles():
+    white = '<w:rPr><w:color w:val="FFFFFF"/></w:rPr>'
+    styles = f'<w:style w:styleId="White">{white}</w:style>'
+    styles += f'<w:style w:styleId="Band"><w:pPr><w:shd w:fill="000080"/></w:pPr>{white}</w:style>'
+    body = format_paragraph(("secret", '<w:rStyle w:val="White"/>'))
+    body += format_paragraph("Rent", properties='<w:pStyle w:val="Band"/>')
+    assert extract_office_text(create_word_file(body, styles=styles)).text == "Rent"
+    assert extract_html_text('<p style="font-size:0"><b style="font-size:9pt">Rent</b><b>secret</b>').text == "Rent"
+
+
 def test_word_text_boxes_fields_and_special_characters():
     box = f"<v:textbox><w:txbxContent>{format_paragraph('Box')}</w:txbxContent></v:textbox>"
     body = format_paragraph(

@@ -13,13 +13,16 @@ from sparsemerge.documents.list_counters import correct_list_counters, get_attri
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 REMOVED_TAG = "removed"
 CONTENT_PART = re.compile(r"(?!customXml/|docProps/).*\.xml", re.IGNORECASE)
-ILLEGIBLE_WORD_VALUES = etree.XPath(
+MAXIMUM_STYLE_DEPTH = 12
+WORD_STYLE_REFERENCE = etree.XPath("*/*[local-name() = 'rStyle' or local-name() = 'pStyle']")
+ILLEGIBLE_WORD_PROPERTIES = etree.XPath(
     "//@*[. = 'FFFFFF' or . = 'ffffff' or . = 'black' or (. = '000000' and local-name() = 'fill')"
-    " or (. <= 4 and local-name(..) = 'sz')]"
+    " or (. <= 4 and local-name(..) = 'sz')]/.."
 )
 RTF_COLOR = re.compile(rb"\\red(\d+)\s*\\green(\d+)\s*\\blue(\d+)")
 RTF_TOKEN = re.compile(
-    rb"\\(cf|highlight|fs|intbl|pard|v|deleted|mvf|strike|striked|plain|s|footnote|bin)(?![a-zA-Z])(\d*) ?"
+    rb"\\(cf|highlight|chcbpat|cbpat|fs|intbl|pard|v|deleted|mvf|strike|striked|plain|s|footnote|bin)"
+    rb"(?![a-zA-Z])(\d*) ?"
     rb"|\\[\\{}]|[{}]"
 )
 RTF_HIDING_WORDS = (b"v", b"deleted", b"mvf", b"strike", b"striked", b"footnote")
@@ -74,19 +77,38 @@ def _get_word_flag(element: etree._Element, path: str) -> bool | None:
     return None if value is None else value not in ("0", "false", "off")
 
 
-def _find_illegible_word_text(root: etree._Element) -> Iterator[etree._Element]:
-    for properties in {value.getparent().getparent() for value in ILLEGIBLE_WORD_VALUES(root)}:
+def _find_illegible_word_text(roots: list[etree._Element]) -> Iterator[etree._Element]:
+    styles = {get_attribute(style, "styleId"): style for root in roots for style in root.iterfind("{*}style")}
+
+    def get_value(elements: list[etree._Element], path: str, name: str) -> str | None:
+        """Returns the first value that one of `elements` or its style sets."""
+        for element in elements:
+            source, style_id = element, get_attribute(next(iter(WORD_STYLE_REFERENCE(element)), None), "val")
+            for _ in range(MAXIMUM_STYLE_DEPTH):
+                if (value := get_attribute(source.find(path), name)) not in (None, "auto"):
+                    return value
+                if (source := styles.get(style_id)) is None:
+                    break
+                style_id = get_attribute(source.find("{*}basedOn"), "val")
+        return None
+
+    # Resolving every run is slow, so only those below a suspect value, or below a reference to a style with one, are.
+    owners = {owner for root in roots for item in ILLEGIBLE_WORD_PROPERTIES(root) for owner in item.xpath("../..")}
+    used_ids = {style_id for style_id, style in styles.items() if style in owners}
+    for _ in range(MAXIMUM_STYLE_DEPTH if used_ids else 0):
+        used_ids |= {key for key, style in styles.items() if get_attribute(style.find("{*}basedOn"), "val") in used_ids}
+    for reference in (item for root in roots for item in root.iter("{*}rStyle", "{*}pStyle") if used_ids):
+        if get_attribute(reference, "val") in used_ids:
+            owners.add(reference.getparent().getparent())
+    for run in {run for owner in owners for run in owner.iter("{*}r")}:
+        chain = [run, *run.iterancestors("{*}p", "{*}tc", "{*}txbxContent")]
         color, highlight, size = (
-            get_attribute(properties.find(f"{{*}}{tag}"), "val") for tag in ("color", "highlight", "sz")
+            get_value(chain[:2], f"{{*}}rPr/{{*}}{tag}", "val") for tag in ("color", "highlight", "sz")
         )
-        ancestors = list(properties.iterancestors("{*}r", "{*}p", "{*}tc", "{*}txbxContent"))
-        fills = [get_attribute(element.find("*/{*}shd"), "fill") for element in ancestors]
         # On dark shading, unlike under a highlight, Word displays the automatic color as white.
-        shading = next((fill for fill in fills if fill not in (None, "auto") and color not in (None, "auto")), None)
-        if is_illegible(
-            color, highlight or shading, int(size) / 2 if size and size.isdecimal() else None, len(ancestors) > 2
-        ):
-            yield from properties.getparent().iterchildren("{*}t")
+        background = highlight or (color and get_value(chain, "*/{*}shd", "fill"))
+        if is_illegible(color, background, int(size) / 2 if size and size.isdecimal() else None, len(chain) > 2):
+            yield from run.iterchildren("{*}t")
 
 
 def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
@@ -112,7 +134,7 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
     elements = (element for root in roots for element in root.iter(tags))
     for root in roots:
         yield from (row for row in root.iter("{*}tr") if row.find("{*}trPr/{*}del") is not None)
-        yield from _find_illegible_word_text(root)
+    yield from _find_illegible_word_text(roots)
     for paragraph in dict.fromkeys(item for element in elements for item in element.iterancestors("{*}p")):
         is_inherited = has_hidden_style(paragraph, "{*}pPr/{*}pStyle") or any(
             has_hidden_style(table, "{*}tblPr/{*}tblStyle") for table in paragraph.iterancestors("{*}tbl")
@@ -133,11 +155,17 @@ def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._E
 def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
     styles: Styles = {}
     text_properties = {}
+    paragraph_backgrounds: dict[str | None, str | None] = {}
     for style in (style for root in roots for style in root.iter("{*}style")):
         properties = text_properties[get_attribute(style, "name")] = style.find("{*}text-properties")
+        paragraph_backgrounds[get_attribute(style, "name")] = get_attribute(
+            style.find("{*}paragraph-properties"), "background-color"
+        )
         display = get_attribute(properties, "display")
         is_hidden = None if display is None else display != "true"
         styles[get_attribute(style, "name")] = (get_attribute(style, "parent-style-name"), is_hidden)
+    for name in list(styles) * MAXIMUM_STYLE_DEPTH:
+        paragraph_backgrounds[name] = paragraph_backgrounds[name] or paragraph_backgrounds.get(styles[name][0])
     for root in roots:
         yield from root.iter("{*}annotation", "{*}hidden-text")
         for field in root.iter("{*}hidden-paragraph"):
@@ -152,6 +180,9 @@ def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator
                 color, background, size = (
                     get_attribute(properties, key) for key in ("color", "background-color", "font-size")
                 )
+                paragraphs = [element, *element.iterancestors("{*}p", "{*}h")]
+                shadings = [paragraph_backgrounds.get(get_attribute(item, "style-name")) for item in paragraphs]
+                background = background or next(filter(None, shadings), None)
                 is_in_table = bool(list(element.iterancestors("{*}table-cell", "{*}frame")))
                 if is_illegible(
                     color, background, float(size[:-2]) if size and size.endswith("pt") else None, is_in_table
@@ -173,7 +204,10 @@ def strike_hidden_rtf_text(content: bytes) -> bytes:
     }
 
     def is_hidden(state: dict[bytes, int]) -> bool:
-        color, background = (colors.get(state.get(word) or -1) for word in (b"cf", b"highlight"))
+        color, highlight, *shadings = (
+            colors.get(state.get(word) or -1) for word in (b"cf", b"highlight", b"chcbpat", b"cbpat")
+        )
+        background = highlight or (color and next(filter(None, shadings), None))
         size_points = state.get(b"fs", 24) / 2
         return any(map(state.get, RTF_HIDING_WORDS)) or is_illegible(color, background, size_points, b"intbl" in state)
 
@@ -191,9 +225,11 @@ def strike_hidden_rtf_text(content: bytes) -> bytes:
         elif word and word != b"bin":
             was_hidden = is_hidden(groups[-1])
             if word == b"plain":
-                groups[-1] = {key: value for key, value in groups[-1].items() if key in (b"footnote", b"intbl")}
+                groups[-1] = {
+                    key: value for key, value in groups[-1].items() if key in (b"footnote", b"intbl", b"cbpat")
+                }
             elif word == b"pard":
-                groups[-1].pop(b"intbl", None)
+                groups[-1] = {key: value for key, value in groups[-1].items() if key not in (b"intbl", b"cbpat")}
             else:  # A footnote stays hidden if its reference is.
                 groups[-1][word] = was_hidden if word == b"footnote" else int(parameter or 1)
             if is_hidden(groups[-1]):

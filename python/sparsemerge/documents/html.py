@@ -13,7 +13,7 @@ from sparsemerge.documents.extraction import Extraction, describe_hidden_text, f
 
 HIDING_DECLARATION = re.compile(
     r"display\s*:\s*none|visibility\s*:\s*hidden|text-decoration[^;]*line-through"
-    r"|opacity\s*:\s*0(?![.\d])|font-size\s*:\s*(0(?![.\d])|[12](\.0)?p[tx])|mso-hide\s*:\s*all|mso-element\s*:\s*comment",
+    r"|opacity\s*:\s*0(?![.\d])|mso-hide\s*:\s*all|mso-element\s*:\s*comment",
     re.IGNORECASE,
 )
 STYLE_COMMENT = re.compile(r"/\*.*?(\*/|$)|<!--|-->|@media\s+print\s*\{([^{}]*\{[^{}]*\})*\s*\}", re.DOTALL)
@@ -55,20 +55,22 @@ def _get_style(element: lxml.html.HtmlElement, name_pattern: str) -> str | None:
     return match[1] if match else None
 
 
-def _has_background_color(element: lxml.html.HtmlElement) -> bool:
-    """Reports whether the text of `element` has the color of its background."""
+def _is_illegible_element(element: lxml.html.HtmlElement) -> bool:
+    """Reports whether the text of `element` is tiny or has the color of its background."""
     chain = [element, *element.iterancestors()]
     colors = [_get_style(item, "color") or item.get("color") for item in chain]
     backgrounds = [_get_style(item, "background(?:-color)?") or item.get("bgcolor") for item in chain]
     color, background = (next(filter(None, values), None) for values in (colors, backgrounds))
-    return is_illegible(color, background, None, any(item.tag == "table" for item in chain))
+    size = next(filter(None, (_get_style(item, "font-size") for item in chain)), "")
+    size_points = 0 if re.fullmatch(r"0[a-z%]*|[12](\.0)?p[tx]", size) else None
+    return is_illegible(color, background, size_points, any(item.tag == "table" for item in chain))
 
 
 def _find_hidden_elements(root: lxml.html.HtmlElement) -> list[lxml.html.HtmlElement]:
     elements = root.xpath("//del | //s | //strike | //template | //*[@hidden]")
     elements += [element for element in root.xpath("//*[@style]") if HIDING_DECLARATION.search(element.get("style"))]
     leaves = root.xpath("//*[not(*) and text() and ancestor-or-self::*[@style or @color or @bgcolor]]")
-    elements += filter(_has_background_color, leaves)
+    elements += filter(_is_illegible_element, leaves)
     for rule in STYLE_COMMENT.sub("", "".join(root.xpath("//style/text()"))).split("}"):
         prelude, _, declarations = rule.rpartition("{")
         for selector in prelude.rpartition("{")[2].split(",") if HIDING_DECLARATION.search(declarations) else ():
