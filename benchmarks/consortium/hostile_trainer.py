@@ -1,0 +1,29 @@
+"""`sparsemerge-train` with one of the simulator's attacks. Usage: hostile_trainer.py ATTACK FLAGS..."""
+
+import os
+import sys
+
+import numpy
+import torch
+
+from sparsemerge.agent.client import Task
+from sparsemerge.commands.train import main
+from sparsemerge.simulation.attacks import FALSE_REPORTS, apply_attack
+from sparsemerge.training.shared_agent import SharedAgent
+
+
+def install_attack(attack: str) -> None:
+    """Makes every hand-over replace the delta or the reported divergence."""
+    submit_delta = SharedAgent.submit_delta
+
+    def submit_hostile_delta(agent: SharedAgent, task: Task, step_count: int, version_divergence: float) -> bool:
+        delta = torch.from_numpy(numpy.memmap(task.result_path, numpy.float32, mode="r+"))
+        apply_attack(attack, delta, run_seed=0, member_seed=int.from_bytes(os.urandom(4)))
+        return submit_delta(agent, task, step_count, FALSE_REPORTS.get(attack, version_divergence))
+
+    SharedAgent.submit_delta = submit_hostile_delta
+
+
+if __name__ == "__main__":
+    install_attack(sys.argv.pop(1))
+    main()
