@@ -22,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--contracts", type=Path, required=True, help="JSON Lines file with one contract per line")
     parser.add_argument("--directory", type=Path, required=True, help="directory for the member's data and state")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs and measurements")
+    parser.add_argument("--link-mbit", type=float, required=True, help="this machine's link speed, for the report")
     parser.add_argument("--hostile-interval", type=int, default=0, help="one member in this many is hostile (none)")
     return parser.parse_args()
 
@@ -33,7 +34,7 @@ def enrol_member(arguments: argparse.Namespace) -> None:
     (arguments.directory / "contracts").mkdir(parents=True, exist_ok=True)
     for index, text in enumerate(workload.assign_sections(arguments.contracts, len(invitations))[arguments.index]):
         (arguments.directory / "contracts" / f"{index}.txt").write_text(text, encoding="utf-8")
-    command = ["sparsemerge", "member", "join", "-", "--directory", arguments.directory / "member", "--timeout", "5m"]
+    command = ["sparsemerge", "member", "join", "-", "--directory", arguments.directory / "member"]
     subprocess.run(command, input=invitations[arguments.index], text=True, check=True)
     (arguments.output / "tensorboard").mkdir(exist_ok=True)
     (arguments.directory / "member" / "tensorboard").symlink_to(arguments.output.resolve() / "tensorboard")
@@ -45,7 +46,7 @@ def run_member(arguments: argparse.Namespace) -> int:
     member_directory = arguments.directory / "member"
     share = workload.get_processor_share(arguments.index)
     attack = workload.get_attack(arguments.index, arguments.hostile_interval)
-    append_event(arguments.output, "member", index=arguments.index, processor_share=share, attack=attack)
+    append_event(arguments.output, "member", index=arguments.index, processor_share=share, attack=attack, link_mbit=arguments.link_mbit)
     if not (member_directory / "tensorboard").exists():
         enrol_member(arguments)
 
