@@ -13,7 +13,6 @@ import workload
 from supervise import append_event, supervise_command
 
 
-
 def parse_arguments() -> argparse.Namespace:
     """Returns the command line's values."""
     parser = argparse.ArgumentParser(description=__doc__)
@@ -46,7 +45,14 @@ def run_member(arguments: argparse.Namespace) -> int:
     member_directory = arguments.directory / "member"
     share = workload.get_processor_share(arguments.index)
     attack = workload.get_attack(arguments.index, arguments.hostile_interval)
-    append_event(arguments.output, "member", index=arguments.index, processor_share=share, attack=attack, link_mbit=arguments.link_mbit)
+    append_event(
+        arguments.output,
+        "member",
+        index=arguments.index,
+        processor_share=share,
+        attack=attack,
+        link_mbit=arguments.link_mbit,
+    )
     if not (member_directory / "tensorboard").exists():
         enrol_member(arguments)
 
