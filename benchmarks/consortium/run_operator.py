@@ -30,6 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True, help="directory for invitations and measurements")
     parser.add_argument("--members", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=20)
+    parser.add_argument("--first-version", type=int, default=0, help="oldest version to evaluate")
     parser.add_argument("--start-delay", type=float, default=20, help="seconds from the last enrolment to the run")
     return parser.parse_args()
 
@@ -80,7 +81,7 @@ def evaluate_versions(arguments: argparse.Namespace) -> None:
             start = generator.randrange(len(tokens) - EVALUATION_LENGTH)
             windows.append(torch.tensor([tokens[start : start + EVALUATION_LENGTH]]))
     model = AutoModelForCausalLM.from_pretrained(base_model, dtype=torch.float32)
-    export_directory, version = arguments.cluster.with_name("export"), 0
+    export_directory, version = arguments.cluster.with_name("export"), arguments.first_version
     while (run := query_cluster(arguments, "run", "list")[-1])["state"] != "finished" or version <= run["version"]:
         if version > run["version"]:
             time.sleep(POLL_INTERVAL_SECONDS)
