@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import re
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from typing import Any
 
 import psutil
 
-THROTTLE_PERIOD_SECONDS = 0.2
+TIME_SLICE_SECONDS = 0.2
 SAMPLE_INTERVAL_SECONDS = 10
 
 
@@ -39,21 +40,31 @@ def supervise_command(
         if time.monotonic() >= sample_time:
             sample_time = time.monotonic() + SAMPLE_INTERVAL_SECONDS
             append_event(output_directory, "sample", **_read_usage(process.pid), **read_fields())
-        if processor_share < 1:
-            try:
-                process.send_signal(signal.SIGSTOP)
-                time.sleep((1 - processor_share) * THROTTLE_PERIOD_SECONDS)
-            finally:
-                process.send_signal(signal.SIGCONT)
-        time.sleep(processor_share * THROTTLE_PERIOD_SECONDS)
+        _run_time_slice(process, processor_share)
     append_event(output_directory, "exit", code=process.returncode, **read_fields())
     return process.returncode
 
 
+def _run_time_slice(process: subprocess.Popen[bytes], processor_share: float) -> None:
+    """Lets the process run, and then stops it until its processor time is `processor_share` of the elapsed time."""
+    start_time, start_cpu_seconds = time.monotonic(), _read_cpu_seconds(process.pid)
+    time.sleep(TIME_SLICE_SECONDS)
+    if processor_share < 1:
+        used_seconds = (_read_cpu_seconds(process.pid) - start_cpu_seconds) / len(os.sched_getaffinity(0))
+        try:
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(max(0, start_time + used_seconds / processor_share - time.monotonic()))
+        finally:
+            process.send_signal(signal.SIGCONT)
+
+
+def _read_cpu_seconds(process_id: int) -> float:
+    return round(sum(psutil.Process(process_id).cpu_times()[:2]), 2)
+
+
 def _read_usage(process_id: int) -> dict[str, float]:
     peak = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{process_id}/status").read_text())  # Absent after the exit.
-    cpu_seconds = sum(psutil.Process(process_id).cpu_times()[:2])
-    return {"cpu_seconds": round(cpu_seconds, 2), "peak_rss_bytes": 1024 * int(peak[1]) if peak else 0}
+    return {"cpu_seconds": _read_cpu_seconds(process_id), "peak_rss_bytes": 1024 * int(peak[1]) if peak else 0}
 
 
 if __name__ == "__main__":
