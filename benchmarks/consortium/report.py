@@ -2,7 +2,9 @@
 
 import argparse
 import collections
+import csv
 import dataclasses
+import functools
 import json
 from collections.abc import Iterable
 from datetime import datetime
@@ -44,6 +46,11 @@ class ProcessLog:
         values = [0, *(record.get(key, 0) for record in self.records if record["event"] == "sample" or key in record)]
         return float(numpy.diff(values).clip(min=0).sum())
 
+    @functools.cached_property
+    def curves(self) -> EventAccumulator:
+        """A member's TensorBoard scalars."""
+        return EventAccumulator(str(next(self.directory.glob("tensorboard/*"))), purge_orphaned_data=False).Reload()
+
     def get_peak_rss(self) -> int:
         """Returns the largest high-water mark of the resident memory, in bytes."""
         return max((record["peak_rss_bytes"] for record in self.select_events("sample")), default=0)
@@ -62,8 +69,7 @@ def list_saved_rounds(log: ProcessLog) -> set[int]:
 
 def summarize_member(log: ProcessLog, creation_time: float, opening_time: float, end_time: float) -> Record:
     """Returns one member's conditions and MEMBER_FIGURES."""
-    curves = EventAccumulator(str(next(log.directory.glob("tensorboard/*"))), purge_orphaned_data=False).Reload()
-    speeds = curves.Scalars("train/tokens_per_second")
+    speeds = log.curves.Scalars("train/tokens_per_second")
     conditions = log.select_events("member")[0]
     return {
         **{key: conditions[key] for key in ("index", "link_mbit", "attack")},
@@ -72,7 +78,7 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
         "first_step_seconds": round(find_first_step(log) - creation_time, 1),
         "training_fraction": round(log.sum_increments("training_seconds") / (end_time - opening_time), 3),
         "tokens_per_second": round(float(numpy.median([speed.value for speed in speeds])), 1),
-        "step_count": round(sum(steps.value for steps in curves.Scalars("train/steps"))),
+        "step_count": round(sum(steps.value for steps in log.curves.Scalars("train/steps"))),
         "saved_count": len(list_saved_rounds(log)),
         "peak_rss_bytes": log.get_peak_rss(),
     }
@@ -80,13 +86,15 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
 
 def find_first_step(log: ProcessLog) -> float:
     """Returns the Unix time at which the member began its first round."""
-    curves = EventAccumulator(str(next(log.directory.glob("tensorboard/*"))), purge_orphaned_data=False).Reload()
     seconds = next(record["training_seconds"] for record in log.records if "training_seconds" in record)
-    return curves.Scalars("train/steps")[0].wall_time - seconds
+    return log.curves.Scalars("train/steps")[0].wall_time - seconds
 
 
 def measure_turnarounds(members: list[ProcessLog]) -> dict[int, list[float]]:
-    """Returns, by version, the seconds from the start of the last saved hand-over until each member verified it."""
+    """Returns, by version, the seconds from the start of the last saved hand-over until each member verified it.
+
+    Members that restarted are omitted, because their figure includes the outage and a dense download.
+    """
     hand_over_times: dict[int, float] = collections.defaultdict(float)
     for log in members:
         saved_rounds = list_saved_rounds(log)
@@ -96,7 +104,7 @@ def measure_turnarounds(members: list[ProcessLog]) -> dict[int, list[float]]:
     turnarounds = collections.defaultdict(list)
     for log in members:
         for record in log.select_events("version verified"):
-            if record["version"] in hand_over_times:
+            if record["version"] in hand_over_times and len(log.select_events("start")) == 1:
                 turnarounds[record["version"]].append(record["time"] - hand_over_times[record["version"]])
     return turnarounds
 
@@ -160,13 +168,24 @@ def plot_loss(report: Record, marks: list[tuple[str, str]], path: Path) -> None:
     figure.savefig(path, dpi=110)
 
 
+def write_member_rows(rows: list[Record], path: Path) -> None:
+    """Writes the members' figures as CSV."""
+    with path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", type=Path, nargs="+", help="named operator, member-* or after a server")
     parser.add_argument("--plot", type=Path, help="image file to write")
     parser.add_argument("--mark", nargs=2, action="append", default=[], metavar=("SECONDS", "LABEL"))
+    parser.add_argument("--members-csv", type=Path, help="file to write with one row per member")
     arguments = parser.parse_args()
     result = create_report(arguments.directories)
-    print(json.dumps(result))
     if arguments.plot:
         plot_loss(result, arguments.mark, arguments.plot)
+    if arguments.members_csv:
+        write_member_rows(result["members"], arguments.members_csv)
+    print(json.dumps({key: value for key, value in result.items() if key != "members"}))
