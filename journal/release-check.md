@@ -1,18 +1,18 @@
 # The independent check of the release
 
-**Problem.** The tests and the history checker were written together with the system. This check was made by somebody who
+**Problem.** The tests and the history checker were written together with the system. This check of 0.1.0 was made by a model that
 wrote neither: list each promise, find the test that would catch a breach, try to defeat that test, and record clients
 under faults with seeds that nobody had used.
 
 ## Can the checks fail?
 
-Reading the checker against the promises found no promise without a check, and four places where it is weaker than it looks.
+Reading the checker against the promises found no promise without a check, and four points where it is weaker than it looks.
 
 | Weakness | What covers it |
 | --- | --- |
 | It takes the level limits from `recipe`, and decodes with `codec` | The second client, below |
 | It expects one audit record per member and refusal code, not one per refusal | `TestInvalidUpdatesAreRefusedAndLoggedAndNeverMerged` compares the exact list |
-| Under faults it sets no upper limit on a round's length, only on a rise of its remaining time | By hand: with the leader paused 3, 1.2, 0.5 and 0.05 s before a 6 s deadline, rounds closed 0.02, 0.01, 0.56 and 0.99 s after it |
+| Under faults it sets no upper limit on a round's length, only on a rise of its remaining time | From the shell: with the leader paused 3, 1.2, 0.5 and 0.05 s before a 6 s deadline, rounds closed 0.02, 0.01, 0.56 and 0.99 s after it |
 | Its power loss can miss the `fsync` of a directory | `strace` of 12 rounds: each of 393 blobs, 25 residuals, 3 logs and 2 databases was synced before its rename, and its directory afterwards |
 
 Builds with one deliberate bug each, other than those in [fault-testing.md](fault-testing.md):
@@ -101,7 +101,7 @@ The deterministic simulation at `6aa900a` passed seeds 7,000,000 to 7,000,999 wi
 
 ## Separate machines
 
-Commit `ef8b392`; [guarantees.md](../docs/guarantees.md#separate-machines) has the command, the hardware and the result. A power
+Commit `ef8b392`; [figures-of-0.1.0.md](figures-of-0.1.0.md#faults-on-separate-machines) has the command, the hardware and the result. A power
 loss killed the processes, dropped the unsynced writes and emptied the runtime directory. The first 14 faults were scripted:
 
 1. All coordinators' clocks stepped forward by an hour, and then one back by 20 hours. They stayed so.
