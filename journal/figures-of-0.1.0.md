@@ -118,3 +118,60 @@ bytes as one file per replica; the difference is mostly each blob's own fsync. E
 | 400 of 5 kB | 202 to 204 ms | 242 to 272 ms | 7 to 8 ms |
 | 1 of 500 kB | 5 to 10 ms | 7 to 12 ms | 2 ms |
 | 1 of 15 MB | 46 to 49 ms | 49 to 60 ms | 24 to 27 ms |
+
+## Learning
+
+Every figure comes from real agents training through 3 coordinators and 4 aggregators
+(simulator), on 8-core AMD EPYC machines in bfloat16. Unless a row says otherwise: distilgpt2 at rank 32,
+CUAD split by contract type, member sizes spanning 40x, 40 rounds of 2 to 8 steps of 64 tokens, a 60% quorum and default
+settings. A ratio is the improvement of the test loss (from 4.015) over that of tuned dense averaging with all honest members
+and the same seed. Parentheses hold the range over seeds.
+
+| Case | Seeds | Ratio | Goal | Upload | Download, bits per parameter |
+| --- | --- | --- | --- | --- | --- |
+| 200 members | 3 | **1.024** (1.009 to 1.037) | 1.00 | 300x | 2.12 |
+| - the slowest quarter, on their own contracts | 3 | 1.016 (1.000 to 1.027) | 0.95 | | |
+| - the smallest quarter, on their own contracts | 3 | 1.027 (1.015 to 1.043) | | | |
+| - against DiLoCo | 3 | 0.948 (0.943 to 0.956) | 1.00, missed | | |
+| - `compression = 1000` | 3 | 0.937 (0.923 to 0.950) | 0.98, missed | 1,000x | 0.97 |
+| - `step_ratio` 1; 3 | 1 | 1.014; 0.985 | | 300x | 2.88; 1.81 |
+| - 3 times the gain; 3 times the learning rate | 1 | 1.009; 0.919 | no divergence | 300x | |
+| 400 members on 3 machines | 1 | 1.028 | 1.00 | 300x | 2.68 |
+| 20 members | 3 | 0.997 (0.987 to 1.010) | 0.97 | 100x | 1.47 |
+| - `decay = 1`; no error feedback (`decay = 0`) | 1 | 0.945; 0.877 | | 100x | |
+| - 3 times the gain; the same without the delta bound | 1 | 0.962; diverges | | 100x | |
+| SmolLM2-135M-Instruct at rank 8, 20 members, never tuned on | 3 | 0.937 (0.896 to 0.961) | | 100x | 1.49 |
+| Clause classification with distilbert, 50 members | 3 | 0.941 (0.937 to 0.946) | | 100x | 2.08 |
+
+At 200 and 400 members each member was saved in at least half of the rounds, and in no run did an honest member miss more
+than two in a row. Links are not simulated here; the load generator measures inclusion on slow links.
+
+Limits of this evidence:
+
+- Local batches are tiny, to make repeated runs affordable. With hundreds of local steps the best learning rate may be lower.
+- The defaults were tuned on distilgpt2 and CUAD. On the two other models they stay 6% short of a baseline tuned for each,
+  and on SmolLM2 the slowest quarter (5 members) reaches only 0.82 (0.62 to 0.95).
+- The sweeps that chose the defaults used another random split of CUAD, whose validation contracts overlap the test split.
+  The baselines' final settings were chosen on the validation split alone.
+- The lower learning rate for a new head was chosen on the classification task. Without it that run learns only the class
+  frequencies, and twice the default gain gives 0.60. The delta bound does not catch this: if the members' loss stalls
+  early, lower `learning_rate`.
+
+### Hostile members
+
+20 of 200 members attack inside the bounds. Suspensions shrink the roster, so uploads become 273x to 300x.
+
+| `--attack` | Seeds | Ratio (goal 0.95) | Attackers suspended |
+| --- | --- | --- | --- |
+| `flip` | 2 | 1.019 (1.015 to 1.023) | 19, 19 |
+| `flip --attack-start-round 21` | 2 | 1.000 (0.996 to 1.004) | 20, 19 |
+| `noise` | 2 | 0.980 (0.976 to 0.985) | 0, 0 |
+| `spike`; `wide-spike` | 1 | 1.022; 1.020 | 20; 20 |
+| `empty` | 1 | 1.020 | 20 |
+| `inflate` (false statistics) | 2 | 1.007 (1.001 to 1.014) | 13, 9 |
+| `deflate` (false statistics) | 1 | 1.020 | 20 |
+
+No honest member was suspended in any language-modeling run, and 1 of 150 in the three classification runs. Seed 0 of the last five
+rows was measured with a narrower tolerance for opposition than the release's, which can change only the result of `inflate`.
+
+`research/results/cluster.jsonl` of `5e530a3` holds the options and results of these runs.
