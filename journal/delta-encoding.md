@@ -1,5 +1,7 @@
 # Delta encoding
 
+This entry describes 0.1.0, whose assembly [was later deleted](codec-in-go.md).
+
 ## Problem
 
 A 40M-parameter delta takes about 20 s on a 5 Mbit/s link, so 1% of its size is worth 0.2 s per round: more than the whole

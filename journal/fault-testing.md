@@ -41,7 +41,7 @@ Each row is a build with one deliberate bug.
 | One coordinate of a delta is dropped | Conservation, at the first task |
 | A saved update is subtracted twice | `TestAcknowledgementLostOnSlowLink`: conservation |
 | Recovery does not wait for all peers | `TestReplicaWithLostDiskDoesNotFormMajority` |
-| A recovering replica votes for a candidate that is behind | **Missed** by the schedule. It needs the current replica to fail between the survey and the election, which is left to the deterministic simulation. The miss prompted the directed test in the row above. |
+| A recovering replica votes for a candidate that is behind | **Missed** by the schedule. It needs the current replica to fail between the probes and the election, which is left to the deterministic simulation. The miss prompted the directed test in the row above. |
 | An update that a manifest lists returns to the residual | **Missed** by `TestAcknowledgementLostOnSlowLink`, whose agent gets its receipt on the retry. That path belongs to `TestManifestResolvesAnUpdateWhoseReceiptNeverArrives`. |
 
 Members leave a cut-off replica at its first error, so their reads would rarely meet a stale one. A probe therefore reads

@@ -1,5 +1,7 @@
 # Comparison with Flower
 
+The figures of sparsemerge here are of 0.1.0; [Performance](../docs/performance.md#beside-flower) has the current one.
+
 ## Problem
 
 The target of 50 times less server CPU than Flower rested on one measurement of Flower 1.29 on a busy machine. This entry
@@ -55,7 +57,7 @@ Values are per run, in order. sparsemerge had no violation in any run.
 
 Round times are medians of three rounds, except on Flower's deployment runtime, where a run had one round. The six rounds of
 the deprecated runtime took 69.3 to 77.8 s. The third Flower run at 8 and at 32 members was cut off by the time left for the
-series (102 s and 35 s), so these rows have two runs instead of three. A later sitting with the same core layout, at commit
+series (102 s and 35 s), so these rows have two runs instead of three. A later series with the same core layout, at commit
 `43e985e`, added one run each: Flower took 194 s and 24.5 CPU s per update at 8 members, 57 s and 3.58 at 16 with one array,
 and 90 s and 3.26 at 32; sparsemerge took 1.01 s and 0.125 at 16, and 0.78 s and 0.073 at 32.
 

@@ -1,5 +1,7 @@
 # Tuning the dense baselines
 
+This entry describes 0.1.0, and `research/` as of `5e530a3`. [whitened-coordinates.md](whitened-coordinates.md) has the later recipe.
+
 **Problem.** A weak baseline makes any ratio look good. The first try (learning rate 1e-3, server step 3) reached
 3.525 in the vectorized simulation, against which the sparse arm would have scored 1.3. Tuned, it reaches 3.390.
 

@@ -1,5 +1,7 @@
 # Defaults that need no sweep
 
+This entry describes 0.1.0, and `research/` as of `5e530a3`. [whitened-coordinates.md](whitened-coordinates.md) has the later recipe.
+
 **Problem.** A consortium cannot tune on private data, and the starting recipe had a hand-picked gain for each member count
 and a fixed learning rate. Sweep figures are from [learning-ideas.md](learning-ideas.md); "real" means through a cluster.
 

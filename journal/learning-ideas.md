@@ -1,5 +1,7 @@
 # Ideas for closing the gap to dense training
 
+This entry describes 0.1.0, and `research/` as of `5e530a3`. [whitened-coordinates.md](whitened-coordinates.md) has the later recipe.
+
 **Problem.** The [starting recipe](learning-starting-point.md) reached 0.97 of dense averaging on a tiny model, and
 DiLoCo was 7% ahead of dense averaging. Which changes move it?
 

@@ -1,5 +1,7 @@
 # Screening hostile members
 
+This entry describes 0.1.0; [screening-by-pairwise-agreement.md](screening-by-pairwise-agreement.md) replaced its rule.
+
 **Problem.** Members inside the bounds can still do damage. In the vectorized simulation without any defence, 10% sign
 flippers cost the tiny model 28% of its improvement. Starting after round 20, they cost distilgpt2 18% (3.493 against
 3.375), and noise cost it 5% (3.406 against 3.373). A defence may only suspend members, and at most 1% of the honest ones.

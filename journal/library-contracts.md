@@ -2,7 +2,7 @@
 
 **Problem.** Fault tests find what their schedules reach. An assumption about a library can be wrong in a configuration
 that no schedule uses. So the code was read beside the sources of etcd raft v3.7.0 and Go 1.26's `net/http`, and the Python
-client was run against PEFT 0.22 and safetensors 0.8. A suspicion counted only after a failing test or a reproduction.
+client was run against PEFT 0.22 and safetensors 0.8. A suspected bug counted only after a failing test or a reproduction.
 
 ## Mismatches
 
@@ -37,7 +37,7 @@ A coordinator's outgoing connections now require the expected role. Test: `TestA
 **4. A request body could hold a connection for ever.** `net/http` reads the rest of a small body before it answers, also
 after a 404 or 403. Only the coordinator's own routes set a deadline. The server had no `ReadTimeout`, which looks as if it
 would end long polls. It does not: `startBackgroundRead` clears the deadline at the end of the body. It is now one minute.
-Tests: `internal/httpserver`.
+Tests: `internal/platform/httpserver`.
 
 **5. An upload was saved after its key had been replaced by a reinvitation.** Uploads skip the read barrier and
 are authenticated before their body arrives, so only the state machine can refuse them reliably. It checked for

@@ -14,7 +14,8 @@ round, depends entirely on the statistics of the updates, so they cannot be arbi
 | **Sample a shared array in which each coordinate has slots in proportion to its probability** | one random gap per entry | chosen |
 
 The array is built once per round from log-normal factors per tensor, row, column and coordinate, and holds the preferred
-sign. Only the clipping and rounding are written again, in level space; a test passes every update through admission.
+sign. In 0.1.0 the clipping and rounding were written again, in level space; the generator now uses the agent's
+quantizer. A test passes every update through admission.
 
 ## Calibration
 

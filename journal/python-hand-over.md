@@ -16,7 +16,7 @@ model altogether, and none of these may corrupt the run without notice.
   memory. Eight stored values per tensor, compared after rounding, work for all three and take 16 kB for distilgpt2.
 - **Evaluation** runs after the hand-over, while the agent uploads and the round waits for its quorum.
 - **Files, not shared memory.** The hand-over takes a fraction of a second of a 60 s round at 40M parameters
-  ([figures](../docs/python-api.md#cost-of-the-hand-over)), so mapping the files was not tried.
+  ([figures](../docs/trainer-performance.md)), so mapping the files was not tried.
 
 ## Bugs
 

@@ -1,5 +1,7 @@
 # Recovery of an old or empty disk
 
+This entry describes 0.1.0; [recovery-quorum.md](recovery-quorum.md) changed which answers a recovery needs.
+
 ## Problem
 
 Raft assumes that a disk never forgets. The starting point was this protocol: ask all other voters for term and last position,
@@ -33,7 +35,7 @@ cannot replace the argument, and the argument missed both deadlocks.
 
 ## What each step gains
 
-The table in `docs/replication.md` turns the steps off one at a time. Without the new term little breaks, because a guard for
+The [simulation](../docs/replication.md#simulation) turns the steps off one at a time. Without the new term little breaks, because a guard for
 overrides also starts a new term when a heartbeat's commit index exceeds the log; what remains is two leaders in one term.
 
 ## What it still costs

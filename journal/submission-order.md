@@ -1,5 +1,7 @@
 # Who goes first
 
+This entry describes 0.1.0; [reserved-slots.md](reserved-slots.md) replaced its rule.
+
 **Problem.** With a 60% quorum and first come, first saved, the same slow 40% never contribute.
 
 Options, compared by reasoning before any was built:

@@ -1,5 +1,7 @@
 # Update encoding and validation
 
+This entry describes 0.1.0, whose assembly [was later deleted](codec-in-go.md).
+
 ## Problem
 
 400,000 entries must fit 533,333 bytes, which is 10.66 bits each. Uniform indices at 1% need 8.08 bits and the sign 1,
