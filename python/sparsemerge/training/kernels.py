@@ -42,6 +42,32 @@ def list_fused_factors(model: torch.nn.Module) -> list[torch.nn.Module]:
     return [factors[layer.active_adapters[0]] for layer in layers for factors in (layer.lora_A, layer.lora_B)]
 
 
+def list_packable_layers(model: torch.nn.Module, dtype: torch.dtype) -> list[Any]:
+    """Returns the frozen linear layers, or none if oneDNN cannot compute in `dtype` on this CPU."""
+    if not torch.backends.mkldnn.is_available():
+        return []
+    if dtype != torch.float32 and not (dtype == torch.bfloat16 and torch.ops.mkldnn._is_mkldnn_bf16_supported()):
+        return []
+    return list(filter(_is_frozen_linear, model.modules()))
+
+
+def pack_frozen_layers(model: torch.nn.Module, dtype: torch.dtype, token_count: int) -> None:
+    """Gives the frozen linear layers of a CPU model weights in oneDNN's blocked format, for about `token_count` rows.
+
+    PyTorch otherwise packs a weight in every product. Each layer gains two copies in `dtype`, one for each direction.
+    """
+    for layer in list_packable_layers(model, dtype):
+        weight = _get_weight(layer).to(dtype)
+        layer.forward = functools.partial(_apply_linear, layer)
+        layer.packed_weights = [
+            torch.ops.mkldnn._reorder_linear_weight(item.contiguous(), token_count) for item in (weight, weight.T)
+        ]
+
+
+def _get_weight(layer: Any) -> torch.Tensor:
+    return layer.weight.T if isinstance(layer, Conv1D) else layer.weight
+
+
 def _is_frozen_linear(module: torch.nn.Module) -> bool:
     return type(module) in (torch.nn.Linear, Conv1D) and not any(item.requires_grad for item in module.parameters())
 
@@ -57,15 +83,19 @@ def _apply_lora(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
 
 
 def _apply_linear(layer: Any, inputs: torch.Tensor, factors: tuple[Any, Any, float] = (None, None, 1)) -> torch.Tensor:
-    weight = layer.weight.T if isinstance(layer, Conv1D) else layer.weight
-    outputs = _FrozenLinear.apply(inputs.reshape(-1, inputs.shape[-1]), weight, layer.bias, *factors)
-    return outputs.view(*inputs.shape[:-1], len(weight))
+    weights = vars(layer).get("packed_weights")
+    if not weights or weights[0].dtype != inputs.dtype:  # The precision check runs a 16-bit model in float32.
+        weights = _get_weight(layer), _get_weight(layer).T
+    outputs = _FrozenLinear.apply(inputs.reshape(-1, inputs.shape[-1]), *weights, layer.bias, *factors)
+    return outputs.view(*inputs.shape[:-1], outputs.shape[-1])
 
 
 def _compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
     """Returns inputs @ weight.T + addend in the dtype of `inputs`. It may overwrite `addend`."""
     weight = weight.to(inputs.dtype)
-    if USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32 and inputs.numel():
+    if not inputs.numel():  # An expert may get no token, and oneDNN refuses empty matrices.
+        return inputs.new_zeros(len(inputs), len(weight)) if addend is None else addend
+    if weight.is_mkldnn or (USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32):
         if addend is None:
             return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, None, "none", [], "")
         return torch.ops.mkldnn._linear_pointwise.binary(inputs, addend, weight, None, "add")
@@ -76,31 +106,33 @@ class _FrozenLinear(torch.autograd.Function):
     """inputs @ (weight + scaling * up @ down).T + bias, with gradients for `inputs`, `down` and `up`."""
 
     @staticmethod
-    def forward(context: Any, inputs: Any, weight: Any, bias: Any, down: Any, up: Any, scaling: float) -> torch.Tensor:
+    def forward(
+        context: Any, inputs: Any, weight: Any, transpose: Any, bias: Any, down: Any, up: Any, scaling: float
+    ) -> torch.Tensor:
+        context.transpose = transpose
         outputs = _compute_product(inputs, weight)
         if bias is not None:
             outputs += bias
         if down is None:
-            context.save_for_backward(weight)
             return outputs
         hidden = _compute_product(inputs, down)
         if scaling != 1:
             hidden *= scaling
         context.scaling = scaling
-        context.save_for_backward(weight, inputs, hidden, down, up)
+        context.save_for_backward(inputs, hidden, down, up)
         return _compute_product(hidden, up, outputs)
 
     @staticmethod
     def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
-        weight, *lora_tensors = context.saved_tensors
         gradient = gradient.contiguous()
-        input_gradient = _compute_product(gradient, weight.T) if context.needs_input_grad[0] else None
-        if not lora_tensors:
-            return input_gradient, None, None, None, None, None
+        input_gradient = _compute_product(gradient, context.transpose) if context.needs_input_grad[0] else None
+        if not (lora_tensors := context.saved_tensors):
+            return input_gradient, None, None, None, None, None, None
         inputs, hidden, down, up = lora_tensors
         hidden_gradient = _compute_product(gradient, up.T)
         if context.scaling != 1:
             hidden_gradient *= context.scaling
         if input_gradient is not None:
             input_gradient = _compute_product(hidden_gradient, down.T, input_gradient)
-        return input_gradient, None, None, _compute_product(hidden_gradient.T, inputs.T), gradient.T.mm(hidden), None
+        down_gradient = _compute_product(hidden_gradient.T, inputs.T)
+        return input_gradient, None, None, None, down_gradient, gradient.T.mm(hidden), None
