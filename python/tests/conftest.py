@@ -32,7 +32,7 @@ def contracts_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return directory
 
 
-@pytest.fixture
-def consortium(tmp_path: Path) -> Iterator[Consortium]:
+@pytest.fixture(name="consortium")
+def start_consortium(tmp_path: Path) -> Iterator[Consortium]:
     with Consortium(tmp_path) as consortium:
         yield consortium

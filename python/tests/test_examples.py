@@ -22,8 +22,8 @@ MESSAGES = [
 ]
 
 
-@pytest.fixture
-def tokenizer(base_directory):
+@pytest.fixture(name="tokenizer")
+def prepare_tokenizer(base_directory):
     original = AutoTokenizer.from_pretrained(base_directory)
     backend = original.backend_tokenizer
     backend.add_special_tokens(["<bos>"])

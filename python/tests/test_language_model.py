@@ -37,7 +37,7 @@ def check_gradients(trainer, reference, tolerance=1e-4):
     expected_loss = reference(TOKENS, labels=LABELS).loss
     expected_loss.backward()
     assert trainer.compute_gradients(EXAMPLES).item() == pytest.approx(expected_loss.item(), rel=tolerance / 10)
-    assert trainer.evaluate(EXAMPLES) == pytest.approx(expected_loss.item(), rel=tolerance / 10)
+    assert trainer.compute_mean_loss(EXAMPLES) == pytest.approx(expected_loss.item(), rel=tolerance / 10)
     expected_parameters = [parameter for parameter in reference.parameters() if parameter.requires_grad]
     for parameter, expected in zip(trainer.parameters, expected_parameters, strict=True):
         assert (parameter.grad.cpu() - expected.grad).norm() < tolerance * expected.grad.norm()
@@ -94,7 +94,7 @@ def test_4_bit_model_passes_gradients_after_an_evaluation(base_directory):
         trainer, _ = load_trainer(create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
         for parameter in trainer.parameters:
             parameter.data.copy_(0.01 * torch.randn(parameter.shape, generator=torch.Generator().manual_seed(0)))
-        trainer.evaluate(EXAMPLES)
+        trainer.compute_mean_loss(EXAMPLES)
         trainer.compute_gradients(EXAMPLES)
         gradients.append(torch.cat([parameter.grad.flatten() for parameter in trainer.parameters]))
     assert 0.9 < torch.cosine_similarity(*gradients, dim=0) < 0.9999

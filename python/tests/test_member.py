@@ -120,8 +120,8 @@ def test_tied_trainable_tensors_are_refused(options):
         AdapterLayout(get_peft_model(LlamaForCausalLM(config), LoraConfig(**options, ensure_weight_tying=True)))
 
 
-@pytest.fixture
-def deltas(monkeypatch):
+@pytest.fixture(name="deltas")
+def record_deltas(monkeypatch):
     """The step count and the delta of each hand-over."""
     recorded, submit_delta = [], AgentClient.submit_delta
 

@@ -58,7 +58,7 @@ def train_on_corpus(
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
 
     def compute_held_out_loss() -> float:
-        return trainer.evaluate(held_out[get_rank() :: count_processes()])
+        return trainer.compute_mean_loss(held_out[get_rank() :: count_processes()])
 
     privacy = None
     if epsilon is not None or is_privacy_required(run, member.get_status()):

@@ -102,11 +102,13 @@ class LanguageModelTrainer:
         return self._sum_losses(*next(self._iterate_passes([example])))
 
     @torch.no_grad()
-    def evaluate(self, examples: Sequence[Example]) -> float:
+    def compute_mean_loss(self, examples: Sequence[Example]) -> float:
         """Returns the mean loss over the examples of all processes."""
         with parametrize.cached():
             total = sum(self._sum_losses(*tensors).item() for tensors in self._iterate_passes(examples))
         return processes.sum_number(total) / processes.sum_number(sum(item.count_targets() for item in examples))
+
+    evaluate = compute_mean_loss
 
     def _iterate_passes(self, examples: Sequence[Example]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Yields the inputs and targets of each forward pass. Examples of similar length share one."""
