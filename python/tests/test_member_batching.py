@@ -2,7 +2,8 @@ import torch
 from tiny_models import VOCABULARY_SIZE, create_model
 
 from sparsemerge.simulation.member_batching import ADAM_BETAS, Batch, BatchedTrainer, OptimizerState
-from sparsemerge.simulation.shared_model import pack_frozen_layers, prepare_shared_model
+from sparsemerge.simulation.shared_model import prepare_shared_model
+from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
 
 LEARNING_RATE = 1e-2

@@ -85,8 +85,9 @@ class LearningCurve:
             losses = self.experiment.evaluate_examples(adapter_path, self.experiment.dataset.validation)
             point["validation_loss"] = float(losses.mean())
         self.points.append(point)
-        details = ", ".join(f"{name} {value:.5g}" for name, value in point.items() if name != "round")
-        if losses is not None or not sys.stderr.isatty():
+        names = {"validation_loss"} if sys.stderr.isatty() else point.keys() - {"round"}
+        values = {name: f"{value:.5g}" if isinstance(value, float) else value for name, value in point.items()}
+        if details := ", ".join(f"{name} {value}" for name, value in values.items() if name in names):
             logger.info("%s round %d/%d: %s", self.arm_name, round_number, options.rounds, details)
         self._resume_time = time.monotonic()
         return losses

@@ -26,9 +26,9 @@ from sparsemerge.simulation.member_learner import MemberLearner
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateSampling
-from sparsemerge.simulation.shared_model import pack_frozen_layers
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.hardware import choose_device, configure_allocator
+from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.saved_adapter import read_coordinate_map
 from sparsemerge.training.step_size import RateController

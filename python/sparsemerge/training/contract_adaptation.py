@@ -69,7 +69,7 @@ class CorpusLearner:
 
     def compute_validation_loss(self, values: torch.Tensor) -> float:
         self.layout.load_values(values)
-        return self.trainer.evaluate(self.validation_examples)
+        return self.trainer.compute_mean_loss(self.validation_examples)
 
 
 def adapt_to_corpus(
@@ -106,7 +106,7 @@ def adapt_to_corpus(
 
     def evaluate_adapter(values: torch.Tensor, step_count: int) -> dict[str, Any]:
         layout.load_values(values)
-        return {"step_count": step_count, "contract_losses": [trainer.evaluate(examples) for examples in test]}
+        return {"step_count": step_count, "contract_losses": [trainer.compute_mean_loss(examples) for examples in test]}
 
     def calibrate_learner(values: torch.Tensor) -> torch.Tensor:
         layout.load_values(values)
