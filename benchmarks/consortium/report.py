@@ -16,6 +16,7 @@ from matplotlib.figure import Figure
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 Record = dict[str, Any]
+STAGES = ("hand_over", "publication_wait", "download", "turnaround")
 MEMBER_FIGURES = ("first_step_seconds", "training_fraction", "tokens_per_second", "saved_count", "peak_rss_bytes")
 
 
@@ -57,9 +58,10 @@ class ProcessLog:
 
 
 def compute_quantiles(values: Iterable[float]) -> dict[str, float]:
-    """Returns the distribution of `values`, which may be empty."""
+    """Returns the distribution of `values`, with its mean."""
     levels, array = {"min": 0, "median": 0.5, "p99": 0.99, "max": 1}, list(values)
-    return {name: round(float(numpy.quantile(array, level)), 3) for name, level in levels.items() if array}
+    figures = {name: numpy.quantile(array, level) for name, level in levels.items()} | {"mean": numpy.mean(array)}
+    return {name: round(float(value), 3) for name, value in figures.items()}
 
 
 def list_saved_rounds(log: ProcessLog) -> set[int]:
@@ -90,23 +92,34 @@ def find_first_step(log: ProcessLog) -> float:
     return log.curves.Scalars("train/steps")[0].wall_time - seconds
 
 
-def measure_turnarounds(members: list[ProcessLog]) -> dict[int, list[float]]:
-    """Returns, by version, the seconds from the start of the last saved hand-over until each member verified it.
+def measure_stages(members: list[ProcessLog], publications: dict[int, Record]) -> list[Record]:
+    """Returns the STAGES, in seconds, of each round that a member trained in.
 
-    Members that restarted are omitted, because their figure includes the outage and a dense download.
+    The turnaround lasts from the last step of the quorum-th member until this member has verified the round's version.
+    Members that restarted are omitted, because their figures include the outage and a dense download.
     """
-    hand_over_times: dict[int, float] = collections.defaultdict(float)
-    for log in members:
-        saved_rounds = list_saved_rounds(log)
-        for record in log.select_events("delta accepted"):
-            if (number := record["round"]) in saved_rounds:
-                hand_over_times[number] = max(hand_over_times[number], record["time"] - record["seconds"])
-    turnarounds = collections.defaultdict(list)
-    for log in members:
-        for record in log.select_events("version verified"):
-            if record["version"] in hand_over_times and len(log.select_events("start")) == 1:
-                turnarounds[record["version"]].append(record["time"] - hand_over_times[record["version"]])
-    return turnarounds
+    step_ends = [{steps.step: steps.wall_time for steps in log.curves.Scalars("train/steps")} for log in members]
+    quorum_times = {
+        number: sorted(times[number] for times in step_ends if number in times)[record["saved_count"] - 1]
+        for number, record in publications.items()
+    }
+    rows = []
+    for log, end_times in zip(members, step_ends, strict=True):
+        if len(log.select_events("start")) > 1:
+            continue
+        accepted = {record["round"]: record["time"] for record in log.select_events("delta accepted")}
+        verified = {record["version"]: record["time"] for record in log.select_events("version verified")}
+        rows += [
+            {
+                "round": number,
+                "hand_over": accepted[number] - end_times[number],
+                "publication_wait": publications[number]["time"] - accepted[number],
+                "download": verified[number] - publications[number]["time"],
+                "turnaround": verified[number] - quorum_times[number],
+            }
+            for number in end_times.keys() & accepted.keys() & verified.keys() & publications.keys()
+        ]
+    return rows
 
 
 def create_report(directories: list[Path]) -> Record:
@@ -118,7 +131,7 @@ def create_report(directories: list[Path]) -> Record:
     publications = [record for log in logs.values() for record in log.select_events("published version")]
     publications.sort(key=lambda record: record["version"])
     losses = {record["version"]: round(record["loss"], 4) for record in operator.select_events("loss")}
-    turnarounds = measure_turnarounds(members)
+    stages = measure_stages(members, {record["version"]: record for record in publications})
     rows = [summarize_member(log, creation_time, opening_time, publications[-1]["time"]) for log in members]
     groups = collections.defaultdict(list)
     for row in rows:
@@ -129,14 +142,16 @@ def create_report(directories: list[Path]) -> Record:
         "verify_exit_codes": [record["code"] for record in operator.select_events("verify")],
         "opening_seconds": round(opening_time - creation_time, 1),
         "base_loss": losses.get(0),
-        "turnaround_seconds": compute_quantiles(value for values in turnarounds.values() for value in values),
+        "stage_seconds": {name: compute_quantiles(row[name] for row in stages) for name in STAGES},
         "versions": [
             {
                 **{key: record[key] for key in ("version", "saved_count", "delta_bytes")},
                 "seconds": round(record["time"] - creation_time, 1),
                 "loss": losses.get(record["version"]),
                 "publish_seconds": round(record["prepare_seconds"] + record["commit_seconds"], 2),
-                "turnaround_seconds": compute_quantiles(turnarounds[record["version"]]),
+                "turnaround_seconds": compute_quantiles(
+                    row["turnaround"] for row in stages if row["round"] == record["version"]
+                ),
             }
             for record in publications
         ],
