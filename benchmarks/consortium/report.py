@@ -48,7 +48,7 @@ class ProcessLog:
         return float(numpy.diff(values).clip(min=0).sum())
 
     @functools.cached_property
-    def curves(self) -> EventAccumulator:
+    def training_curves(self) -> EventAccumulator:
         """A member's TensorBoard scalars."""
         return EventAccumulator(str(next(self.directory.glob("tensorboard/*"))), purge_orphaned_data=False).Reload()
 
@@ -71,7 +71,7 @@ def list_saved_rounds(log: ProcessLog) -> set[int]:
 
 def summarize_member(log: ProcessLog, creation_time: float, opening_time: float, end_time: float) -> Record:
     """Returns one member's conditions and MEMBER_FIGURES."""
-    speeds = log.curves.Scalars("train/tokens_per_second")
+    speeds = log.training_curves.Scalars("train/tokens_per_second")
     conditions = log.select_events("member")[0]
     return {
         **{key: conditions[key] for key in ("index", "link_mbit", "attack")},
@@ -80,7 +80,7 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
         "first_step_seconds": round(find_first_step(log) - creation_time, 1),
         "training_fraction": round(log.sum_increments("training_seconds") / (end_time - opening_time), 3),
         "tokens_per_second": round(float(numpy.median([speed.value for speed in speeds])), 1),
-        "step_count": round(sum(steps.value for steps in log.curves.Scalars("train/steps"))),
+        "step_count": round(sum(steps.value for steps in log.training_curves.Scalars("train/steps"))),
         "saved_count": len(list_saved_rounds(log)),
         "peak_rss_bytes": log.get_peak_rss(),
     }
@@ -89,7 +89,7 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
 def find_first_step(log: ProcessLog) -> float:
     """Returns the Unix time at which the member began its first round."""
     seconds = next(record["training_seconds"] for record in log.records if "training_seconds" in record)
-    return log.curves.Scalars("train/steps")[0].wall_time - seconds
+    return log.training_curves.Scalars("train/steps")[0].wall_time - seconds
 
 
 def measure_stages(members: list[ProcessLog], publications: dict[int, Record]) -> list[Record]:
@@ -98,7 +98,9 @@ def measure_stages(members: list[ProcessLog], publications: dict[int, Record]) -
     The turnaround lasts from the last step of the quorum-th member until this member has verified the round's version.
     Members that restarted are omitted, because their figures include the outage and a dense download.
     """
-    step_ends = [{steps.step: steps.wall_time for steps in log.curves.Scalars("train/steps")} for log in members]
+    step_ends = [
+        {steps.step: steps.wall_time for steps in log.training_curves.Scalars("train/steps")} for log in members
+    ]
     quorum_times = {
         number: sorted(times[number] for times in step_ends if number in times)[record["saved_count"] - 1]
         for number, record in publications.items()
