@@ -21,22 +21,22 @@ const baseLevelHoldTimeout = 5 * time.Second
 // admission is one upload on its way to a receipt or a refusal.
 type admission struct {
 	*coordinator
-	exchange *exchange
-	slot     *uploadSlot
-	run      protocol.RunID
-	header   protocol.UpdateHeader
-	content  []byte
+	call    *apiCall
+	slot    *uploadSlot
+	run     protocol.RunID
+	header  protocol.UpdateHeader
+	content []byte
 	// isDeferred is true if the update is valid, and its refusal only asks for a retry.
 	isDeferred bool
 }
 
-func (c *coordinator) handleUpdate(exchange *exchange) (_ any, err error) {
-	ctx := exchange.request.Context()
-	upload := &admission{coordinator: c, exchange: exchange}
-	if upload.run, err = exchange.parseRun(); err != nil {
+func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
+	ctx := call.request.Context()
+	upload := &admission{coordinator: c, call: call}
+	if upload.run, err = call.parseRun(); err != nil {
 		return nil, err
 	}
-	if upload.slot, err = c.uploads.acquireSlot(ctx, exchange.member, func() { exchange.response.setReadDeadline(time.Now()) }); err != nil {
+	if upload.slot, err = c.uploads.acquireSlot(ctx, call.member, func() { call.response.setReadDeadline(time.Now()) }); err != nil {
 		return nil, err
 	}
 	defer upload.slot.releaseSlot()
@@ -46,10 +46,10 @@ func (c *coordinator) handleUpdate(exchange *exchange) (_ any, err error) {
 		return nil, err
 	}
 	if err != nil {
-		return nil, c.logRefusal(ctx, round.LogRefusal{Run: upload.run, Round: upload.header.Round, Member: exchange.member}, err)
+		return nil, c.logRefusal(ctx, round.LogRefusal{Run: upload.run, Round: upload.header.Round, Member: call.member}, err)
 	}
 	if receipt.Outcome == protocol.OutcomeStale {
-		c.counts.addStaleUpdate(exchange.member)
+		c.counts.addStaleUpdate(call.member)
 	}
 	return protocol.Sign(c.Credentials.SigningKey, receipt)
 }
@@ -83,13 +83,13 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 	receipt = protocol.Receipt{Run: a.run, Member: save.Member, Round: save.Round, Update: save.Update.Digest}
 	receipt.Outcome, err = a.decideUpdate(ctx, save, plan, parameterCount)
 	if err == nil {
-		a.exchange.response.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat(time.Since(receiveTime).Seconds(), 'f', 3, 64))
+		a.call.response.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat(time.Since(receiveTime).Seconds(), 'f', 3, 64))
 	}
 	return receipt, err
 }
 
 func (a *admission) readHeader() (err error) {
-	length := a.exchange.request.ContentLength
+	length := a.call.request.ContentLength
 	if length < int64(protocol.UpdateOverhead) {
 		return protocol.Refuse(protocol.CodeMalformed, "Content-Length is %d, expected at least the %d-byte header", length, protocol.UpdateOverhead)
 	}
@@ -101,8 +101,8 @@ func (a *admission) readHeader() (err error) {
 		return err
 	}
 	switch {
-	case a.header.Member != a.exchange.member:
-		return protocol.Refuse(protocol.CodeReplay, "member %d presented an update of member %d", a.exchange.member, a.header.Member)
+	case a.header.Member != a.call.member:
+		return protocol.Refuse(protocol.CodeReplay, "member %d presented an update of member %d", a.call.member, a.header.Member)
 	case a.header.Run != a.run:
 		return protocol.Refuse(protocol.CodeReplay, "an update for run %s was presented to run %s", a.header.Run, a.run)
 	case a.header.Round == 0:
@@ -112,7 +112,7 @@ func (a *admission) readHeader() (err error) {
 }
 
 func (a *admission) readBody(buffer []byte) error {
-	if _, err := io.ReadFull(a.exchange.request.Body, buffer); err != nil {
+	if _, err := io.ReadFull(a.call.request.Body, buffer); err != nil {
 		return protocol.Refuse(protocol.CodeIncomplete, "the upload was interrupted, too slow or superseded by a newer one: %v", err)
 	}
 	return nil
@@ -122,7 +122,7 @@ func (a *admission) readBody(buffer []byte) error {
 func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCount int, err error) {
 	isPublished := false
 	err = a.machine.readRun(a.run, func(run *round.Run) error {
-		if err := run.CheckProtocolLevel(a.exchange.getProtocolLevel()); err != nil {
+		if err := run.CheckProtocolLevel(a.call.getProtocolLevel()); err != nil {
 			return err
 		}
 		parameterCount, isPublished = run.ParameterCount, a.header.Round <= run.GetVersion()
@@ -143,7 +143,7 @@ func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCo
 }
 
 func (a *admission) readPayload(ctx context.Context, plan recipe.Plan) (err error) {
-	payloadSize := a.exchange.request.ContentLength - int64(protocol.UpdateOverhead)
+	payloadSize := a.call.request.ContentLength - int64(protocol.UpdateOverhead)
 	if err := protocol.CheckUpdateSize(plan, payloadSize); err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	if outcome == protocol.OutcomeSaved {
 		return outcome, nil
 	}
-	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.exchange.peer.MemberKey) {
+	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) {
 		return "", protocol.Refuse(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
 	}
 	if lookupError != nil {
@@ -171,7 +171,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	}
 	summary, err := protocol.CheckBounds(partitioning, plan, save.Weight, a.content[protocol.UpdateOverhead:])
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused && refusal.Code == protocol.CodeNormBound &&
-		plan.ReferenceWeight > 0 && a.exchange.getProtocolLevel() == protocol.BaseLevel {
+		plan.ReferenceWeight > 0 && a.call.getProtocolLevel() == protocol.BaseLevel {
 		refusal.Message += "; this run has no rounding allowance, so upgrade sparsemerge on this machine"
 	}
 	if err != nil || outcome == protocol.OutcomeStale {
@@ -193,20 +193,20 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 // uploads it once. A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
 func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
 	var timeout <-chan time.Time
-	if a.exchange.getProtocolLevel() == protocol.BaseLevel {
+	if a.call.getProtocolLevel() == protocol.BaseLevel {
 		timeout = time.After(baseLevelHoldTimeout)
 	}
 	for {
 		progress := a.machine.watchProgress()
 		leaveGate := a.enterGate(ctx, save)
-		result, err := a.execute(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
+		result, err := a.executeCommand(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
 		leaveGate()
 		if a.isDeferred = result.IsDeferred; a.isDeferred {
-			if _, err := a.execute(ctx, &round.Command{Hold: &round.Hold{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
+			if _, err := a.executeCommand(ctx, &round.Command{Hold: &round.Hold{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
 				return "", err
 			}
 		}
-		if !a.isDeferred || !requestsHeartbeat(a.exchange.request) || !a.isConnected.Load() || !a.slot.tryHold() {
+		if !a.isDeferred || !requestsHeartbeat(a.call.request) || !a.isConnected.Load() || !a.slot.tryHold() {
 			return result.Outcome, err
 		}
 		select {
@@ -223,7 +223,7 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (outcome protocol.Outcome, isPending bool, err error) {
 	var result round.Result
 	var changesState bool
-	a.machine.read(func(state *round.State) {
+	a.machine.readState(func(state *round.State) {
 		result, changesState = state.Preview(&round.Command{Save: save})
 		isPending = state.IsPending(save)
 	})

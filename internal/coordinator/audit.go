@@ -30,7 +30,7 @@ type auditArchive struct {
 // archiveAudit moves pending records into a blob, which keeps the replicated state small.
 func (c *coordinator) archiveAudit(ctx context.Context) error {
 	archive := auditArchive{FormatVersion: auditFormatVersion}
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if pending := state.Audit.Pending; len(pending) >= minimumArchiveSize {
 			archive.Records = slices.Clone(pending[:min(len(pending), maximumArchiveSize)])
 		}
@@ -45,20 +45,20 @@ func (c *coordinator) archiveAudit(ctx context.Context) error {
 	command := &round.ArchiveAudit{
 		FirstSequence: archive.Records[0].Sequence, LastSequence: archive.Records[len(archive.Records)-1].Sequence, Digest: digest.Compute(content),
 	}
-	_, err = c.execute(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
+	_, err = c.executeCommand(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
 	return err
 }
 
 // handleAudit returns the next page of records: the rest of one archive, or the pending records.
-func (c *coordinator) handleAudit(exchange *exchange) (any, error) {
-	text := cmp.Or(exchange.request.URL.Query().Get("after"), "0")
+func (c *coordinator) handleAudit(call *apiCall) (any, error) {
+	text := cmp.Or(call.request.URL.Query().Get("after"), "0")
 	after, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
 		return nil, protocol.Refuse(protocol.CodeMalformed, "after is %.40q, expected a sequence number", text)
 	}
 	page := auditArchive{Records: []protocol.AuditRecord{}}
 	var name digest.Digest
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if index := slices.IndexFunc(state.Audit.Archives, func(archive round.AuditArchive) bool { return archive.LastSequence > after }); index >= 0 {
 			name = state.Audit.Archives[index].Digest
 		} else {
@@ -66,7 +66,7 @@ func (c *coordinator) handleAudit(exchange *exchange) (any, error) {
 		}
 	})
 	if !name.IsZero() {
-		content, err := c.node.ReadBlob(exchange.request.Context(), name)
+		content, err := c.node.ReadBlob(call.request.Context(), name)
 		if err != nil {
 			return nil, err
 		}

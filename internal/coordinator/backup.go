@@ -7,9 +7,9 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-func (c *coordinator) handleBackup(*exchange) (_ any, err error) {
+func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
 	var backup protocol.Backup
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		// Pinning under the state's lock precedes any command that could drop these blobs.
 		backup.Blobs = state.ListBlobs()
 		time.AfterFunc(stagingPeriod, c.node.GetStore().Pin(backup.Blobs...))
@@ -18,9 +18,9 @@ func (c *coordinator) handleBackup(*exchange) (_ any, err error) {
 	return backup, err
 }
 
-func (c *coordinator) handleRestore(exchange *exchange) (any, error) {
+func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	var backup protocol.Backup
-	if err := exchange.readJSON(&backup); err != nil {
+	if err := call.readJSON(&backup); err != nil {
 		return nil, err
 	}
 	state, err := round.ParseState(backup.State)
@@ -33,7 +33,7 @@ func (c *coordinator) handleRestore(exchange *exchange) (any, error) {
 	}
 	defer release()
 	for _, run := range state.Runs {
-		content, err := c.node.ReadBlob(exchange.request.Context(), run.Manifests[0])
+		content, err := c.node.ReadBlob(call.request.Context(), run.Manifests[0])
 		if err != nil {
 			return nil, err
 		}
@@ -41,5 +41,5 @@ func (c *coordinator) handleRestore(exchange *exchange) (any, error) {
 			return nil, protocol.Refuse(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}
-	return c.executeOperatorCommand(exchange, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
+	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
 }

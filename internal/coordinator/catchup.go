@@ -25,29 +25,29 @@ func parseQueryInteger(request *http.Request, name string, minimum, maximum int)
 }
 
 // handleWeights streams the newest version from the weights cache, so a response holds the memory of one segment.
-func (c *coordinator) handleWeights(exchange *exchange) (any, error) {
+func (c *coordinator) handleWeights(call *apiCall) (any, error) {
 	var id protocol.RunID
 	var start, end int
-	if err := c.readRequestedVersion(exchange, func(run *round.Run, _ uint32) (err error) {
+	if err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
 		id = run.ID
-		if start, err = parseQueryInteger(exchange.request, "start", 0, run.ParameterCount-1); err == nil {
-			end, err = parseQueryInteger(exchange.request, "end", start+1, run.ParameterCount)
+		if start, err = parseQueryInteger(call.request, "start", 0, run.ParameterCount-1); err == nil {
+			end, err = parseQueryInteger(call.request, "end", start+1, run.ParameterCount)
 		}
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	ctx := exchange.request.Context()
+	ctx := call.request.Context()
 	firstVersion, values, err := c.copySegment(ctx, id, start)
 	if err != nil {
 		return nil, err
 	}
-	exchange.response.Header().Set("Content-Type", "application/octet-stream")
-	err = binary.Write(exchange.response, binary.LittleEndian, firstVersion)
+	call.response.Header().Set("Content-Type", "application/octet-stream")
+	err = binary.Write(call.response, binary.LittleEndian, firstVersion)
 	for version := firstVersion; err == nil && version == firstVersion; version, values, err = c.copySegment(ctx, id, start) {
 		segment, writeError := weights.EncodeSegment(values)
 		if start += len(values); writeError == nil {
-			_, writeError = exchange.response.Write(segment)
+			_, writeError = call.response.Write(segment)
 		}
 		if writeError != nil || start >= end {
 			break
@@ -76,7 +76,7 @@ func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunI
 	c.weights.mutex.Lock()
 	defer c.weights.mutex.Unlock()
 	parameterCount := 0
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.ID == id {
 			version, parameterCount = run.GetVersion(), run.ParameterCount
 		}
@@ -96,19 +96,19 @@ func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunI
 	return version, slices.Clone(c.weights.model.Values[start:min(start+weights.SegmentLength, parameterCount)]), nil
 }
 
-func (c *coordinator) handleDeltaPrefix(exchange *exchange) (any, error) {
+func (c *coordinator) handleDeltaPrefix(call *apiCall) (any, error) {
 	var name digest.Digest
 	var length int
-	if err := c.readRequestedVersion(exchange, func(run *round.Run, version uint32) (err error) {
+	if err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
 		if name = run.Retained.Deltas[version].Digest; name.IsZero() {
 			return protocol.Refuse(protocol.CodeGone, "version %d has no retained delta", version)
 		}
-		length, err = parseQueryInteger(exchange.request, "length", 1, run.ParameterCount)
+		length, err = parseQueryInteger(call.request, "length", 1, run.ParameterCount)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	file, err := c.node.OpenBlob(exchange.request.Context(), name)
+	file, err := c.node.OpenBlob(call.request.Context(), name)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (c *coordinator) handleDeltaPrefix(exchange *exchange) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	exchange.response.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = io.Copy(exchange.response, prefix) // The client detects a truncated delta.
-	return nil, nil                           //nolint:nilnil // The response is written.
+	call.response.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = io.Copy(call.response, prefix) // The client detects a truncated delta.
+	return nil, nil                       //nolint:nilnil // The response is written.
 }

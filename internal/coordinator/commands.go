@@ -40,21 +40,21 @@ func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duratio
 	return nil
 }
 
-// execute returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
+// executeCommand returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
 // the local state shows that it changes nothing. Any other error leaves the outcome unknown.
-func (c *coordinator) execute(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
+func (c *coordinator) executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
 	if command.NeedsUpgrade() {
 		if err := c.upgradeState(ctx); err != nil {
 			return result, err
 		}
 	}
 	var changesState bool
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		command.FormatVersion, command.Time = state.FormatVersion, identity.GetWallTime().UTC()
 		result, changesState = state.Preview(command)
 	})
 	if changesState {
-		if result, err = c.replicate(ctx, command, blobs); err != nil {
+		if result, err = c.replicateCommand(ctx, command, blobs); err != nil {
 			return result, err
 		}
 	}
@@ -64,7 +64,7 @@ func (c *coordinator) execute(ctx context.Context, command *round.Command, blobs
 	return result, nil
 }
 
-func (c *coordinator) replicate(ctx context.Context, command *round.Command, blobs []replica.Blob) (result round.Result, err error) {
+func (c *coordinator) replicateCommand(ctx context.Context, command *round.Command, blobs []replica.Blob) (result round.Result, err error) {
 	content, err := json.Marshal(command)
 	if err != nil {
 		return result, fmt.Errorf("encode command: %w", err)

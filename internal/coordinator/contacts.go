@@ -97,7 +97,7 @@ func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.
 // leader's next query. That query repairs a failure.
 func (c *coordinator) recordPresence(ctx context.Context, member uint32) {
 	var command *round.RecordContacts
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Participants[member].IsAbsent {
 			command = &round.RecordContacts{Run: run.ID, Present: []uint32{member}}
 		}
@@ -105,7 +105,7 @@ func (c *coordinator) recordPresence(ctx context.Context, member uint32) {
 	if command != nil {
 		ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
 		defer cancel()
-		_, _ = c.execute(ctx, &round.Command{RecordContacts: command})
+		_, _ = c.executeCommand(ctx, &round.Command{RecordContacts: command})
 	}
 }
 
@@ -119,7 +119,7 @@ type contactRecorder struct {
 
 func (r *contactRecorder) recordContacts(ctx context.Context) error {
 	var command round.RecordContacts
-	r.machine.read(func(state *round.State) {
+	r.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Ending == "" && state.IsUpgraded() {
 			command.Run = run.ID
 		}
@@ -132,7 +132,7 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 		previous = nil
 	}
 	r.missingSince, r.lastQuery = map[uint32]time.Time{}, now
-	r.machine.read(func(state *round.State) {
+	r.machine.readState(func(state *round.State) {
 		participants := state.GetLastRun().Participants
 		for _, member := range state.Members {
 			isReady, isAbsent := readiness[member.ID] == protocol.ReadinessReady, participants[member.ID].IsAbsent
@@ -150,6 +150,6 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 			}
 		}
 	})
-	_, err := r.execute(ctx, &round.Command{RecordContacts: &command})
+	_, err := r.executeCommand(ctx, &round.Command{RecordContacts: &command})
 	return err
 }

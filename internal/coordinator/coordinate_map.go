@@ -36,9 +36,9 @@ func (c *coordinator) checkCoordinateMapSize(ctx context.Context, reference prot
 	return err
 }
 
-func (c *coordinator) handleCoordinateMap(exchange *exchange) (any, error) {
+func (c *coordinator) handleCoordinateMap(call *apiCall) (any, error) {
 	var name digest.Digest
-	err := c.readRequestedVersion(exchange, func(run *round.Run, _ uint32) error {
+	err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
 		if name = run.CoordinateMap; name.IsZero() {
 			return protocol.Refuse(protocol.CodeNotFound, "run %s has no coordinate map", run.ID)
 		}
@@ -47,5 +47,5 @@ func (c *coordinator) handleCoordinateMap(exchange *exchange) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, c.serveBlob(exchange, name)
+	return nil, c.serveBlob(call, name)
 }

@@ -117,8 +117,8 @@ func (m *machine) watchProgress() <-chan struct{} {
 	return m.progress.Subscribe()
 }
 
-// read passes the state to visit, which must not block, change it or keep references to its mutable parts.
-func (m *machine) read(visit func(state *round.State)) {
+// readState passes the state to visit, which must not block, change it or keep references to its mutable parts.
+func (m *machine) readState(visit func(state *round.State)) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	visit(m.state)
@@ -126,12 +126,12 @@ func (m *machine) read(visit func(state *round.State)) {
 
 // readWithClock also passes the time that has elapsed in the open round, or since the closed round closed.
 func (m *machine) readWithClock(visit func(state *round.State, elapsed time.Duration)) {
-	m.read(func(state *round.State) { visit(state, time.Since(m.clock.start)) })
+	m.readState(func(state *round.State) { visit(state, time.Since(m.clock.start)) })
 }
 
 // readRun passes the run with the given id to visit.
 func (m *machine) readRun(id protocol.RunID, visit func(run *round.Run) error) (err error) {
-	m.read(func(state *round.State) {
+	m.readState(func(state *round.State) {
 		var run *round.Run
 		if run, err = state.FindRun(id); err == nil {
 			err = visit(run)

@@ -60,8 +60,8 @@ func (t *memberTracker) getContactSeconds() map[uint32]float64 {
 }
 
 // findMember returns the member that holds the key of the connection.
-func findMember(state *round.State, exchange *exchange) (*round.Member, error) {
-	member := state.FindMemberByKey(exchange.peer.MemberKey)
+func findMember(state *round.State, call *apiCall) (*round.Member, error) {
+	member := state.FindMemberByKey(call.peer.MemberKey)
 	if member == nil {
 		return nil, protocol.Refuse(protocol.CodeUnauthenticated, "this key is not enrolled; join with an invitation from the operator")
 	}
@@ -71,68 +71,68 @@ func findMember(state *round.State, exchange *exchange) (*round.Member, error) {
 	return member, nil
 }
 
-// authenticateMember sets exchange.member.
-func (c *coordinator) authenticateMember(exchange *exchange) (err error) {
-	c.machine.read(func(state *round.State) {
+// authenticateMember sets call.member.
+func (c *coordinator) authenticateMember(call *apiCall) (err error) {
+	c.machine.readState(func(state *round.State) {
 		var member *round.Member
-		if member, err = findMember(state, exchange); err == nil {
-			exchange.member = member.ID
+		if member, err = findMember(state, call); err == nil {
+			call.member = member.ID
 		}
 	})
 	return err
 }
 
 // executeRequest executes a command whose response carries no data.
-func (c *coordinator) executeRequest(exchange *exchange, command *round.Command) (any, error) {
-	_, err := c.execute(exchange.request.Context(), command)
+func (c *coordinator) executeRequest(call *apiCall, command *round.Command) (any, error) {
+	_, err := c.executeCommand(call.request.Context(), command)
 	return acknowledged, err
 }
 
-func (c *coordinator) handleEnrol(exchange *exchange) (any, error) {
+func (c *coordinator) handleEnrol(call *apiCall) (any, error) {
 	var request protocol.EnrolmentRequest
-	if err := exchange.readJSON(&request); err != nil {
+	if err := call.readJSON(&request); err != nil {
 		return nil, err
 	}
-	enrol := &round.Enrol{TokenDigest: digest.Compute([]byte(request.Token)), PublicKey: exchange.peer.MemberKey}
-	result, err := c.execute(exchange.request.Context(), &round.Command{Enrol: enrol})
+	enrol := &round.Enrol{TokenDigest: digest.Compute([]byte(request.Token)), PublicKey: call.peer.MemberKey}
+	result, err := c.executeCommand(call.request.Context(), &round.Command{Enrol: enrol})
 	return result.Enrolment, err
 }
 
-func (c *coordinator) handleRotateKey(exchange *exchange) (any, error) {
+func (c *coordinator) handleRotateKey(call *apiCall) (any, error) {
 	var rotation protocol.KeyRotation
-	if err := exchange.readJSON(&rotation); err != nil {
+	if err := call.readJSON(&rotation); err != nil {
 		return nil, err
 	}
-	if err := rotation.Verify(exchange.peer.MemberKey); err != nil {
+	if err := rotation.Verify(call.peer.MemberKey); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(exchange, &round.Command{RotateKey: &round.RotateKey{OldKey: exchange.peer.MemberKey, NewKey: rotation.NewKey}})
+	return c.executeRequest(call, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}})
 }
 
-func (c *coordinator) handleEvaluation(exchange *exchange) (_ any, err error) {
-	evaluate := &round.Evaluate{Member: exchange.member}
-	if evaluate.Run, err = exchange.readRunRequest(&evaluate.Evaluation); err != nil {
+func (c *coordinator) handleEvaluation(call *apiCall) (_ any, err error) {
+	evaluate := &round.Evaluate{Member: call.member}
+	if evaluate.Run, err = call.readRunRequest(&evaluate.Evaluation); err != nil {
 		return nil, err
 	}
 	if err := evaluate.Evaluation.Validate(); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(exchange, &round.Command{Evaluate: evaluate})
+	return c.executeRequest(call, &round.Command{Evaluate: evaluate})
 }
 
-func (c *coordinator) handleStateLoss(exchange *exchange) (_ any, err error) {
-	report := &round.LogStateLoss{Member: exchange.member}
-	if report.Run, err = exchange.readRunRequest(&report.Loss); err != nil {
+func (c *coordinator) handleStateLoss(call *apiCall) (_ any, err error) {
+	report := &round.LogStateLoss{Member: call.member}
+	if report.Run, err = call.readRunRequest(&report.Loss); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(exchange, &round.Command{LogStateLoss: report})
+	return c.executeRequest(call, &round.Command{LogStateLoss: report})
 }
 
-func (c *coordinator) handleWithdraw(exchange *exchange) (any, error) {
+func (c *coordinator) handleWithdraw(call *apiCall) (any, error) {
 	var withdrawal protocol.Withdrawal
-	run, err := exchange.readRunRequest(&withdrawal)
+	run, err := call.readRunRequest(&withdrawal)
 	if err != nil {
 		return nil, err
 	}
-	return c.executeRequest(exchange, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: exchange.member, Reason: withdrawal.Reason}})
+	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, Reason: withdrawal.Reason}})
 }

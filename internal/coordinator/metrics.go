@@ -14,8 +14,8 @@ import (
 
 // serveHandler adapts a handler that writes its own response.
 func serveHandler(inner http.Handler) handler {
-	return func(exchange *exchange) (any, error) {
-		inner.ServeHTTP(exchange.response, exchange.request)
+	return func(call *apiCall) (any, error) {
+		inner.ServeHTTP(call.response, call.request)
 		return nil, nil
 	}
 }

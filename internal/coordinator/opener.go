@@ -51,7 +51,7 @@ func (o *roundOpener) getInterval() time.Duration {
 
 func (o *roundOpener) openRound(ctx context.Context) error {
 	var opening *round.OpenRound
-	o.machine.read(func(state *round.State) {
+	o.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round == nil {
 			if plan := computeNextPlan(state, run); plan != nil {
 				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Plan: *plan, SettingsRevision: run.SettingsRevision}
@@ -69,14 +69,14 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 	if o.preparingRun = (protocol.RunID{}); opening == nil {
 		return nil
 	}
-	_, err := o.execute(ctx, &round.Command{OpenRound: opening})
+	_, err := o.executeCommand(ctx, &round.Command{OpenRound: opening})
 	return err
 }
 
 // shouldAwaitPreparation reports whether round 1 waits for the members that are preparing now.
 func (o *roundOpener) shouldAwaitPreparation(ctx context.Context) (shouldWait bool) {
 	readiness := o.collectReadiness(ctx)
-	o.machine.read(func(state *round.State) {
+	o.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
 		roster, counts := state.GetNextRoster(run), map[protocol.Readiness]int{}
 		for member := range roster {

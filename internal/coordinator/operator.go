@@ -9,61 +9,61 @@ import (
 )
 
 // executeOperatorCommand executes command at most once per idempotency key.
-func (c *coordinator) executeOperatorCommand(exchange *exchange, command *round.Command, blobs ...replica.Blob) (any, error) {
-	command.IdempotencyKey = exchange.request.Header.Get(protocol.HeaderIdempotencyKey)
-	_, err := c.execute(exchange.request.Context(), command, blobs...)
+func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (any, error) {
+	command.IdempotencyKey = call.request.Header.Get(protocol.HeaderIdempotencyKey)
+	_, err := c.executeCommand(call.request.Context(), command, blobs...)
 	return acknowledged, err
 }
 
-func (c *coordinator) handleControlRun(exchange *exchange) (any, error) {
+func (c *coordinator) handleControlRun(call *apiCall) (any, error) {
 	var control protocol.RunControl
-	run, err := exchange.readRunRequest(&control)
+	run, err := call.readRunRequest(&control)
 	if err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(exchange, &round.Command{ControlRun: &round.ControlRun{Run: run, Action: control.Action}})
+	return c.executeOperatorCommand(call, &round.Command{ControlRun: &round.ControlRun{Run: run, Action: control.Action}})
 }
 
-func (c *coordinator) handleUpdateRun(exchange *exchange) (_ any, err error) {
+func (c *coordinator) handleUpdateRun(call *apiCall) (_ any, err error) {
 	var command round.UpdateRun
-	if command.Run, err = exchange.readRunRequest(&command.Update); err != nil {
+	if command.Run, err = call.readRunRequest(&command.Update); err != nil {
 		return nil, err
 	}
 	if err := command.Update.Settings.Validate(); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(exchange, &round.Command{UpdateRun: &command})
+	return c.executeOperatorCommand(call, &round.Command{UpdateRun: &command})
 }
 
-func (c *coordinator) handleInvite(exchange *exchange) (any, error) {
+func (c *coordinator) handleInvite(call *apiCall) (any, error) {
 	var invite round.Invite
-	if err := exchange.readJSON(&invite.Invitations); err != nil {
+	if err := call.readJSON(&invite.Invitations); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(exchange, &round.Command{Invite: &invite})
+	return c.executeOperatorCommand(call, &round.Command{Invite: &invite})
 }
 
-func (c *coordinator) handleChangeMember(exchange *exchange) (any, error) {
+func (c *coordinator) handleChangeMember(call *apiCall) (any, error) {
 	var change round.ChangeMember
-	if err := exchange.readJSON(&change); err != nil {
+	if err := call.readJSON(&change); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(exchange, &round.Command{ChangeMember: &change})
+	return c.executeOperatorCommand(call, &round.Command{ChangeMember: &change})
 }
 
-func (c *coordinator) handleReplaceReplica(exchange *exchange) (any, error) {
+func (c *coordinator) handleReplaceReplica(call *apiCall) (any, error) {
 	var replacement protocol.ReplicaReplacement
-	if err := exchange.readJSON(&replacement); err != nil {
+	if err := call.readJSON(&replacement); err != nil {
 		return nil, err
 	}
-	err := c.node.ReplaceVoter(exchange.request.Context(), replacement.OldID, replacement.NewID, replacement.Address)
+	err := c.node.ReplaceVoter(call.request.Context(), replacement.OldID, replacement.NewID, replacement.Address)
 	if errors.Is(err, replica.ErrInvalidReplacement) {
 		return nil, protocol.Refuse(protocol.CodeConflict, "%v", err)
 	}
 	return acknowledged, err
 }
 
-func (c *coordinator) handleOverrideRecovery(*exchange) (any, error) {
+func (c *coordinator) handleOverrideRecovery(*apiCall) (any, error) {
 	if err := c.node.OverrideRecovery(); err != nil {
 		return nil, protocol.Refuse(protocol.CodeConflict, "%v", err)
 	}

@@ -37,7 +37,7 @@ type peerResponse struct {
 
 func (c *coordinator) getPeerState() peerState {
 	var cycle time.Duration
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			cycle = run.Round.Reservations.Until
 		}

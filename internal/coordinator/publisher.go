@@ -70,7 +70,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 
 func (p *publisher) advanceRound(ctx context.Context) (err error) {
 	var current *unpublishedRound
-	p.machine.read(func(state *round.State) {
+	p.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
 		}
@@ -114,7 +114,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 	command := p.prepared.command
 	p.addNextRound(&command)
 	start := time.Now()
-	if _, err := p.execute(ctx, &round.Command{Publish: &command}, p.prepared.blobs...); err != nil {
+	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command}, p.prepared.blobs...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
 	}
 	p.prepared = nil

@@ -50,7 +50,7 @@ func (c *coordinator) enterGate(ctx context.Context, save *round.Save) (leave fu
 	for {
 		progress := c.machine.watchProgress()
 		var neededCount int
-		c.machine.read(func(state *round.State) { neededCount = state.CountAvailableSlots(save.Run, save.Round, save.Member) })
+		c.machine.readState(func(state *round.State) { neededCount = state.CountAvailableSlots(save.Run, save.Round, save.Member) })
 		if neededCount == 0 {
 			return func() {}
 		}

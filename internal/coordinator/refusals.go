@@ -64,7 +64,7 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 	}
 	command := &round.CountRefusals{Counts: total.Refusals, StaleCount: total.StaleCount, Members: maps.Clone(pending)}
 	delete(command.Members, noMember)
-	_, err := c.execute(ctx, &round.Command{CountRefusals: command})
+	_, err := c.executeCommand(ctx, &round.Command{CountRefusals: command})
 	if err != nil {
 		for member, counts := range pending {
 			c.counts.addCounts(member, counts)
@@ -85,7 +85,7 @@ func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, c
 	}
 	record.Refusal = *refusal
 	// A sender that disconnects must not escape the log.
-	result, err := c.execute(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
+	result, err := c.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {
 		c.counts.addRefusedUpdate(record.Member, refusal.Code)
 	} else if err != nil {

@@ -9,22 +9,22 @@ import (
 )
 
 func (c *coordinator) getRevocations() (revocations protocol.Revocations) {
-	c.machine.read(func(state *round.State) { revocations, _ = state.Revocations.ComputeUnion(nil) })
+	c.machine.readState(func(state *round.State) { revocations, _ = state.Revocations.ComputeUnion(nil) })
 	return revocations
 }
 
-func (c *coordinator) handleGetRevocations(*exchange) (any, error) {
+func (c *coordinator) handleGetRevocations(*apiCall) (any, error) {
 	return c.getRevocations(), nil
 }
 
 // handleAddRevocations refuses a cutoff that would also revoke the caller or later renewals, so the holder of an older
 // operator certificate cannot revoke a newer one.
-func (c *coordinator) handleAddRevocations(exchange *exchange) (any, error) {
+func (c *coordinator) handleAddRevocations(call *apiCall) (any, error) {
 	var revocations protocol.Revocations
-	if err := exchange.readJSON(&revocations); err != nil {
+	if err := call.readJSON(&revocations); err != nil {
 		return nil, err
 	}
-	if revocations.IsRevoked(exchange.request.TLS.PeerCertificates[0]) {
+	if revocations.IsRevoked(call.request.TLS.PeerCertificates[0]) {
 		return nil, protocol.Refuse(protocol.CodeConflict, "the request would revoke its own certificate; issue a new one first")
 	}
 	for name, cutoff := range revocations {
@@ -32,13 +32,13 @@ func (c *coordinator) handleAddRevocations(exchange *exchange) (any, error) {
 			return nil, protocol.Refuse(protocol.CodeMalformed, "the cutoff of %q is %s, expected at most the current time %s; check the clocks", name, cutoff, now)
 		}
 	}
-	return c.executeOperatorCommand(exchange, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: revocations}})
+	return c.executeOperatorCommand(call, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: revocations}})
 }
 
 // revokeRetiredReplicas completes a replacement. Until a replica is retired, a quorum may need it.
 func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 	due, retiredIDs := protocol.Revocations{}, c.node.GetStatus().RetiredIDs
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		for _, id := range retiredIDs {
 			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.IsUpgraded() && state.Revocations[name].Before(identity.PermanentCutoff) {
 				due[name] = identity.PermanentCutoff
@@ -48,6 +48,6 @@ func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 	if len(due) == 0 {
 		return nil
 	}
-	_, err := c.execute(ctx, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: due}})
+	_, err := c.executeCommand(ctx, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: due}})
 	return err
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // handler serves an authorized request. It returns the value to send as JSON, or nil if it has written the response.
-type handler func(exchange *exchange) (any, error)
+type handler func(call *apiCall) (any, error)
 
 // acknowledged is the response of a request that returns no data.
 var acknowledged = struct{}{}
@@ -75,11 +75,11 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 
 	handle(protocol.RouteStatus, monitor, c.handleStatus)
-	handle(protocol.RouteReadiness, monitor, func(*exchange) (any, error) { return acknowledged, nil })
-	handle(protocol.RouteHealth, probe, func(*exchange) (any, error) { return acknowledged, nil })
-	handle(protocol.RouteReplicaStatus, probe, func(*exchange) (any, error) { return c.getReport(), nil })
+	handle(protocol.RouteReadiness, monitor, func(*apiCall) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteHealth, probe, func(*apiCall) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteReplicaStatus, probe, func(*apiCall) (any, error) { return c.getReport(), nil })
 	handle(routePeerState, access{roles: []identity.Role{identity.RoleCoordinator}, skipsBarrier: true},
-		func(*exchange) (any, error) { return c.getPeerState(), nil })
+		func(*apiCall) (any, error) { return c.getPeerState(), nil })
 
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 
@@ -102,52 +102,52 @@ func (c *coordinator) restrictToRole(role identity.Role, inner http.Handler) htt
 
 func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		exchange := &exchange{response: newResponse(writer, request), request: request, peer: c.Credentials.IdentifyPeer(request.TLS)}
-		defer exchange.response.stopHeartbeat()
+		call := &apiCall{response: newResponse(writer, request), request: request, peer: c.Credentials.IdentifyPeer(request.TLS)}
+		defer call.response.stopHeartbeat()
 		start := time.Now()
-		output, err := c.authorizeAndServe(exchange, rule, serve)
+		output, err := c.authorizeAndServe(call, rule, serve)
 		c.observeRequest(request, start, err)
 		if err != nil {
-			c.writeRefusal(exchange, err)
+			c.writeRefusal(call, err)
 		} else if output != nil {
-			exchange.writeJSON(http.StatusOK, output)
+			call.writeJSON(http.StatusOK, output)
 		}
 	})
 }
 
-func (c *coordinator) authorizeAndServe(exchange *exchange, rule access, serve handler) (any, error) {
-	ctx := exchange.request.Context()
-	if exchange.peer.Role == identity.RoleNone {
+func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handler) (any, error) {
+	ctx := call.request.Context()
+	if call.peer.Role == identity.RoleNone {
 		return nil, errInvalidCertificate
 	}
-	if !slices.Contains(rule.roles, exchange.peer.Role) {
-		return nil, protocol.Refuse(protocol.CodeForbidden, "role %s may not call %s", exchange.peer.Role, exchange.request.Pattern)
+	if !slices.Contains(rule.roles, call.peer.Role) {
+		return nil, protocol.Refuse(protocol.CodeForbidden, "role %s may not call %s", call.peer.Role, call.request.Pattern)
 	}
-	needsRoster := exchange.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
+	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
 	// Only a current roster may turn a member away, and a replica that is cut off or catching up answers no member.
-	if !rule.skipsBarrier || (needsRoster && (!c.isConnected.Load() || c.authenticateMember(exchange) != nil)) {
+	if !rule.skipsBarrier || (needsRoster && (!c.isConnected.Load() || c.authenticateMember(call) != nil)) {
 		if err := c.waitForBarrier(ctx); err != nil {
 			return nil, err
 		}
-		if c.Credentials.IdentifyPeer(exchange.request.TLS).Role == identity.RoleNone { // The barrier has applied a revocation.
+		if c.Credentials.IdentifyPeer(call.request.TLS).Role == identity.RoleNone { // The barrier has applied a revocation.
 			return nil, errInvalidCertificate
 		}
 	}
 	if needsRoster {
-		if err := c.authenticateMember(exchange); err != nil {
+		if err := c.authenticateMember(call); err != nil {
 			return nil, err
 		}
-		release, err := c.members.beginRequest(exchange.member)
+		release, err := c.members.beginRequest(call.member)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
 	}
-	return serve(exchange)
+	return serve(call)
 }
 
 // writeRefusal answers with the refusal in err. Any other error is this replica's own, and another one may succeed.
-func (c *coordinator) writeRefusal(exchange *exchange, err error) {
+func (c *coordinator) writeRefusal(call *apiCall, err error) {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
 	if !isRefusal {
 		refusal = protocol.Refuse(protocol.CodeUnavailable, "%v", err)
@@ -155,8 +155,8 @@ func (c *coordinator) writeRefusal(exchange *exchange, err error) {
 	switch refusal.Code {
 	case protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation:
 		c.counts.addRefusal(refusal.Code)
-		exchange.response.Header().Set("Connection", "close")
+		call.response.Header().Set("Connection", "close")
 	default:
 	}
-	exchange.writeJSON(refusal.Code.GetHTTPStatus(), refusal)
+	call.writeJSON(refusal.Code.GetHTTPStatus(), refusal)
 }

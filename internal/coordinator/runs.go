@@ -14,10 +14,10 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
-	ctx := exchange.request.Context()
+func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
+	ctx := call.request.Context()
 	var request protocol.RunRequest
-	if err := exchange.readJSON(&request); err != nil {
+	if err := call.readJSON(&request); err != nil {
 		return nil, err
 	}
 	if err := c.addOmittedSettings(&request.Settings); err != nil {
@@ -71,11 +71,11 @@ func (c *coordinator) handleCreateRun(exchange *exchange) (any, error) {
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()), LevelFeatures: levelFeatures,
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
-	if exchange.getProtocolLevel() == protocol.BaseLevel {
+	if call.getProtocolLevel() == protocol.BaseLevel {
 		create.Recipe.Revision = 0 // That client's settings and members assume the bounds of release 0.1.0.
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
-	return c.executeOperatorCommand(exchange, &round.Command{CreateRun: create}, append(blobs, signed)...)
+	return c.executeOperatorCommand(call, &round.Command{CreateRun: create}, append(blobs, signed)...)
 }
 
 // addOmittedSettings applies the default protection against exposure for a client of release 0.1.0, which cannot set it.
@@ -86,7 +86,7 @@ func (c *coordinator) addOmittedSettings(settings *protocol.RunSettings) (err er
 	defaults := protocol.GetDefaultRunSettings()
 	settings.MinimumUpdates, settings.WeightCapRatio = defaults.MinimumUpdates, defaults.WeightCapRatio
 	settings.MinimumMembers = max(settings.MinimumMembers, defaults.MinimumMembers)
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if len(state.Members) < defaults.MinimumUpdates {
 			err = protocol.Refuse(protocol.CodeConflict, "%d members are invited, below minimum_updates (%d); invite more, or upgrade this command, with which %s",
 				len(state.Members), defaults.MinimumUpdates, protocol.SmallConsortiumAdvice)

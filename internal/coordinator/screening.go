@@ -14,7 +14,7 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 	var command *round.Screen
 	var parameterCount int
 	var updates []screening.Update
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
 		if run == nil || !state.IsUpgraded() || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
 			return
@@ -42,6 +42,6 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
 	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
-	_, err = c.execute(ctx, &round.Command{Screen: command})
+	_, err = c.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

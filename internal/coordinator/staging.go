@@ -18,7 +18,7 @@ const (
 	stagingPeriod = time.Hour
 )
 
-func (e *exchange) parseDigest() (digest.Digest, error) {
+func (e *apiCall) parseDigest() (digest.Digest, error) {
 	name, err := digest.Parse(e.request.PathValue("digest"))
 	if err != nil {
 		return name, protocol.Refuse(protocol.CodeMalformed, "%v", err)
@@ -26,16 +26,16 @@ func (e *exchange) parseDigest() (digest.Digest, error) {
 	return name, nil
 }
 
-func (c *coordinator) handlePutBlob(exchange *exchange) (any, error) {
-	expected, err := exchange.parseDigest()
+func (c *coordinator) handlePutBlob(call *apiCall) (any, error) {
+	expected, err := call.parseDigest()
 	if err != nil {
 		return nil, err
 	}
-	if size := exchange.request.ContentLength; size < 0 || size > maximumBlobSize {
+	if size := call.request.ContentLength; size < 0 || size > maximumBlobSize {
 		return nil, protocol.Refuse(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
 	}
 	actual, _, release, err := c.node.GetStore().PutStream(func(writer io.Writer) error {
-		_, err := io.Copy(writer, exchange.request.Body)
+		_, err := io.Copy(writer, call.request.Body)
 		return err
 	})
 	if err != nil {
@@ -49,13 +49,13 @@ func (c *coordinator) handlePutBlob(exchange *exchange) (any, error) {
 	return acknowledged, nil
 }
 
-func (c *coordinator) handleGetBlob(exchange *exchange) (any, error) {
-	name, err := exchange.parseDigest()
+func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
+	name, err := call.parseDigest()
 	if err != nil {
 		return nil, err
 	}
-	if err = c.serveBlob(exchange, name); err != nil {
-		c.machine.read(func(state *round.State) {
+	if err = c.serveBlob(call, name); err != nil {
+		c.machine.readState(func(state *round.State) {
 			if !slices.Contains(state.ListBlobs(), name) {
 				err = protocol.Refuse(protocol.CodeGone, "blob %s is unknown or no longer retained", name)
 			}

@@ -81,6 +81,6 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 	return status
 }
 
-func (c *coordinator) handleStatus(exchange *exchange) (any, error) {
-	return c.getStatus(exchange.request.Context()), nil
+func (c *coordinator) handleStatus(call *apiCall) (any, error) {
+	return c.getStatus(call.request.Context()), nil
 }

@@ -134,6 +134,6 @@ func (c *coordinator) commitElapsedTime(ctx context.Context) error {
 	if delay > 0 {
 		return nil
 	}
-	_, err := c.execute(ctx, &round.Command{Tick: tick})
+	_, err := c.executeCommand(ctx, &round.Command{Tick: tick})
 	return err
 }

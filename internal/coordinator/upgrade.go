@@ -13,19 +13,19 @@ import (
 func (c *coordinator) upgradeState(ctx context.Context) error {
 	var isUpgraded, isEmpty bool
 	readState := func(state *round.State) { isUpgraded, isEmpty = state.IsUpgraded(), state.Audit.LastSequence == 0 }
-	if c.machine.read(readState); isUpgraded {
+	if c.machine.readState(readState); isUpgraded {
 		return nil
 	}
 	if err := c.waitForBarrier(ctx); err != nil {
 		return err
 	}
-	if c.machine.read(readState); isUpgraded {
+	if c.machine.readState(readState); isUpgraded {
 		return nil
 	}
 	if err := checkPeerReleases(c.queryPeers(ctx), isEmpty); err != nil {
 		return err
 	}
-	if _, err := c.replicate(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}}, nil); err != nil {
+	if _, err := c.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}}, nil); err != nil {
 		return err
 	}
 	return c.waitForBarrier(ctx)

@@ -13,26 +13,26 @@ const viewTimeout = 30 * time.Second
 
 // handleView returns the view once its tag differs from the client's. The state only moves forward from the barrier
 // at the start of the request, so the answer is linearizable whenever it is sent.
-func (c *coordinator) handleView(exchange *exchange) (any, error) {
-	query := exchange.request.URL.Query()
+func (c *coordinator) handleView(call *apiCall) (any, error) {
+	query := call.request.URL.Query()
 	knownTag, readiness := query.Get("tag"), protocol.Readiness(query.Get(protocol.ParameterReadiness))
 	if err := readiness.Validate(); err != nil {
 		return nil, err
 	}
-	if exchange.member != 0 {
+	if call.member != 0 {
 		// A member that is refused is not in contact.
-		if _, _, err := c.readView(exchange); err != nil {
+		if _, _, err := c.readView(call); err != nil {
 			return nil, err
 		}
-		defer c.contacts.beginView(contactKey{member: exchange.member, readiness: readiness})()
+		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness})()
 		if readiness.IsReady() {
-			c.recordPresence(exchange.request.Context(), exchange.member)
+			c.recordPresence(call.request.Context(), call.member)
 		}
 	}
 	timeout := time.After(viewTimeout)
 	for hasTimedOut, hasWaited := false, false; ; hasWaited = true {
 		progress := c.machine.watchProgress()
-		view, descriptor, err := c.readView(exchange)
+		view, descriptor, err := c.readView(call)
 		if err != nil {
 			return nil, err
 		}
@@ -46,19 +46,19 @@ func (c *coordinator) handleView(exchange *exchange) (any, error) {
 		case <-progress:
 		case <-timeout:
 			hasTimedOut = true
-		case <-exchange.request.Context().Done():
-			return nil, exchange.request.Context().Err()
+		case <-call.request.Context().Done():
+			return nil, call.request.Context().Err()
 		}
 	}
 }
 
-func (c *coordinator) readView(exchange *exchange) (view protocol.View, descriptor *protocol.Descriptor, err error) {
+func (c *coordinator) readView(call *apiCall) (view protocol.View, descriptor *protocol.Descriptor, err error) {
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
 		var member *round.Member
 		run := state.GetLastRun()
-		if exchange.peer.Role == identity.RoleMember {
-			if member, err = findMember(state, exchange); err == nil && run != nil {
-				err = run.CheckProtocolLevel(exchange.getProtocolLevel())
+		if call.peer.Role == identity.RoleMember {
+			if member, err = findMember(state, call); err == nil && run != nil {
+				err = run.CheckProtocolLevel(call.getProtocolLevel())
 			}
 			if err != nil {
 				return

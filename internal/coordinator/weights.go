@@ -75,7 +75,7 @@ func (c *coordinator) followVersions(ctx context.Context) error {
 	var run protocol.RunID
 	var parameterCount int
 	var version, dueVersion uint32
-	c.machine.read(func(state *round.State) {
+	c.machine.readState(func(state *round.State) {
 		if last := state.GetLastRun(); last != nil && last.Ending != protocol.RunRestored {
 			run, parameterCount, version = last.ID, last.ParameterCount, last.GetVersion()
 			dueVersion = last.GetLastCheckpoint() + last.Settings.CheckpointInterval
@@ -91,7 +91,7 @@ func (c *coordinator) followVersions(ctx context.Context) error {
 	}
 	if cache.checkpoint != nil && c.node.IsLeader() && time.Now().After(cache.checkpoint.proposeAt) {
 		command := &round.Command{AddCheckpoint: &cache.checkpoint.AddCheckpoint}
-		if _, err := c.execute(ctx, command, replica.Blob{Digest: cache.checkpoint.Checkpoint.Digest}); err != nil {
+		if _, err := c.executeCommand(ctx, command, replica.Blob{Digest: cache.checkpoint.Checkpoint.Digest}); err != nil {
 			return err
 		}
 	}

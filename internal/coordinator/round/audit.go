@@ -69,12 +69,12 @@ type LogRefusal struct {
 	Refusal protocol.Refusal `json:"refusal"`
 }
 
-func (c *LogRefusal) decide(s *State, command *Command) (decision, error) {
+func (c *LogRefusal) computeDecision(s *State, command *Command) (decision, error) {
 	member := s.GetMember(c.Member)
 	if member.Logged.Refusals >= recordLimit {
 		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		member.Logged.Refusals++
 		s.Audit.RefusalCounts[c.Refusal.Code]++
 		s.observeLoggedRefusal(c, command.Time)
@@ -90,8 +90,8 @@ type CountRefusals struct {
 	Members map[uint32]protocol.RefusalCounts `json:"members,omitempty"`
 }
 
-func (c *CountRefusals) decide(s *State, _ *Command) (decision, error) {
-	return decide(func(auditor) {
+func (c *CountRefusals) computeDecision(s *State, _ *Command) (decision, error) {
+	return newEffect(func(auditor) {
 		for code, count := range c.Counts {
 			s.Audit.RefusalCounts[code] += count
 			s.Audit.UnloggedCounts[code] += count
@@ -110,7 +110,7 @@ type LogStateLoss struct {
 	Loss   protocol.StateLoss `json:"loss"`
 }
 
-func (c *LogStateLoss) decide(s *State, _ *Command) (decision, error) {
+func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil {
 		return decision{}, err
@@ -119,7 +119,7 @@ func (c *LogStateLoss) decide(s *State, _ *Command) (decision, error) {
 	if (participant.StateLossCount > 0 && participant.LastStateLoss == c.Loss) || member.Logged.StateLosses >= recordLimit {
 		return decision{}, nil
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		member.Logged.StateLosses++
 		participant.StateLossCount++
 		participant.LastStateLoss = c.Loss
@@ -134,11 +134,11 @@ func (c *LogStateLoss) decide(s *State, _ *Command) (decision, error) {
 // ArchiveAudit replaces the oldest pending records with the blob that holds them.
 type ArchiveAudit AuditArchive
 
-func (c *ArchiveAudit) decide(s *State, _ *Command) (decision, error) {
+func (c *ArchiveAudit) computeDecision(s *State, _ *Command) (decision, error) {
 	if len(s.Audit.Pending) == 0 || s.Audit.Pending[0].Sequence != c.FirstSequence {
 		return decision{}, nil
 	}
-	return decide(func(auditor) {
+	return newEffect(func(auditor) {
 		s.Audit.Archives = append(s.Audit.Archives, AuditArchive(*c))
 		s.Audit.Pending = slices.Clone(s.Audit.Pending[c.LastSequence-c.FirstSequence+1:])
 	}), nil

@@ -68,13 +68,13 @@ type decision struct {
 	effect func(log auditor)
 }
 
-func decide(effect func(log auditor)) decision {
+func newEffect(effect func(log auditor)) decision {
 	return decision{effect: effect}
 }
 
 // operation decides a command without changing the state. Its errors are of type *protocol.Refusal.
 type operation interface {
-	decide(s *State, command *Command) (decision, error)
+	computeDecision(s *State, command *Command) (decision, error)
 }
 
 func (c *Command) getOperation() operation {
@@ -123,7 +123,7 @@ func (s *State) decideCommand(command *Command) decision {
 	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
 		return decision{}
 	}
-	outcome, err := command.getOperation().decide(s, command)
+	outcome, err := command.getOperation().computeDecision(s, command)
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
 	}

@@ -13,7 +13,7 @@ type Hold struct {
 	Member uint32         `json:"member"`
 }
 
-func (c *Hold) decide(s *State, _ *Command) (decision, error) {
+func (c *Hold) computeDecision(s *State, _ *Command) (decision, error) {
 	_, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || round.countReservedSlots() == 0 || round.hasQuorumArrived() {
 		return decision{}, nil
@@ -22,7 +22,7 @@ func (c *Hold) decide(s *State, _ *Command) (decision, error) {
 	if _, isPending := round.Pending[c.Member]; isSaved || isPending || round.Reservations.Held[c.Member] {
 		return decision{}, nil
 	}
-	return decide(func(auditor) { round.markHeld(c.Member) }), nil
+	return newEffect(func(auditor) { round.markHeld(c.Member) }), nil
 }
 
 func (r *Round) markHeld(member uint32) {

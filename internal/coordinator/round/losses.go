@@ -140,7 +140,7 @@ type Evaluate struct {
 	Evaluation protocol.Evaluation `json:"evaluation"`
 }
 
-func (c *Evaluate) decide(s *State, _ *Command) (decision, error) {
+func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil {
 		return decision{}, err
@@ -159,7 +159,7 @@ func (c *Evaluate) decide(s *State, _ *Command) (decision, error) {
 	if _, isReported := existing[c.Member]; isReported {
 		return decision{}, nil
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		existing[c.Member] = c.Evaluation
 		run.Losses.Reports[version] = existing
 		if s.IsUpgraded() {

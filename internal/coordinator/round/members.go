@@ -70,7 +70,7 @@ type Invite struct {
 	Invitations []protocol.InvitationRequest `json:"invitations"`
 }
 
-func (c *Invite) decide(s *State, _ *Command) (decision, error) {
+func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 	memberCount := len(s.Members)
 	names := map[string]bool{}
 	for _, invitation := range c.Invitations {
@@ -88,7 +88,7 @@ func (c *Invite) decide(s *State, _ *Command) (decision, error) {
 	if memberCount > protocol.MaximumMemberCount {
 		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "%d members exceed the limit of %d", memberCount, protocol.MaximumMemberCount)
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		for _, invitation := range c.Invitations {
 			member := s.membersByName[invitation.Name]
 			if member == nil {
@@ -132,7 +132,7 @@ type Enrol struct {
 	PublicKey   ed25519.PublicKey `json:"public_key"`
 }
 
-func (c *Enrol) decide(s *State, command *Command) (decision, error) {
+func (c *Enrol) computeDecision(s *State, command *Command) (decision, error) {
 	refuse := func(cause string) (decision, error) {
 		return decision{}, protocol.Refuse(protocol.CodeBadInvitation, "the invitation %s; ask the operator for a new one", cause)
 	}
@@ -167,7 +167,7 @@ type RotateKey struct {
 	NewKey ed25519.PublicKey `json:"new_key"`
 }
 
-func (c *RotateKey) decide(s *State, _ *Command) (decision, error) {
+func (c *RotateKey) computeDecision(s *State, _ *Command) (decision, error) {
 	member := s.FindMemberByKey(c.OldKey)
 	switch {
 	case member == nil || member.State == protocol.MemberRevoked:
@@ -177,7 +177,7 @@ func (c *RotateKey) decide(s *State, _ *Command) (decision, error) {
 	case member.Logged.Rotations >= rotationLimit:
 		return decision{}, protocol.Refuse(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		s.setKey(member, c.NewKey)
 		member.Logged.Rotations++
 		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
@@ -187,7 +187,7 @@ func (c *RotateKey) decide(s *State, _ *Command) (decision, error) {
 // ChangeMember is an operator action on a member.
 type ChangeMember protocol.MemberChange
 
-func (c *ChangeMember) decide(s *State, _ *Command) (decision, error) {
+func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 	member, err := s.findMemberByName(c.Name)
 	if err != nil {
 		return decision{}, err
@@ -215,7 +215,7 @@ func (c *ChangeMember) decide(s *State, _ *Command) (decision, error) {
 	default:
 		return decision{}, protocol.Refuse(protocol.CodeMalformed, "unknown member action %q", c.Action)
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		if *member = changed; c.Action == protocol.ActionRevoke {
 			s.excludeMember(member.ID)
 		}

@@ -25,12 +25,12 @@ type Publish struct {
 	SettingsRevision uint32 `json:"settings_revision,omitzero"`
 }
 
-func (c *Publish) decide(s *State, _ *Command) (decision, error) {
+func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 	run, round := s.findRound(c.Run, c.Round)
 	if round == nil || !round.Closed {
 		return decision{}, nil
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		run.Manifests = append(run.Manifests, c.Manifest)
 		run.Round, run.LastPublication = nil, &c.Publication
 		if len(round.Saved) > 0 {

@@ -142,10 +142,10 @@ type AddCheckpoint struct {
 	Checkpoint protocol.BlobReference `json:"checkpoint"`
 }
 
-func (c *AddCheckpoint) decide(s *State, _ *Command) (decision, error) {
+func (c *AddCheckpoint) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil || c.Version <= run.GetLastCheckpoint() {
 		return decision{}, err
 	}
-	return decide(func(auditor) { run.Retained.Checkpoints[c.Version] = c.Checkpoint }), nil
+	return newEffect(func(auditor) { run.Retained.Checkpoints[c.Version] = c.Checkpoint }), nil
 }

@@ -14,7 +14,7 @@ type RevokeCertificates struct {
 	Revocations protocol.Revocations `json:"revocations"`
 }
 
-func (c *RevokeCertificates) decide(s *State, _ *Command) (decision, error) {
+func (c *RevokeCertificates) computeDecision(s *State, _ *Command) (decision, error) {
 	union, isChanged := s.Revocations.ComputeUnion(c.Revocations)
 	if !isChanged {
 		return decision{}, nil

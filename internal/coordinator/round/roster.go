@@ -54,12 +54,12 @@ type Withdraw struct {
 	Reason string         `json:"reason"`
 }
 
-func (c *Withdraw) decide(s *State, _ *Command) (decision, error) {
+func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil || run != s.GetLastRun() || run.Participants[c.Member].IsWithdrawn {
 		return decision{}, err
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		run.changeParticipant(c.Member, func(participant *Participant) {
 			participant.IsWithdrawn, participant.WithdrawalReason = true, truncateDetail(c.Reason)
 		})

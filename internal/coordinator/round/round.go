@@ -128,7 +128,7 @@ type OpenRound struct {
 	SettingsRevision uint32 `json:"settings_revision,omitzero"`
 }
 
-func (c *OpenRound) decide(s *State, _ *Command) (decision, error) {
+func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil || run.Round != nil || c.Round != run.GetVersion()+1 {
 		return decision{}, err
@@ -136,7 +136,7 @@ func (c *OpenRound) decide(s *State, _ *Command) (decision, error) {
 	if s.GetNextRoster(run) == nil {
 		return decision{}, nil
 	}
-	return decide(func(auditor) { s.openRound(run, c.Plan, c.SettingsRevision, 0) }), nil
+	return newEffect(func(auditor) { s.openRound(run, c.Plan, c.SettingsRevision, 0) }), nil
 }
 
 // Tick commits the monotonic time that has elapsed in a round. It expires the reservations, and closes the round at
@@ -147,12 +147,12 @@ type Tick struct {
 	Elapsed time.Duration  `json:"elapsed"`
 }
 
-func (c *Tick) decide(s *State, _ *Command) (decision, error) {
+func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 	run, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || c.Elapsed <= round.Elapsed {
 		return decision{}, nil
 	}
-	return decide(func(auditor) {
+	return newEffect(func(auditor) {
 		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline()
 		run.expireReservations()
 	}), nil

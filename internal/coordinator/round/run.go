@@ -120,7 +120,7 @@ type CreateRun struct {
 	LevelFeatures     []string            `json:"level_features,omitempty"`
 }
 
-func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
+func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if _, err := s.FindRun(c.Request.Run); err == nil {
 		return decision{}, protocol.Refuse(protocol.CodeConflict, "run %s already exists", c.Request.Run)
 	}
@@ -128,7 +128,7 @@ func (c *CreateRun) decide(s *State, _ *Command) (decision, error) {
 	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
 		return decision{}, protocol.Refuse(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		if previous != nil {
 			previous.archiveRun()
 		}
@@ -152,7 +152,7 @@ type ControlRun struct {
 	Action protocol.RunAction `json:"action"`
 }
 
-func (c *ControlRun) decide(s *State, _ *Command) (decision, error) {
+func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	switch {
 	case err != nil:
@@ -164,7 +164,7 @@ func (c *ControlRun) decide(s *State, _ *Command) (decision, error) {
 	case run.Ending != "":
 		return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})
 		switch {
 		case c.Action != protocol.ActionStop:

@@ -30,7 +30,7 @@ func (c *Save) DecideClosed(saved digest.Digest) (protocol.Outcome, error) {
 	return "", protocol.Refuse(protocol.CodeReplay, "member %d already has the different update %s in round %d", c.Member, saved, c.Round)
 }
 
-func (c *Save) decide(s *State, _ *Command) (decision, error) {
+func (c *Save) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil || c.Round <= run.GetVersion() {
 		return decision{}, err

@@ -141,12 +141,12 @@ type RecordContacts struct {
 	Absent  []uint32       `json:"absent,omitempty"`
 }
 
-func (c *RecordContacts) decide(s *State, _ *Command) (decision, error) {
+func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil || run.Ending != "" || len(c.Present)+len(c.Absent) == 0 {
 		return decision{}, err
 	}
-	return decide(func(auditor) {
+	return newEffect(func(auditor) {
 		for _, member := range c.Present {
 			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
 		}

@@ -30,12 +30,12 @@ type Screen struct {
 	Suspensions []screening.Suspension `json:"suspensions,omitempty"`
 }
 
-func (c *Screen) decide(s *State, _ *Command) (decision, error) {
+func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 	run := s.GetLastRun()
 	if run == nil || run.ID != c.Run || run.Screening.Revision != c.Revision {
 		return decision{}, nil
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		run.Screening = Screening{State: c.State, Version: c.Version, Revision: c.Revision + 1}
 		for _, suspension := range c.Suspensions {
 			if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {

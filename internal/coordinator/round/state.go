@@ -100,7 +100,7 @@ type Restore struct {
 	State json.RawMessage `json:"state"`
 }
 
-func (c *Restore) decide(s *State, _ *Command) (decision, error) {
+func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
 	if len(s.Members) > 0 || len(s.Runs) > 0 {
 		return decision{}, protocol.Refuse(protocol.CodeConflict,
 			"the cluster has %d members and %d runs; a backup can be restored only into an empty cluster", len(s.Members), len(s.Runs))
@@ -109,7 +109,7 @@ func (c *Restore) decide(s *State, _ *Command) (decision, error) {
 	if err != nil {
 		return decision{}, protocol.Refuse(protocol.CodeMalformed, "backup: %v", err)
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		if s.IsUpgraded() {
 			restored.upgradeFormat()
 		}

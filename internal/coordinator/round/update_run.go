@@ -13,7 +13,7 @@ type UpdateRun struct {
 	Update protocol.RunUpdate `json:"update"`
 }
 
-func (c *UpdateRun) decide(s *State, _ *Command) (decision, error) {
+func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
 	if err != nil || run.Settings == c.Update.Settings {
 		return decision{}, err
@@ -24,7 +24,7 @@ func (c *UpdateRun) decide(s *State, _ *Command) (decision, error) {
 	if err := run.checkUpdate(c.Update); err != nil {
 		return decision{}, err
 	}
-	return decide(func(log auditor) {
+	return newEffect(func(log auditor) {
 		firstRound := run.GetVersion() + 1
 		if run.Round != nil {
 			firstRound++

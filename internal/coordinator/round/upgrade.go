@@ -18,11 +18,11 @@ func (s *State) IsUpgraded() bool {
 // An open round keeps the rules with which it opened.
 type Upgrade struct{}
 
-func (*Upgrade) decide(s *State, _ *Command) (decision, error) {
+func (*Upgrade) computeDecision(s *State, _ *Command) (decision, error) {
 	if s.IsUpgraded() {
 		return decision{}, nil
 	}
-	return decide(func(auditor) { s.upgradeFormat() }), nil
+	return newEffect(func(auditor) { s.upgradeFormat() }), nil
 }
 
 func (s *State) upgradeFormat() {

@@ -16,8 +16,8 @@ const (
 	maximumOperatorMessageSize = 256 << 20
 )
 
-// exchange is one request and its response.
-type exchange struct {
+// apiCall is one request and its response.
+type apiCall struct {
 	response *response
 	request  *http.Request
 	peer     identity.Peer
@@ -25,22 +25,22 @@ type exchange struct {
 	member uint32
 }
 
-func (e *exchange) writeJSON(status int, value any) {
-	e.response.Header().Set("Content-Type", "application/json")
-	e.response.Header().Set("X-Content-Type-Options", "nosniff")
-	e.response.WriteHeader(status)
-	_ = json.NewEncoder(e.response).Encode(value) // The client has gone or will retry.
+func (a *apiCall) writeJSON(status int, value any) {
+	a.response.Header().Set("Content-Type", "application/json")
+	a.response.Header().Set("X-Content-Type-Options", "nosniff")
+	a.response.WriteHeader(status)
+	_ = json.NewEncoder(a.response).Encode(value) // The client has gone or will retry.
 }
 
-func (e *exchange) readJSON(destination any) error {
+func (a *apiCall) readJSON(destination any) error {
 	limit := int64(maximumMemberMessageSize)
-	if e.peer.Role == identity.RoleOperator {
+	if a.peer.Role == identity.RoleOperator {
 		limit = maximumOperatorMessageSize
 	}
-	if e.request.ContentLength > limit {
-		return protocol.Refuse(protocol.CodeTooLarge, "request body has %d bytes, above the limit of %d", e.request.ContentLength, limit)
+	if a.request.ContentLength > limit {
+		return protocol.Refuse(protocol.CodeTooLarge, "request body has %d bytes, above the limit of %d", a.request.ContentLength, limit)
 	}
-	content, err := io.ReadAll(io.LimitReader(e.request.Body, limit))
+	content, err := io.ReadAll(io.LimitReader(a.request.Body, limit))
 	if err != nil {
 		return fmt.Errorf("read request body: %w", err)
 	}
@@ -50,15 +50,15 @@ func (e *exchange) readJSON(destination any) error {
 	return nil
 }
 
-func (e *exchange) parseRun() (run protocol.RunID, err error) {
-	if err := run.UnmarshalText([]byte(e.request.PathValue("run"))); err != nil {
+func (a *apiCall) parseRun() (run protocol.RunID, err error) {
+	if err := run.UnmarshalText([]byte(a.request.PathValue("run"))); err != nil {
 		return run, protocol.Refuse(protocol.CodeMalformed, "%v", err)
 	}
 	return run, nil
 }
 
-func (e *exchange) getProtocolLevel() int {
-	return protocol.ParseLevel(e.request.Header.Get(protocol.HeaderProtocol))
+func (a *apiCall) getProtocolLevel() int {
+	return protocol.ParseLevel(a.request.Header.Get(protocol.HeaderProtocol))
 }
 
 func parseVersion(text string) (uint32, error) {
@@ -70,10 +70,10 @@ func parseVersion(text string) (uint32, error) {
 }
 
 // readRunRequest returns the run in the path and decodes the body into destination.
-func (e *exchange) readRunRequest(destination any) (protocol.RunID, error) {
-	run, err := e.parseRun()
+func (a *apiCall) readRunRequest(destination any) (protocol.RunID, error) {
+	run, err := a.parseRun()
 	if err != nil {
 		return run, err
 	}
-	return run, e.readJSON(destination)
+	return run, a.readJSON(destination)
 }
