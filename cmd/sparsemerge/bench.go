@@ -81,7 +81,7 @@ names them as unavailable.`,
 		if condition.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
 			options.AgentCount = faultAgentCount
 		}
-		if err := errors.Join(options.Validate(), condition.ValidateRanges()); err != nil {
+		if err := errors.Join(options.ValidateFields(), condition.ValidateRanges()); err != nil {
 			return withExitCode(exitUsage, err)
 		}
 		if condition.HasFaults && options.CoordinatorCount < 3 {

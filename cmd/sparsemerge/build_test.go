@@ -31,7 +31,7 @@ func TestOnlyFaultBuildHasFaultInjection(t *testing.T) {
 			t.Setenv(identity.ClockOffsetVariable, offset.String())
 			output, err = exec.Command(binary, "cluster", "init", "--cluster", filepath.Join(directory, "cluster")).CombinedOutput()
 			require.NoError(t, err, "%s", output)
-			credentials, err := identity.Load(filepath.Join(directory, "cluster", "operator"))
+			credentials, err := identity.LoadCredentials(filepath.Join(directory, "cluster", "operator"))
 			require.NoError(t, err)
 			expectedExpiry := time.Now().AddDate(0, 0, config.NewCluster().CertificateDays)
 			if hasFaults {

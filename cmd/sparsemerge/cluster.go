@@ -51,7 +51,7 @@ func newClusterInitCommand() *cobra.Command {
 	}
 	command.RunE = func(*cobra.Command, []string) error {
 		if *configPath == "" {
-			cluster, err := localcluster.Create(*directory, *options)
+			cluster, err := localcluster.CreateCluster(*directory, *options)
 			if err != nil {
 				return err
 			}
@@ -94,9 +94,9 @@ func newClusterUpCommand() *cobra.Command {
 	timeout := command.Flags().Duration("timeout", 2*time.Minute, "how long to wait for the nodes to become healthy")
 	getContext := addExitWithStdinFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := localcluster.Open(*directory, "")
+		cluster, err := localcluster.OpenCluster(*directory, "")
 		if errors.Is(err, provision.ErrNoCluster) {
-			cluster, err = localcluster.Create(*directory, *options)
+			cluster, err = localcluster.CreateCluster(*directory, *options)
 		}
 		if err != nil {
 			return err
@@ -108,7 +108,7 @@ func newClusterUpCommand() *cobra.Command {
 		ctx := getContext()
 		startContext, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
-		if err := cluster.Start(startContext); err != nil && ctx.Err() == nil {
+		if err := cluster.StartNodes(startContext); err != nil && ctx.Err() == nil {
 			return err
 		}
 		if ctx.Err() == nil {
@@ -120,7 +120,7 @@ func newClusterUpCommand() *cobra.Command {
 			go reportExit(ctx, node)
 		}
 		<-ctx.Done()
-		return cluster.Stop()
+		return cluster.StopNodes()
 	}
 	return command
 }

@@ -18,7 +18,7 @@ func newDashboardCommand() *cobra.Command {
 	directory := addClusterFlag(command)
 	port := command.Flags().Uint16("port", 0, "loopback port, for an SSH tunnel (default: a free port)")
 	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := operator.Open(*directory)
+		cluster, err := operator.OpenDirectory(*directory)
 		if err != nil {
 			return err
 		}

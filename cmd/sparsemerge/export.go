@@ -37,14 +37,16 @@ func newExportCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return err
+		case *best && run.Settings.Privacy.IsRequired():
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %q is private, so it has no held-out loss and no best version; omit --best, or use --version", run.Name)
 		case *best && run.BestVersion == nil:
-			return protocol.Refuse(protocol.CodeNotFound, "run %q has no best version, because no version has losses from half of the members; omit --best", run.Name)
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %q has no best version, because no version has losses from half of the members; omit --best", run.Name)
 		case *best:
 			*version = *run.BestVersion
 		case !command.Flags().Changed("version"):
 			*version = run.Version
 		case *version > run.Version:
-			return protocol.Refuse(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)
+			return protocol.NewRefusal(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)
 		}
 		export, err := cluster.ExportVersion(ctx, run.ID, *version, arguments[0])
 		if err != nil {

@@ -26,7 +26,7 @@ or revoked, the stored state and free disk space. It changes nothing, and exits 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), memberCommandTimeout)
 		defer cancel()
-		findings := member.Check(ctx, *directory)
+		findings := member.RunChecks(ctx, *directory)
 		isPassed := !slices.ContainsFunc(findings, func(finding member.Finding) bool { return finding.Severity == member.SeverityFailure })
 		err := printResult(command, map[string]any{"passed": isPassed, "findings": findings}, func(output io.Writer) {
 			for _, finding := range findings {

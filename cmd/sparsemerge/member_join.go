@@ -48,7 +48,7 @@ the directory keeps its residual.`,
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), memberCommandTimeout)
 		defer cancel()
-		joined, err := member.Join(ctx, *directory, invitation, *proxy)
+		joined, err := member.JoinCluster(ctx, *directory, invitation, *proxy)
 		if err != nil {
 			return err
 		}

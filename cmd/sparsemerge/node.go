@@ -18,12 +18,12 @@ type runNodeFunc func(context.Context, config.Node, *identity.Credentials, *slog
 func newCoordinatorCommand() *cobra.Command {
 	return newNodeCommand(identity.RoleCoordinator, "Run one coordinator replica",
 		func(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
-			return coordinator.Run(ctx, coordinator.Config{Node: node, Credentials: credentials, Logger: logger})
+			return coordinator.RunService(ctx, coordinator.Config{Node: node, Credentials: credentials, Logger: logger})
 		})
 }
 
 func newAggregatorCommand() *cobra.Command {
-	return newNodeCommand(identity.RoleAggregator, "Run one aggregator", aggregator.Run)
+	return newNodeCommand(identity.RoleAggregator, "Run one aggregator", aggregator.RunService)
 }
 
 func newNodeCommand(role identity.Role, summary string, runNode runNodeFunc) *cobra.Command {
@@ -39,7 +39,7 @@ func newNodeCommand(role identity.Role, summary string, runNode runNodeFunc) *co
 		if err != nil {
 			return fmt.Errorf("%w; --directory must be a node's directory from `sparsemerge cluster init`, such as cluster/%s-1", err, role)
 		}
-		credentials, err := identity.Load(*directory)
+		credentials, err := identity.LoadCredentials(*directory)
 		if err != nil {
 			return err
 		}

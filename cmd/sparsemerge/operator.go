@@ -33,7 +33,7 @@ func setOperatorAction(command *cobra.Command, defaultTimeout time.Duration, act
 	directory := addClusterFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait for the cluster")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := operator.Open(*directory)
+		cluster, err := operator.OpenDirectory(*directory)
 		if err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func newRunCommand() *cobra.Command {
 		newRunCreateCommand(), newRunUpdateCommand(), newRunListCommand(), newRunDefaultsCommand(),
 		newRunControlCommand(protocol.ActionPause, "Let the open round finish, and open no further round"),
 		newRunControlCommand(protocol.ActionResume, "Continue a paused run"),
-		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run for good"),
+		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run permanently"),
 	)
 	return command
 }

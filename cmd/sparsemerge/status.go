@@ -92,7 +92,11 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 	}
 	if last := run.CurrentLoss; last != nil {
 		first := run.Losses[0]
-		fmt.Fprintf(output, "Held-out loss\t%.4f at version %d, from %.4f at version %d", last.Loss, last.Version, first.Loss, first.Version)
+		label := "Held-out loss"
+		if run.Settings.Privacy.IsRequired() {
+			label = "Public-text loss"
+		}
+		fmt.Fprintf(output, "%s\t%.4f at version %d, from %.4f at version %d", label, last.Loss, last.Version, first.Loss, first.Version)
 		if run.BestVersion != nil {
 			fmt.Fprintf(output, "; best version %d", *run.BestVersion)
 		}

@@ -63,7 +63,7 @@ func newMemberEvidenceCommand() *cobra.Command {
 			return err
 		}
 		if view.Run.IsZero() {
-			return protocol.Refuse(protocol.CodeNotFound, "the cluster has no run yet")
+			return protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run yet")
 		}
 		options := evidence.ExportOptions{Run: view.Run, Version: view.Version, RoundCount: *roundCount, Receipts: receipts}
 		return exportEvidence(command, cluster, arguments[0], options)
@@ -72,7 +72,7 @@ func newMemberEvidenceCommand() *cobra.Command {
 }
 
 func exportEvidence(command *cobra.Command, cluster *client.Client, directory string, options evidence.ExportOptions) error {
-	index, err := evidence.Export(command.Context(), cluster, directory, options)
+	index, err := evidence.ExportEvidence(command.Context(), cluster, directory, options)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func newVerifyCommand() *cobra.Command {
 			return err
 		}
 		index.Receipts = append(index.Receipts, receipts...)
-		summary, err := evidence.Verify(command.Context(), arguments[0], index, key)
+		summary, err := evidence.VerifyEvidence(command.Context(), arguments[0], index, key)
 		if err != nil && command.Context().Err() == nil {
 			return withExitCode(exitCheckFailed, fmt.Errorf("verification failed: %w", err))
 		}

@@ -23,9 +23,9 @@ const (
 	busyHeartbeatInterval = 200 * time.Millisecond
 )
 
-// Run sends heartbeats to every coordinator until ctx ends, and then returns nil. Each coordinator
+// RunHeartbeats sends heartbeats to every coordinator until ctx ends, and then returns nil. Each coordinator
 // has its own goroutine, so one that does not answer delays no heartbeat to the others.
-func (s *Server) Run(ctx context.Context) error {
+func (s *Server) RunHeartbeats(ctx context.Context) error {
 	message, err := json.Marshal(shard.Heartbeat{Address: s.config.Address, Instance: rand.Text()})
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 		}
 		select {
 		case <-ticker.C:
-		case <-s.heartbeatSignal.Subscribe():
+		case <-s.heartbeatSignal.GetChannel():
 		case <-ctx.Done():
 			return
 		}
@@ -103,7 +103,7 @@ func (s *Server) sendHeartbeat(ctx context.Context, address string, message []by
 
 // sendBusyHeartbeats makes every sender send a heartbeat each busyHeartbeatInterval until ctx ends.
 func (s *Server) sendBusyHeartbeats(ctx context.Context) {
-	for wait.Sleep(ctx, busyHeartbeatInterval) {
-		s.heartbeatSignal.Notify()
+	for wait.SleepForDuration(ctx, busyHeartbeatInterval) {
+		s.heartbeatSignal.NotifySubscribers()
 	}
 }

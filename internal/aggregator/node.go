@@ -21,14 +21,14 @@ import (
 	"sparsemerge/internal/platform/monitoring"
 )
 
-// Run serves one aggregator until ctx ends.
-func Run(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
+// RunService serves one aggregator until ctx ends.
+func RunService(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
 	server := NewServer(ServerConfig{
 		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
 		Client: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), client.TransportOptions{Proxy: node.Proxy})),
 	})
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
 		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server.NewHandler()), logger)
 	})

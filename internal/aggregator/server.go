@@ -42,7 +42,7 @@ type serverSession struct {
 	accumulator *shard.Accumulator
 }
 
-// NewServer returns a server. The caller serves NewHandler and calls Run.
+// NewServer returns a server. The caller serves NewHandler and calls RunHeartbeats.
 func NewServer(config ServerConfig) *Server {
 	return &Server{config: config}
 }

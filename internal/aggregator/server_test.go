@@ -114,7 +114,7 @@ func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
 			heartbeatCount.Add(1)
 			_, _ = io.WriteString(writer, "{}")
 		}}}
-		go func() { _ = server.Run(t.Context()) }()
+		go func() { _ = server.RunHeartbeats(t.Context()) }()
 		countHeartbeats := func() int64 {
 			time.Sleep(busyHeartbeatInterval / 2)
 			heartbeatCount.Store(0)

@@ -58,8 +58,8 @@ type Client struct {
 	current      string
 }
 
-// New returns a client that starts at a random coordinator. config.Coordinators must not be empty.
-func New(config Config) *Client {
+// NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
+func NewClient(config Config) *Client {
 	client := &Client{config: config}
 	client.SetCoordinators(config.Coordinators)
 	return client
@@ -89,7 +89,7 @@ func (c *Client) GetCoordinators() []string {
 func (c *Client) SelectReplica(address string, attemptLimit int) *Client {
 	config := c.config
 	config.Coordinators, config.AttemptLimit = []string{address}, attemptLimit
-	return New(config)
+	return NewClient(config)
 }
 
 func (c *Client) getAddress() string {
@@ -142,7 +142,7 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 		if attemptCount > fastAttemptCount {
 			interval = slowRetryInterval
 		}
-		if !wait.Sleep(ctx, interval/2+rand.N(interval)) {
+		if !wait.SleepForDuration(ctx, interval/2+rand.N(interval)) {
 			if lastError == nil {
 				return fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}

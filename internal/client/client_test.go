@@ -36,18 +36,18 @@ func startReplicas(t *testing.T, attemptLimit int, handler func(number int64, wr
 		t.Cleanup(server.Close)
 		config.HTTP, config.Coordinators = server.Client(), append(config.Coordinators, server.Listener.Addr().String())
 	}
-	return client.New(config)
+	return client.NewClient(config)
 }
 
 func createDelta() ([]byte, protocol.Manifest) {
 	content := make([]byte, 300_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	return content, protocol.Manifest{Delta: protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}}
+	return content, protocol.Manifest{Delta: protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}}
 }
 
 func writeRefusal(writer http.ResponseWriter, code protocol.Code) {
 	writer.WriteHeader(code.GetHTTPStatus())
-	_ = json.NewEncoder(writer).Encode(protocol.Refuse(code, "refused"))
+	_ = json.NewEncoder(writer).Encode(protocol.NewRefusal(code, "refused"))
 }
 
 func TestDownloadResumesOnAnotherReplicaAfterADisconnectionAndAStall(t *testing.T) {
@@ -127,7 +127,7 @@ func TestSubmitUpdateAcceptsOnlyTheClustersReceiptForTheSameBytes(t *testing.T) 
 		"other update": {clusterKey, []byte("other"), "receipt is for update"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			signed, err := protocol.Sign(scenario.key, protocol.Receipt{Update: digest.Compute(scenario.content), Outcome: protocol.OutcomeSaved})
+			signed, err := protocol.SignMessage(scenario.key, protocol.Receipt{Update: digest.ComputeSHA256(scenario.content), Outcome: protocol.OutcomeSaved})
 			require.NoError(t, err)
 			coordinators := startReplicas(t, 2, func(_ int64, writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(signed) })
 			receipt, _, err := coordinators.SubmitUpdate(t.Context(), protocol.NewRunID(), update)

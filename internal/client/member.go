@@ -13,8 +13,8 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// Enrol binds the client's TLS key to the invitation with the given token.
-func (c *Client) Enrol(ctx context.Context, token string) (protocol.Enrolment, error) {
+// EnrolMember binds the client's TLS key to the invitation with the given token.
+func (c *Client) EnrolMember(ctx context.Context, token string) (protocol.Enrolment, error) {
 	return callJSON[protocol.Enrolment](ctx, c, newRequest(protocol.RouteEnrol), protocol.EnrolmentRequest{Token: token})
 }
 
@@ -45,7 +45,7 @@ func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Re
 		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
 			return err
 		}
-		descriptor, err := view.Descriptor.Verify(c.config.ClusterKey)
+		descriptor, err := view.Descriptor.VerifyMessage(c.config.ClusterKey)
 		if err != nil {
 			return err
 		}
@@ -80,12 +80,12 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 		heldSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeldSeconds), 64) // An absent header means 0.
 		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
 	}
-	expected := digest.Compute(update)
+	expected := digest.ComputeSHA256(update)
 	err = c.callRoute(ctx, message, func(content []byte) (err error) {
 		if err = json.Unmarshal(content, &result.Signed); err != nil {
 			return err
 		}
-		if result.Receipt, err = result.Signed.Verify(c.config.ClusterKey); err != nil {
+		if result.Receipt, err = result.Signed.VerifyMessage(c.config.ClusterKey); err != nil {
 			return err
 		}
 		if result.Receipt.Update != expected {

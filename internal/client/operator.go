@@ -54,8 +54,8 @@ func (c *Client) CreateRun(ctx context.Context, runRequest protocol.RunRequest, 
 	return c.postWithBlobs(ctx, newCommand(protocol.RouteCreateRun), runRequest, blobs)
 }
 
-// Restore loads a backup into an empty cluster. blobs are those that backup lists.
-func (c *Client) Restore(ctx context.Context, backup protocol.Backup, blobs ...StagedBlob) error {
+// RestoreBackup loads a backup into an empty cluster. blobs are those that backup lists.
+func (c *Client) RestoreBackup(ctx context.Context, backup protocol.Backup, blobs ...StagedBlob) error {
 	return c.postWithBlobs(ctx, newCommand(protocol.RouteRestore), backup, blobs)
 }
 
@@ -80,8 +80,8 @@ func (c *Client) ControlRun(ctx context.Context, run protocol.RunID, action prot
 	return c.postMessage(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action})
 }
 
-// Invite registers all of the invitations, or none.
-func (c *Client) Invite(ctx context.Context, invitations []protocol.InvitationRequest) error {
+// InviteMembers registers all of the invitations, or none.
+func (c *Client) InviteMembers(ctx context.Context, invitations []protocol.InvitationRequest) error {
 	return c.postMessage(ctx, newCommand(protocol.RouteInvite), invitations)
 }
 
@@ -95,7 +95,7 @@ func (c *Client) GetBackup(ctx context.Context) (protocol.Backup, error) {
 	return callJSON[protocol.Backup](ctx, c, newRequest(protocol.RouteBackup), nil)
 }
 
-// ReplaceReplica replaces a voter for good.
+// ReplaceReplica replaces a voter permanently.
 func (c *Client) ReplaceReplica(ctx context.Context, replacement protocol.ReplicaReplacement) error {
 	return c.postMessage(ctx, newRequest(protocol.RouteReplaceReplica), replacement)
 }

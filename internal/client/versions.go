@@ -50,7 +50,7 @@ func checkManifestVersion(manifest protocol.Manifest, run protocol.RunID, versio
 // GetManifest returns the verified manifest of version and its digest.
 func (c *Client) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
 	manifest, encoded, err := c.GetSignedManifest(ctx, run, version)
-	return manifest, digest.Compute(encoded), err
+	return manifest, digest.ComputeSHA256(encoded), err
 }
 
 // GetSpecification returns the specification of run, verified against the manifest of version 0, and its encoded form.
@@ -60,7 +60,7 @@ func (c *Client) GetSpecification(ctx context.Context, run protocol.RunID) (spec
 		return specification, nil, err
 	}
 	err = c.callRoute(ctx, newRequest(protocol.RouteSpecification, run), func(content []byte) error {
-		if actual := digest.Compute(content); actual != manifest.Specification {
+		if actual := digest.ComputeSHA256(content); actual != manifest.Specification {
 			return fmt.Errorf("specification has digest %s, expected %s", actual, manifest.Specification)
 		}
 		encoded = content

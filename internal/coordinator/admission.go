@@ -51,7 +51,7 @@ func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
 	if receipt.Outcome == protocol.OutcomeStale {
 		c.counts.addStaleUpdate(call.member)
 	}
-	return protocol.Sign(c.Credentials.SigningKey, receipt)
+	return protocol.SignMessage(c.Credentials.SigningKey, receipt)
 }
 
 func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, err error) {
@@ -75,7 +75,7 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 	receiveTime := time.Now()
 	save := &round.Save{
 		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
-		Update: round.SavedUpdate{Digest: digest.Compute(a.content), Size: len(a.content)},
+		Update: round.SavedUpdate{Digest: digest.ComputeSHA256(a.content), Size: len(a.content)},
 		Statistics: round.Statistics{
 			Magnitude: a.header.Magnitude, Norm: a.header.Norm, CycleSeconds: a.header.CycleSeconds, VersionDivergence: a.header.VersionDivergence,
 		},
@@ -91,7 +91,7 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 func (a *admission) readHeader() (err error) {
 	length := a.call.request.ContentLength
 	if length < int64(protocol.UpdateOverhead) {
-		return protocol.Refuse(protocol.CodeMalformed, "Content-Length is %d, expected at least the %d-byte header", length, protocol.UpdateOverhead)
+		return protocol.NewRefusal(protocol.CodeMalformed, "Content-Length is %d, expected at least the %d-byte header", length, protocol.UpdateOverhead)
 	}
 	a.content = make([]byte, protocol.UpdateOverhead)
 	if err := a.readBody(a.content); err != nil {
@@ -102,18 +102,18 @@ func (a *admission) readHeader() (err error) {
 	}
 	switch {
 	case a.header.Member != a.call.member:
-		return protocol.Refuse(protocol.CodeReplay, "member %d presented an update of member %d", a.call.member, a.header.Member)
+		return protocol.NewRefusal(protocol.CodeReplay, "member %d presented an update of member %d", a.call.member, a.header.Member)
 	case a.header.Run != a.run:
-		return protocol.Refuse(protocol.CodeReplay, "an update for run %s was presented to run %s", a.header.Run, a.run)
+		return protocol.NewRefusal(protocol.CodeReplay, "an update for run %s was presented to run %s", a.header.Run, a.run)
 	case a.header.Round == 0:
-		return protocol.Refuse(protocol.CodeMalformed, "header names round 0; rounds start at 1")
+		return protocol.NewRefusal(protocol.CodeMalformed, "header names round 0; rounds start at 1")
 	}
 	return nil
 }
 
 func (a *admission) readBody(buffer []byte) error {
 	if _, err := io.ReadFull(a.call.request.Body, buffer); err != nil {
-		return protocol.Refuse(protocol.CodeIncomplete, "the upload was interrupted, too slow or superseded by a newer one: %v", err)
+		return protocol.NewRefusal(protocol.CodeIncomplete, "the upload was interrupted, too slow or superseded by a newer one: %v", err)
 	}
 	return nil
 }
@@ -160,7 +160,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		return outcome, nil
 	}
 	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) {
-		return "", protocol.Refuse(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
+		return "", protocol.NewRefusal(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
 	}
 	if lookupError != nil {
 		return "", lookupError
@@ -202,7 +202,7 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 		result, err := a.executeCommand(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
 		leaveGate()
 		if a.isDeferred = result.IsDeferred; a.isDeferred {
-			if _, err := a.executeCommand(ctx, &round.Command{Hold: &round.Hold{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
+			if _, err := a.executeCommand(ctx, &round.Command{RecordDeferral: &round.RecordDeferral{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
 				return "", err
 			}
 		}
@@ -224,7 +224,7 @@ func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (outcom
 	var result round.Result
 	var changesState bool
 	a.machine.readState(func(state *round.State) {
-		result, changesState = state.Preview(&round.Command{Save: save})
+		result, changesState = state.PreviewCommand(&round.Command{Save: save})
 		isPending = state.IsPending(save)
 	})
 	switch {

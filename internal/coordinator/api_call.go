@@ -38,21 +38,21 @@ func (a *apiCall) readJSON(destination any) error {
 		limit = maximumOperatorMessageSize
 	}
 	if a.request.ContentLength > limit {
-		return protocol.Refuse(protocol.CodeTooLarge, "request body has %d bytes, above the limit of %d", a.request.ContentLength, limit)
+		return protocol.NewRefusal(protocol.CodeTooLarge, "request body has %d bytes, above the limit of %d", a.request.ContentLength, limit)
 	}
 	content, err := io.ReadAll(io.LimitReader(a.request.Body, limit))
 	if err != nil {
 		return fmt.Errorf("read request body: %w", err)
 	}
 	if err := json.Unmarshal(content, destination); err != nil {
-		return protocol.Refuse(protocol.CodeMalformed, "decode request body: %v", err)
+		return protocol.NewRefusal(protocol.CodeMalformed, "decode request body: %v", err)
 	}
 	return nil
 }
 
 func (a *apiCall) parseRun() (run protocol.RunID, err error) {
 	if err := run.UnmarshalText([]byte(a.request.PathValue("run"))); err != nil {
-		return run, protocol.Refuse(protocol.CodeMalformed, "%v", err)
+		return run, protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
 	}
 	return run, nil
 }
@@ -64,7 +64,7 @@ func (a *apiCall) getProtocolLevel() int {
 func parseVersion(text string) (uint32, error) {
 	version, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
-		return 0, protocol.Refuse(protocol.CodeMalformed, "version %.40q is not a 32-bit unsigned integer", text)
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "version %.40q is not a 32-bit unsigned integer", text)
 	}
 	return uint32(version), nil
 }

@@ -43,7 +43,7 @@ func (c *coordinator) archiveAudit(ctx context.Context) error {
 		return err
 	}
 	command := &round.ArchiveAudit{
-		FirstSequence: archive.Records[0].Sequence, LastSequence: archive.Records[len(archive.Records)-1].Sequence, Digest: digest.Compute(content),
+		FirstSequence: archive.Records[0].Sequence, LastSequence: archive.Records[len(archive.Records)-1].Sequence, Digest: digest.ComputeSHA256(content),
 	}
 	_, err = c.executeCommand(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
 	return err
@@ -54,7 +54,7 @@ func (c *coordinator) handleAudit(call *apiCall) (any, error) {
 	text := cmp.Or(call.request.URL.Query().Get("after"), "0")
 	after, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "after is %.40q, expected a sequence number", text)
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "after is %.40q, expected a sequence number", text)
 	}
 	page := auditArchive{Records: []protocol.AuditRecord{}}
 	var name digest.Digest

@@ -12,8 +12,8 @@ func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
 	c.machine.readState(func(state *round.State) {
 		// Pinning under the state's lock precedes any command that could drop these blobs.
 		backup.Blobs = state.ListBlobs()
-		time.AfterFunc(stagingPeriod, c.node.GetStore().Pin(backup.Blobs...))
-		backup.State, err = state.Encode()
+		time.AfterFunc(stagingPeriod, c.node.GetStore().PinBlobs(backup.Blobs...))
+		backup.State, err = state.EncodeSnapshot()
 	})
 	return backup, err
 }
@@ -25,7 +25,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	}
 	state, err := round.ParseState(backup.State)
 	if err != nil {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "backup: %v", err)
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
 	blobs, release, err := c.pinStagedBlobs(state.ListBlobs()...)
 	if err != nil {
@@ -38,7 +38,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 			return nil, err
 		}
 		if _, err := protocol.ParseManifest(c.Credentials.ClusterKey, content); err != nil {
-			return nil, protocol.Refuse(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
+			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}
 	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)

@@ -19,7 +19,7 @@ func parseQueryInteger(request *http.Request, name string, minimum, maximum int)
 	text := request.URL.Query().Get(name)
 	value, err := strconv.Atoi(text)
 	if err != nil || value < minimum || value > maximum {
-		return 0, protocol.Refuse(protocol.CodeMalformed, "%s is %.40q, expected an integer from %d to %d", name, text, minimum, maximum)
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected an integer from %d to %d", name, text, minimum, maximum)
 	}
 	return value, nil
 }
@@ -82,7 +82,7 @@ func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunI
 		}
 	})
 	if parameterCount == 0 {
-		return 0, nil, protocol.Refuse(protocol.CodeGone, "run %s is not the newest run; request a download plan", id)
+		return 0, nil, protocol.NewRefusal(protocol.CodeGone, "run %s is not the newest run; request a download plan", id)
 	}
 	if cached := c.weights.model; cached != nil && cached.Run == id && cached.Valid && cached.Version > version {
 		return 0, nil, nil
@@ -101,7 +101,7 @@ func (c *coordinator) handleDeltaPrefix(call *apiCall) (any, error) {
 	var length int
 	if err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
 		if name = run.Retained.Deltas[version].Digest; name.IsZero() {
-			return protocol.Refuse(protocol.CodeGone, "version %d has no retained delta", version)
+			return protocol.NewRefusal(protocol.CodeGone, "version %d has no retained delta", version)
 		}
 		length, err = parseQueryInteger(call.request, "length", 1, run.ParameterCount)
 		return err

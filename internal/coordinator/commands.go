@@ -51,7 +51,7 @@ func (c *coordinator) executeCommand(ctx context.Context, command *round.Command
 	var changesState bool
 	c.machine.readState(func(state *round.State) {
 		command.FormatVersion, command.Time = state.FormatVersion, identity.GetWallTime().UTC()
-		result, changesState = state.Preview(command)
+		result, changesState = state.PreviewCommand(command)
 	})
 	if changesState {
 		if result, err = c.replicateCommand(ctx, command, blobs); err != nil {
@@ -78,7 +78,7 @@ func (c *coordinator) replicateCommand(ctx context.Context, command *round.Comma
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	encoded, err := c.node.Submit(ctx, content, blobs...)
+	encoded, err := c.node.SubmitCommand(ctx, content, blobs...)
 	if err != nil {
 		return result, fmt.Errorf("replicate command: %w", err)
 	}

@@ -31,7 +31,7 @@ func (c *coordinator) checkCoordinateMapSize(ctx context.Context, reference prot
 	defer file.Close()
 	size, err := file.Seek(0, io.SeekEnd)
 	if err == nil && size != reference.Size {
-		return protocol.Refuse(protocol.CodeMalformed, "the coordinate map has %d bytes, but the specification states %d", size, reference.Size)
+		return protocol.NewRefusal(protocol.CodeMalformed, "the coordinate map has %d bytes, but the specification states %d", size, reference.Size)
 	}
 	return err
 }
@@ -40,7 +40,7 @@ func (c *coordinator) handleCoordinateMap(call *apiCall) (any, error) {
 	var name digest.Digest
 	err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
 		if name = run.CoordinateMap; name.IsZero() {
-			return protocol.Refuse(protocol.CodeNotFound, "run %s has no coordinate map", run.ID)
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %s has no coordinate map", run.ID)
 		}
 		return nil
 	})

@@ -67,8 +67,8 @@ type coordinator struct {
 	trimMutex sync.Mutex
 }
 
-// Run serves one replica until ctx ends or the replica fails.
-func Run(ctx context.Context, settings Config) error {
+// RunService serves one replica until ctx ends or the replica fails.
+func RunService(ctx context.Context, settings Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}
@@ -80,7 +80,7 @@ func Run(ctx context.Context, settings Config) error {
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serving := errgroup.WithContext(serving)
-	group.Go(func() error { return c.node.Run(serving) })
+	group.Go(func() error { return c.node.RunLoop(serving) })
 	group.Go(func() error {
 		return httpserver.ServeNode(serving, c.Node.Listen, c.Credentials, c.newHandler(), c.Logger)
 	})
@@ -107,7 +107,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
 		return nil, err
 	}
-	c.node, err = replica.Open(replica.Config{
+	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join,
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
 		Client: c.peerClient, StateMachine: c.machine, Logger: c.Logger,

@@ -52,7 +52,7 @@ func (f *fixture) createMember() *testMember {
 	credentials := f.cluster.Operator.Credentials
 	tlsConfig, err := identity.NewMemberTLS(key, credentials.AuthorityDigest)
 	require.NoError(f, err)
-	return &testMember{key: key, Client: client.New(client.Config{
+	return &testMember{key: key, Client: client.NewClient(client.Config{
 		HTTP: client.NewHTTPClient(tlsConfig, client.TransportOptions{}), Coordinators: f.cluster.Operator.Client.GetCoordinators(), ClusterKey: credentials.ClusterKey,
 	})}
 }
@@ -70,7 +70,7 @@ func startRun(t *testing.T, memberCount int, adjust func(*protocol.RunSettings))
 		invitation, err := protocol.ParseInvitation(issued.Text)
 		require.NoError(t, err)
 		member := f.createMember()
-		_, err = member.Enrol(f.getContext(), invitation.Token)
+		_, err = member.EnrolMember(f.getContext(), invitation.Token)
 		require.NoError(t, err)
 		f.members = append(f.members, member)
 	}
@@ -138,9 +138,9 @@ func (f *fixture) listAudit(event string) (records []protocol.AuditRecord) {
 }
 
 func (f *fixture) downloadVersion(version uint32) *model.Model {
-	downloaded, err := model.New(f.run, parameterCount)
+	downloaded, err := model.NewModel(f.run, parameterCount)
 	require.NoError(f, err)
-	require.NoError(f, downloaded.Synchronize(f.getContext(), f.members[0], version))
+	require.NoError(f, downloaded.SynchronizeVersion(f.getContext(), f.members[0], version))
 	return downloaded
 }
 
@@ -213,7 +213,7 @@ func TestReceiptsOutliveRetentionKeyRotationAndARestartOfEveryReplica(t *testing
 	require.NoError(t, first.RotateKey(f.getContext(), protocol.NewKeyRotation(first.key.Public().(ed25519.PublicKey), rotated.key)))
 	f.members[0] = rotated
 	for _, node := range f.cluster.Coordinators {
-		node.Kill()
+		node.KillProcess()
 	}
 	clustertest.StartNodes(t, f.cluster)
 

@@ -24,7 +24,7 @@ func (c *coordinator) readRequestedVersion(call *apiCall, visit func(run *round.
 	}
 	return c.machine.readRun(id, func(run *round.Run) error {
 		if run.Ending == protocol.RunRestored && call.peer.Role == identity.RoleMember {
-			return protocol.Refuse(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
 		}
 		if err := run.CheckPublished(version); err != nil {
 			return err
@@ -38,7 +38,7 @@ func (c *coordinator) serveVersionBlob(call *apiCall, kind string, find func(run
 	var name digest.Digest
 	err := c.readRequestedVersion(call, func(run *round.Run, version uint32) error {
 		if name = find(run, version); name.IsZero() {
-			return protocol.Refuse(protocol.CodeGone, "version %d has no retained %s; request a download plan", version, kind)
+			return protocol.NewRefusal(protocol.CodeGone, "version %d has no retained %s; request a download plan", version, kind)
 		}
 		return nil
 	})
@@ -90,7 +90,7 @@ func (c *coordinator) signExcerpt(call *apiCall) (response protocol.ExcerptRespo
 	if err != nil || len(manifest.Updates) <= limit {
 		return response, err
 	}
-	signed, err := protocol.Sign(c.Credentials.SigningKey, protocol.NewManifestExcerpt(manifest, name, call.member))
+	signed, err := protocol.SignMessage(c.Credentials.SigningKey, protocol.NewManifestExcerpt(manifest, name, call.member))
 	return protocol.ExcerptResponse{Excerpt: &signed}, err
 }
 

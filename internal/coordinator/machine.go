@@ -35,15 +35,15 @@ func newMachine(addRevocations func(protocol.Revocations)) *machine {
 	return &machine{state: round.NewState(), admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), addRevocations: addRevocations}
 }
 
-// Apply implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
+// ApplyCommand implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
 // command would make this replica's state differ from its peers'.
-func (m *machine) Apply(content []byte) []byte {
+func (m *machine) ApplyCommand(content []byte) []byte {
 	var command round.Command
 	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
 		panic(fmt.Sprintf("log entry %.200q is not a command of format version %d; upgrade this replica: %v", content, round.FormatVersion, err))
 	}
 	m.mutex.Lock()
-	result := m.state.Apply(&command)
+	result := m.state.ApplyCommand(&command)
 	if command.RevokeCertificates != nil || command.Restore != nil {
 		m.addRevocations(m.state.Revocations)
 	}
@@ -73,12 +73,12 @@ func sendSignal(signals chan<- struct{}) {
 func (m *machine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	content, err := m.state.Encode()
+	content, err := m.state.EncodeSnapshot()
 	return content, m.state.ListBlobs(), err
 }
 
-// Restore implements replica.StateMachine.
-func (m *machine) Restore(content []byte) error {
+// RestoreSnapshot implements replica.StateMachine.
+func (m *machine) RestoreSnapshot(content []byte) error {
 	state, err := round.ParseState(content)
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func (m *machine) observeChange(membersChanged bool) {
 	}
 	if membersChanged || key != m.progressKey {
 		m.progressKey = key
-		m.progress.Notify()
+		m.progress.NotifySubscribers()
 	}
 }
 
@@ -114,7 +114,7 @@ func (m *machine) wakeWatchers() {
 func (m *machine) watchProgress() <-chan struct{} {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.progress.Subscribe()
+	return m.progress.GetChannel()
 }
 
 // readState passes the state to visit, which must not block, change it or keep references to its mutable parts.

@@ -63,10 +63,10 @@ func (t *memberTracker) getContactSeconds() map[uint32]float64 {
 func findMember(state *round.State, call *apiCall) (*round.Member, error) {
 	member := state.FindMemberByKey(call.peer.MemberKey)
 	if member == nil {
-		return nil, protocol.Refuse(protocol.CodeUnauthenticated, "this key is not enrolled; join with an invitation from the operator")
+		return nil, protocol.NewRefusal(protocol.CodeUnauthenticated, "this key is not enrolled; join with an invitation from the operator")
 	}
 	if member.State == protocol.MemberRevoked {
-		return nil, protocol.Refuse(protocol.CodeRevoked, "the operator has revoked member %q", member.Name)
+		return nil, protocol.NewRefusal(protocol.CodeRevoked, "the operator has revoked member %q", member.Name)
 	}
 	return member, nil
 }
@@ -93,7 +93,7 @@ func (c *coordinator) handleEnrol(call *apiCall) (any, error) {
 	if err := call.readJSON(&request); err != nil {
 		return nil, err
 	}
-	enrol := &round.Enrol{TokenDigest: digest.Compute([]byte(request.Token)), PublicKey: call.peer.MemberKey}
+	enrol := &round.Enrol{TokenDigest: digest.ComputeSHA256([]byte(request.Token)), PublicKey: call.peer.MemberKey}
 	result, err := c.executeCommand(call.request.Context(), &round.Command{Enrol: enrol})
 	return result.Enrolment, err
 }
@@ -103,7 +103,7 @@ func (c *coordinator) handleRotateKey(call *apiCall) (any, error) {
 	if err := call.readJSON(&rotation); err != nil {
 		return nil, err
 	}
-	if err := rotation.Verify(call.peer.MemberKey); err != nil {
+	if err := rotation.VerifyProof(call.peer.MemberKey); err != nil {
 		return nil, err
 	}
 	return c.executeRequest(call, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}})
@@ -114,7 +114,7 @@ func (c *coordinator) handleEvaluation(call *apiCall) (_ any, err error) {
 	if evaluate.Run, err = call.readRunRequest(&evaluate.Evaluation); err != nil {
 		return nil, err
 	}
-	if err := evaluate.Evaluation.Validate(); err != nil {
+	if err := evaluate.Evaluation.ValidateFields(); err != nil {
 		return nil, err
 	}
 	return c.executeRequest(call, &round.Command{Evaluate: evaluate})

@@ -29,7 +29,7 @@ func (c *coordinator) handleUpdateRun(call *apiCall) (_ any, err error) {
 	if command.Run, err = call.readRunRequest(&command.Update); err != nil {
 		return nil, err
 	}
-	if err := command.Update.Settings.Validate(); err != nil {
+	if err := command.Update.Settings.ValidateFields(); err != nil {
 		return nil, err
 	}
 	return c.executeOperatorCommand(call, &round.Command{UpdateRun: &command})
@@ -58,14 +58,14 @@ func (c *coordinator) handleReplaceReplica(call *apiCall) (any, error) {
 	}
 	err := c.node.ReplaceVoter(call.request.Context(), replacement.OldID, replacement.NewID, replacement.Address)
 	if errors.Is(err, replica.ErrInvalidReplacement) {
-		return nil, protocol.Refuse(protocol.CodeConflict, "%v", err)
+		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)
 	}
 	return acknowledged, err
 }
 
 func (c *coordinator) handleOverrideRecovery(*apiCall) (any, error) {
 	if err := c.node.OverrideRecovery(); err != nil {
-		return nil, protocol.Refuse(protocol.CodeConflict, "%v", err)
+		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)
 	}
 	return acknowledged, nil
 }

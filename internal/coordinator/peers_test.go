@@ -43,13 +43,13 @@ func TestAFollowerThatIsBehindProposesNoTicks(t *testing.T) {
 func TestAReplicaRefusesAnAggregatorAtThePeerAddress(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.CreateCluster(t, 3, 1)
-	credentials, err := identity.Load(cluster.Aggregators[0].Directory)
+	credentials, err := identity.LoadCredentials(cluster.Aggregators[0].Directory)
 	require.NoError(t, err)
 	listener, err := tls.Listen("tcp", cluster.Coordinators[1].Address, credentials.GetServerTLS())
 	require.NoError(t, err)
 	defer listener.Close()
 	defer time.AfterFunc(time.Minute, func() { _ = listener.Close() }).Stop()
-	require.NoError(t, cluster.Coordinators[0].Start())
+	require.NoError(t, cluster.Coordinators[0].StartProcess())
 
 	connection, err := listener.Accept()
 	require.NoError(t, err)

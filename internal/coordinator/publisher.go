@@ -135,7 +135,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		}
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
 		manifest.Scale = recipe.ComputeRoundScale(current.outcome)
-		manifest.Delta = protocol.BlobReference{Digest: digest.Compute(merged.Delta), Size: int64(len(merged.Delta))}
+		manifest.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(merged.Delta), Size: int64(len(merged.Delta))}
 		// The delta travels to the other replicas' disks while this one applies it.
 		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
 		if err != nil {
@@ -157,10 +157,10 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 }
 
 func (c *coordinator) signManifest(manifest protocol.Manifest) (blob replica.Blob, err error) {
-	signed, err := protocol.Sign(c.Credentials.SigningKey, manifest)
+	signed, err := protocol.SignMessage(c.Credentials.SigningKey, manifest)
 	if err != nil {
 		return blob, err
 	}
-	blob.Content, blob.Digest, err = signed.Encode()
+	blob.Content, blob.Digest, err = signed.EncodeJSON()
 	return blob, err
 }

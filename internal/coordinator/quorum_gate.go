@@ -33,14 +33,14 @@ func (g *quorumGate) tryAcquirePosition(limit int) <-chan struct{} {
 		g.inFlightCount++
 		return nil
 	}
-	return g.released.Subscribe()
+	return g.released.GetChannel()
 }
 
 func (g *quorumGate) releasePosition() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.inFlightCount--
-	g.released.Notify()
+	g.released.NotifySubscribers()
 }
 
 // enterGate returns once the update may be replicated or its round has no slot for it.

@@ -25,11 +25,11 @@ func (c *coordinator) handleAddRevocations(call *apiCall) (any, error) {
 		return nil, err
 	}
 	if revocations.IsRevoked(call.request.TLS.PeerCertificates[0]) {
-		return nil, protocol.Refuse(protocol.CodeConflict, "the request would revoke its own certificate; issue a new one first")
+		return nil, protocol.NewRefusal(protocol.CodeConflict, "the request would revoke its own certificate; issue a new one first")
 	}
 	for name, cutoff := range revocations {
 		if now := identity.GetWallTime(); cutoff.After(now) {
-			return nil, protocol.Refuse(protocol.CodeMalformed, "the cutoff of %q is %s, expected at most the current time %s; check the clocks", name, cutoff, now)
+			return nil, protocol.NewRefusal(protocol.CodeMalformed, "the cutoff of %q is %s, expected at most the current time %s; check the clocks", name, cutoff, now)
 		}
 	}
 	return c.executeOperatorCommand(call, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: revocations}})

@@ -17,7 +17,7 @@ type handler func(call *apiCall) (any, error)
 // acknowledged is the response of a request that returns no data.
 var acknowledged = struct{}{}
 
-var errInvalidCertificate = protocol.Refuse(protocol.CodeUnauthenticated, "the client certificate is expired, revoked or not from this cluster's authority")
+var errInvalidCertificate = protocol.NewRefusal(protocol.CodeUnauthenticated, "the client certificate is expired, revoked or not from this cluster's authority")
 
 // access states who may call a route, and how current the replica's state must be.
 type access struct {
@@ -121,10 +121,10 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 		return nil, errInvalidCertificate
 	}
 	if !slices.Contains(rule.roles, call.peer.Role) {
-		return nil, protocol.Refuse(protocol.CodeForbidden, "role %s may not call %s", call.peer.Role, call.request.Pattern)
+		return nil, protocol.NewRefusal(protocol.CodeForbidden, "role %s may not call %s", call.peer.Role, call.request.Pattern)
 	}
 	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
-	// Only a current roster may turn a member away, and a replica that is cut off or catching up answers no member.
+	// Only a current roster may refuse a member, and a replica that is cut off or catching up answers no member.
 	if !rule.skipsBarrier || (needsRoster && (!c.isConnected.Load() || c.authenticateMember(call) != nil)) {
 		if err := c.waitForBarrier(ctx); err != nil {
 			return nil, err
@@ -150,7 +150,7 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 func (c *coordinator) writeRefusal(call *apiCall, err error) {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
 	if !isRefusal {
-		refusal = protocol.Refuse(protocol.CodeUnavailable, "%v", err)
+		refusal = protocol.NewRefusal(protocol.CodeUnavailable, "%v", err)
 	}
 	switch refusal.Code {
 	case protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation:

@@ -43,7 +43,7 @@ func (f *fixture) signFullUpdate(member *testMember, round uint32) []byte {
 	return f.signUpdate(member.key, f.createHeader(member, round), f.waitForRound(member, round).Round.Plan.EntryLimit/10, 1)
 }
 
-// Invariant 10 and promise 1.
+// The guarantees "No version shows one member's update" and "Exactly once".
 func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 5, func(settings *protocol.RunSettings) { settings.MinimumMembers, settings.MinimumUpdates = 3, 3 })
@@ -54,7 +54,7 @@ func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
 		require.Equal(t, protocol.CodeUnavailable, f.sendBaseLevelRequest(member, protocol.RouteSubmitUpdate, nearlyEmpty).Code)
 	}
 	for _, node := range f.cluster.Coordinators {
-		node.Kill()
+		node.KillProcess()
 	}
 	clustertest.StartNodes(t, f.cluster)
 
@@ -78,7 +78,7 @@ func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
 	require.Empty(t, f.listAudit(protocol.EventRefused))
 }
 
-// Invariant 10 and promise 3.
+// The guarantees "No version shows one member's update" and "Round close".
 func TestARoundWithOneUpdateClosesEmptyAtItsDeadline(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 10, func(settings *protocol.RunSettings) {

@@ -23,7 +23,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err := c.addOmittedSettings(&request.Settings); err != nil {
 		return nil, err
 	}
-	if err := request.Validate(); err != nil {
+	if err := request.ValidateFields(); err != nil {
 		return nil, err
 	}
 	blobs, release, err := c.pinStagedBlobs(request.Specification, request.Checkpoint)
@@ -49,7 +49,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	}
 	partitioning, err := c.getPartitioning(specification.ParameterCount)
 	if err != nil {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "specification: %v", err)
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "specification: %v", err)
 	}
 	values, err := c.readInitialValues(ctx, request.Checkpoint, specification.ParameterCount)
 	if err != nil {
@@ -88,7 +88,7 @@ func (c *coordinator) addOmittedSettings(settings *protocol.RunSettings) (err er
 	settings.MinimumMembers = max(settings.MinimumMembers, defaults.MinimumMembers)
 	c.machine.readState(func(state *round.State) {
 		if len(state.Members) < defaults.MinimumUpdates {
-			err = protocol.Refuse(protocol.CodeConflict, "%d members are invited, below minimum_updates (%d); invite more, or upgrade this command, with which %s",
+			err = protocol.NewRefusal(protocol.CodeConflict, "%d members are invited, below minimum_updates (%d); invite more, or upgrade this command, with which %s",
 				len(state.Members), defaults.MinimumUpdates, protocol.SmallConsortiumAdvice)
 		}
 	})
@@ -102,9 +102,9 @@ func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest)
 		return specification, err
 	}
 	if err := json.Unmarshal(content, &specification); err != nil {
-		return specification, protocol.Refuse(protocol.CodeMalformed, "decode specification: %v", err)
+		return specification, protocol.NewRefusal(protocol.CodeMalformed, "decode specification: %v", err)
 	}
-	return specification, specification.Validate()
+	return specification, specification.ValidateFields()
 }
 
 // readInitialValues returns the validated content of a staged checkpoint.
@@ -116,10 +116,10 @@ func (c *coordinator) readInitialValues(ctx context.Context, name digest.Digest,
 	defer file.Close()
 	values := make([]float32, parameterCount)
 	if err := weights.ReadCheckpoint(file, values); err != nil {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "initial checkpoint: %v", err)
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "initial checkpoint: %v", err)
 	}
 	if index := slices.IndexFunc(values, func(value float32) bool { return !(math.Abs(float64(value)) <= math.MaxFloat32) }); index >= 0 {
-		return nil, protocol.Refuse(protocol.CodeMalformed, "initial weight %d is %g, expected a finite value", index, values[index])
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "initial weight %d is %g, expected a finite value", index, values[index])
 	}
 	return values, nil
 }

@@ -32,7 +32,7 @@ func (f *fixture) startMembers(members []*testMember, trainingTime time.Duration
 		group.Go(func() {
 			for tag := ""; ctx.Err() == nil; {
 				view, err := member.GetView(ctx, tag)
-				if tag = view.Tag; err == nil && view.RoundOpen && view.Member.LastSavedRound <= view.Version && wait.Sleep(ctx, trainingTime) {
+				if tag = view.Tag; err == nil && view.RoundOpen && view.Member.LastSavedRound <= view.Version && wait.SleepForDuration(ctx, trainingTime) {
 					_, _, err = member.SubmitUpdate(ctx, f.run, f.signUpdate(member.key, protocol.UpdateHeader{
 						Run: f.run, Member: view.Member.ID, Round: view.Round.Round, PreviousRound: view.Member.LastSavedRound,
 						Weight: view.Member.Weight, CycleSeconds: 1e6,
@@ -79,7 +79,7 @@ func (f *fixture) startPolling(member *testMember, readiness protocol.Readiness)
 	return cancel
 }
 
-// Invariant 9.
+// The inclusion guarantee.
 func TestSlowMembersAreSavedAlthough65PercentIgnoreTheOrder(t *testing.T) {
 	t.Parallel()
 	const memberCount, fastCount, roundCount = 20, 13, 20

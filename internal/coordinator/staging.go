@@ -19,9 +19,9 @@ const (
 )
 
 func (e *apiCall) parseDigest() (digest.Digest, error) {
-	name, err := digest.Parse(e.request.PathValue("digest"))
+	name, err := digest.ParseHex(e.request.PathValue("digest"))
 	if err != nil {
-		return name, protocol.Refuse(protocol.CodeMalformed, "%v", err)
+		return name, protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
 	}
 	return name, nil
 }
@@ -32,7 +32,7 @@ func (c *coordinator) handlePutBlob(call *apiCall) (any, error) {
 		return nil, err
 	}
 	if size := call.request.ContentLength; size < 0 || size > maximumBlobSize {
-		return nil, protocol.Refuse(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
+		return nil, protocol.NewRefusal(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
 	}
 	actual, _, release, err := c.node.GetStore().PutStream(func(writer io.Writer) error {
 		_, err := io.Copy(writer, call.request.Body)
@@ -43,7 +43,7 @@ func (c *coordinator) handlePutBlob(call *apiCall) (any, error) {
 	}
 	if actual != expected {
 		release()
-		return nil, protocol.Refuse(protocol.CodeMalformed, "blob has digest %s, expected %s", actual, expected)
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "blob has digest %s, expected %s", actual, expected)
 	}
 	time.AfterFunc(stagingPeriod, release)
 	return acknowledged, nil
@@ -57,7 +57,7 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 	if err = c.serveBlob(call, name); err != nil {
 		c.machine.readState(func(state *round.State) {
 			if !slices.Contains(state.ListBlobs(), name) {
-				err = protocol.Refuse(protocol.CodeGone, "blob %s is unknown or no longer retained", name)
+				err = protocol.NewRefusal(protocol.CodeGone, "blob %s is unknown or no longer retained", name)
 			}
 		})
 	}
@@ -66,9 +66,9 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 
 // pinStagedBlobs keeps blobs that the operator has staged on this replica until release is called.
 func (c *coordinator) pinStagedBlobs(names ...digest.Digest) (blobs []replica.Blob, release func(), err error) {
-	release = c.node.GetStore().Pin(names...)
+	release = c.node.GetStore().PinBlobs(names...)
 	for _, name := range names {
-		if !c.node.GetStore().Has(name) {
+		if !c.node.GetStore().HasBlob(name) {
 			release()
 			return nil, nil, fmt.Errorf("blob %s is not staged on replica %d", name, c.Node.ID)
 		}

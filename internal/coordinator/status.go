@@ -51,7 +51,7 @@ func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaRepo
 		}
 		group.Go(func() {
 			var err error
-			peer := client.New(client.Config{HTTP: c.peerClient})
+			peer := client.NewClient(client.Config{HTTP: c.peerClient})
 			if reports[index], err = peer.GetReplicaReport(ctx, voter.Address); err != nil {
 				reports[index].Replica = protocol.ReplicaStatus{ID: voter.ID, Address: voter.Address, Error: err.Error()}
 			}

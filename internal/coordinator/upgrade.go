@@ -43,7 +43,7 @@ func checkPeerReleases(peers []peerResponse, isEmpty bool) error {
 	for _, peer := range peers {
 		// A cluster without data does not wait for a replica that is down.
 		if errors.Is(peer.err, errEarlierRelease) || (peer.err != nil && !isEmpty) {
-			return protocol.Refuse(protocol.CodeConflict, "this request needs every coordinator to run the new release; "+
+			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; "+
 				"upgrade, start or replace coordinator %d: %v", peer.id, peer.err)
 		}
 	}

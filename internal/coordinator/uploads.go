@@ -92,7 +92,7 @@ func (s *uploadSlot) receiveContent(ctx context.Context, spoolDirectory string, 
 	if err != nil {
 		return nil, fmt.Errorf("buffer the upload: %w", err)
 	}
-	defer file.Discard()
+	defer file.DiscardFile()
 	if err := spoolPayload(file, payloadSize, readFull); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ const viewTimeout = 30 * time.Second
 func (c *coordinator) handleView(call *apiCall) (any, error) {
 	query := call.request.URL.Query()
 	knownTag, readiness := query.Get("tag"), protocol.Readiness(query.Get(protocol.ParameterReadiness))
-	if err := readiness.Validate(); err != nil {
+	if err := readiness.ValidateValue(); err != nil {
 		return nil, err
 	}
 	if call.member != 0 {
@@ -78,7 +78,7 @@ func (c *coordinator) completeView(view protocol.View, descriptor *protocol.Desc
 	if descriptor == nil {
 		return view, nil
 	}
-	signed, err := protocol.Sign(c.Credentials.SigningKey, *descriptor)
+	signed, err := protocol.SignMessage(c.Credentials.SigningKey, *descriptor)
 	view.Descriptor = &signed
 	return view, err
 }

@@ -43,7 +43,7 @@ func (c *coordinator) synchronizeWeights(ctx context.Context, run protocol.RunID
 	cache := &c.weights
 	if cache.model == nil || cache.model.Run != run {
 		cache.isUnconfirmed = false
-		if cache.model, err = model.New(run, parameterCount); err != nil {
+		if cache.model, err = model.NewModel(run, parameterCount); err != nil {
 			return err
 		}
 	}
@@ -55,7 +55,7 @@ func (c *coordinator) synchronizeWeights(ctx context.Context, run protocol.RunID
 		cache.model.Valid = cache.model.Weights == manifest.Weights
 	}
 	cache.isUnconfirmed = false
-	return cache.model.Synchronize(ctx, c, version)
+	return cache.model.SynchronizeVersion(ctx, c, version)
 }
 
 // advanceWeights applies the delta of an unpublished manifest and returns the digest of the resulting weights.
@@ -66,7 +66,7 @@ func (c *coordinator) advanceWeights(ctx context.Context, manifest protocol.Mani
 		return digest.Digest{}, err
 	}
 	c.weights.isUnconfirmed = true
-	err := c.weights.model.Advance(manifest, bytes.NewReader(delta))
+	err := c.weights.model.AdvanceVersion(manifest, bytes.NewReader(delta))
 	return c.weights.model.Weights, err
 }
 

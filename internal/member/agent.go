@@ -190,7 +190,7 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 			removeFile(filepath.Join(a.tensorDirectory, name))
 		}
 	}
-	a.changes.Notify()
+	a.changes.NotifySubscribers()
 	a.collectionTimer.Reset(collectionDelay)
 	return nil
 }

@@ -26,6 +26,7 @@ func TestAgentFollowsTheLifeCycleOfRunsAndMembership(t *testing.T) {
 	require.ErrorIs(t, member.RunAgent(t.Context(), member.AgentOptions{Directory: m.directory, Logger: slog.Default()}), durable.ErrLocked)
 
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.Rounds, settings.Learning.Decay = 3, 1 })
+	m.waitForStatus("round 1 opens", func(status member.Status) bool { return status.RunState == protocol.RunRunning })
 	cluster.controlRun(protocol.ActionPause)
 	m.trainRounds(1)
 	m.waitForStatus("the run pauses", func(status member.Status) bool { return status.Version == 1 && status.RunState == protocol.RunPaused })

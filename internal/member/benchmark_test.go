@@ -78,7 +78,7 @@ func BenchmarkAgentProcess(b *testing.B) {
 			b.ReportMetric(m.measureIdleCPUPercent(), "idle-cpu-percent")
 			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")
 			for range 3 {
-				require.NoError(b, m.agent.Stop())
+				require.NoError(b, m.agent.StopProcess())
 				measure("listen", func() {
 					m.startAgent()
 					m.waitForStatus("the agent listens", func(member.Status) bool { return true })

@@ -41,8 +41,8 @@ const (
 	checkAttemptLimit = 2
 )
 
-// Check finds what would keep the member from taking part. It changes nothing, and works while the agent runs.
-func Check(ctx context.Context, directory string) []Finding {
+// RunChecks finds what would keep the member from taking part. It changes nothing, and works while the agent runs.
+func RunChecks(ctx context.Context, directory string) []Finding {
 	loaded, key, err := loadIdentity(directory)
 	var cluster *client.Client
 	if err == nil {

@@ -71,6 +71,6 @@ func TestMemberCommandsPrintResultsAndExitCodes(t *testing.T) {
 	require.Contains(t, stdout, "Fix: the operator has revoked this member")
 	stdout, _ = runCommand(4, "", "agent", "--json")
 	require.Contains(t, stdout, `{"socket":`)
-	require.NoError(t, cluster.Stop())
+	require.NoError(t, cluster.StopNodes())
 	runCommand(3, "", "rotate-key")
 }

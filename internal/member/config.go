@@ -115,7 +115,7 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 		return nil, err
 	}
 	transport := client.TransportOptions{Proxy: c.Proxy, UseEnvironmentProxy: true, DialContext: options.dialContext}
-	return client.New(client.Config{
+	return client.NewClient(client.Config{
 		HTTP: client.NewHTTPClient(tlsConfig, transport), Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
 		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure,
 	}), nil

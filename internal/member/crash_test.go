@@ -60,7 +60,7 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	}
 	if !strings.HasPrefix(step, "run.") { // Every other step runs with a residual and a saved update in the state.
 		trainUntilSaved()
-		require.NoError(t, m.agent.Stop())
+		require.NoError(t, m.agent.StopProcess())
 	}
 	expectedLossCount := 0
 	if strings.HasPrefix(step, "loss") {
@@ -79,7 +79,7 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 		m.startAgent()
 		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
 		require.NoError(t, m.trainer.SubmitDelta(t.Context(), unconfirmed, 1))
-		m.agent.Kill()
+		m.agent.KillProcess()
 		proxy.isDisconnected.Store(false)
 	}
 	trainUntilSaved()
@@ -87,7 +87,7 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	require.Equal(t, len(m.deltaSeeds), m.countEvents(member.EventAccepted))
 	require.Equal(t, expectedLossCount, m.countEvents(member.EventLost))
 	require.Equal(t, expectedLossCount, m.cluster.countAuditRecords(protocol.EventStateLoss, m.name))
-	require.NoError(t, m.agent.Stop())
+	require.NoError(t, m.agent.StopProcess())
 	entries, err := os.ReadDir(filepath.Join(m.directory, "tensors"))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(entries), 5, "expected at most a specification, a residual, two versions and a start: %v", entries)
@@ -129,7 +129,7 @@ func TestTrainerInterruptedAtEveryStepDeliversOneDelta(t *testing.T) {
 		{"before the request", func(task *member.Task) { m.writeDelta(task, 1) }},
 		{"together with the agent", func(task *member.Task) {
 			m.writeDelta(task, 1)
-			m.agent.Kill()
+			m.agent.KillProcess()
 			m.startAgent()
 		}},
 	} {
@@ -170,7 +170,7 @@ func TestLostAcknowledgementIsResolvedManyRoundsLater(t *testing.T) {
 	proxy.dropsReceipts.Store(true)
 	m.submitDelta(task)
 	cluster.waitForVersion(task.Round)
-	m.agent.Kill()
+	m.agent.KillProcess()
 	require.NotEqual(t, make([]float32, testParameterCount), m.readLedger().Outbox)
 	other.startAgent()
 	other.trainRounds(6)
@@ -184,7 +184,7 @@ func TestLostAcknowledgementIsResolvedManyRoundsLater(t *testing.T) {
 	receipts, err := member.ReadReceipts(m.directory)
 	require.NoError(t, err)
 	require.Len(t, receipts, 2)
-	receipt, err := receipts[1].Verify(loaded.ClusterKey[:])
+	receipt, err := receipts[1].VerifyMessage(loaded.ClusterKey[:])
 	require.NoError(t, err)
 	saved, _ := m.getManifest(task.Round).FindUpdate(m.id)
 	require.Equal(t, protocol.Receipt{Run: cluster.run, Member: m.id, Round: task.Round, Update: saved.Update, Outcome: protocol.OutcomeSaved}, receipt)

@@ -39,7 +39,7 @@ func createDatabase(directory string, initial state) error {
 	if err != nil {
 		return err
 	}
-	defer file.Discard()
+	defer file.DiscardFile()
 	err = runTransaction(file.Name(), true, func(transaction *bbolt.Tx) error {
 		for _, name := range [][]byte{stateBucket, updateBucket, ledgerBucket} {
 			if _, err := transaction.CreateBucket(name); err != nil {
@@ -50,7 +50,7 @@ func createDatabase(directory string, initial state) error {
 		return errors.Join(bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))), putJSON(bucket, currentKey, initial))
 	})
 	if err == nil {
-		err = file.Rename(path)
+		err = file.RenameFile(path)
 	}
 	if err != nil {
 		return err

@@ -35,7 +35,7 @@ type DeltaResponse struct {
 // acceptDelta adds a delta to the residual exactly once. Unless its round has closed, the same commit fills the outbox.
 func (a *agent) acceptDelta(request DeltaRequest) error {
 	if request.VersionDivergence < 0 {
-		return protocol.Refuse(protocol.CodeMalformed, "version_divergence is %g, expected at least 0", request.VersionDivergence)
+		return protocol.NewRefusal(protocol.CodeMalformed, "version_divergence is %g, expected at least 0", request.VersionDivergence)
 	}
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
@@ -46,7 +46,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	}
 	task := run.getOpenTask()
 	if request.Run != run.ID || task == nil || request.Sequence != task.Sequence || request.Round != task.Descriptor.Round {
-		return protocol.Refuse(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
+		return protocol.NewRefusal(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
 			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
 	}
 	privacySequence, err := checkPrivacyLedger(a.directory, a.state.Load())
@@ -72,7 +72,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		residual, update, err = a.writeResidual(run, reader, delta, values, request.VersionDivergence)
 		return err
 	}); errors.Is(err, sparsify.ErrNotFinite) {
-		return protocol.Refuse(protocol.CodeMalformed, "%v; the residual is unchanged", err)
+		return protocol.NewRefusal(protocol.CodeMalformed, "%v; the residual is unchanged", err)
 	} else if err != nil {
 		return err
 	}
@@ -103,37 +103,37 @@ func openDelta(path string, parameterCount int) (*os.File, error) {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, protocol.Refuse(protocol.CodeMalformed, "result_path %s does not exist", path)
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "result_path %s does not exist", path)
 	case err != nil:
 		return nil, err
 	case info.Size() != 4*int64(parameterCount):
-		return nil, protocol.Refuse(protocol.CodeMalformed, "result_path %s has %d bytes, expected %d (%d float32 values)",
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "result_path %s has %d bytes, expected %d (%d float32 values)",
 			path, info.Size(), 4*parameterCount, parameterCount)
 	}
 	return os.Open(path)
 }
 
 // writeResidual computes the open task's residual in values and makes its file durable. The disk is the bottleneck,
-// so it receives each extent as soon as that is computed, and the update is built during the fsync.
+// so it receives each batchIndex as soon as that is computed, and the update is built during the fsync.
 func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os.File, values []float32, versionDivergence float32) (*residualFile, *createdUpdate, error) {
 	file, err := durable.CreateTemporary(a.tensorDirectory)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer file.Discard()
+	defer file.DiscardFile()
 	residual := &residualFile{Sequence: run.Task.Sequence, Checksums: make([]uint32, countChunks(len(values)))}
 	err = processChunks(len(values), func(start int, deltaValues, _ []float32) error {
 		chunk := values[start : start+len(deltaValues)]
 		if err := errors.Join(previous.readChunk(chunk, start), readValues(delta, deltaValues, start)); err != nil {
 			return err
 		}
-		if err := sparsify.Accumulate(chunk, deltaValues, run.getAccumulationPlan()); err != nil {
+		if err := sparsify.AccumulateDelta(chunk, deltaValues, run.getAccumulationPlan()); err != nil {
 			return err
 		}
 		residual.Checksums[start/chunkLength] = computeChecksum(chunk)
 		err := writeValues(file.File, chunk, start)
-		if end := start + len(chunk); end%extentLength == 0 {
-			startWriteback(file.File, end-extentLength, extentLength)
+		if end := start + len(chunk); end%batchLength == 0 {
+			startWriteback(file.File, end-batchLength, batchLength)
 		}
 		return err
 	})
@@ -146,7 +146,7 @@ func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os
 		if err := file.Sync(); err != nil {
 			return err
 		}
-		if err := file.Rename(a.getPath(run, kindResidual, residual.Sequence)); err != nil {
+		if err := file.RenameFile(a.getPath(run, kindResidual, residual.Sequence)); err != nil {
 			return err
 		}
 		return durable.SyncDirectory(a.tensorDirectory)
@@ -183,6 +183,6 @@ func (a *agent) createUpdate(run *runState, residual []float32, versionDivergenc
 		CycleSeconds: float32(trainingSeconds + (time.Duration(a.downloadDuration.Load()) + a.planner.GetLeadTime(descriptor.Plan.ByteLimit)).Seconds()),
 	}, built.Payload)
 	return &createdUpdate{
-		Round: descriptor.Round, Digest: digest.Compute(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight), content: content,
+		Round: descriptor.Round, Digest: digest.ComputeSHA256(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight), content: content,
 	}, err
 }

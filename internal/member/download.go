@@ -85,6 +85,6 @@ func (a *agent) synchronizeCoordinateMap(ctx context.Context) error {
 		return fmt.Errorf("download the coordinate map: %w", err)
 	}
 	a.verifiedMapRun.Store(new(run.ID))
-	a.changes.Notify()
+	a.changes.NotifySubscribers()
 	return nil
 }

@@ -40,14 +40,14 @@ func (a *agent) watchView(ctx context.Context) {
 		}
 		a.reportError(err)
 		tag = ""
-		wait.Sleep(ctx, viewRetryInterval)
+		wait.SleepForDuration(ctx, viewRetryInterval)
 	}
 }
 
 // waitUntil evaluates condition now and after each change of the view or the state. It returns false if ctx ends first.
 func (a *agent) waitUntil(ctx context.Context, condition func() bool) bool {
 	for {
-		changed := a.changes.Subscribe()
+		changed := a.changes.GetChannel()
 		if condition() {
 			return true
 		}
@@ -64,7 +64,7 @@ func (a *agent) publishView(view client.View) error {
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
-	a.changes.Notify()
+	a.changes.NotifySubscribers()
 	if len(view.Coordinators) == 0 || slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (a *agent) publishView(view client.View) error {
 func (a *agent) followCluster(ctx context.Context) {
 	retryInterval := initialRetryInterval
 	for {
-		changed := a.changes.Subscribe()
+		changed := a.changes.GetChannel()
 		var wakeUp <-chan time.Time
 		if view := a.view.Load(); view != nil {
 			if err := a.applyView(ctx, view); err == nil {

@@ -94,7 +94,7 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 	var attachments [][]byte
 	if c.coordinateMap != nil {
 		specification.FormatVersion, attachments = 2, [][]byte{c.coordinateMap}
-		specification.CoordinateMap = protocol.BlobReference{Digest: digest.Compute(c.coordinateMap), Size: int64(len(c.coordinateMap))}
+		specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(c.coordinateMap), Size: int64(len(c.coordinateMap))}
 	}
 	var err error
 	c.run, err = c.Operator.CreateRun(c.t.Context(), "test", settings, specification, generateValues(c.parameterCount, 0), attachments...)
@@ -151,14 +151,14 @@ func (c *testCluster) joinMember(name, proxy string) *testMember {
 }
 
 func (c *testCluster) joinMemberAt(directory, name, proxy string) *testMember {
-	joined, err := member.Join(c.t.Context(), directory, c.inviteMember(name, false), proxy)
+	joined, err := member.JoinCluster(c.t.Context(), directory, c.inviteMember(name, false), proxy)
 	require.NoError(c.t, err)
 	m := &testMember{
 		t: c.t, cluster: c, name: name, id: joined.Member, directory: directory, trainer: member.NewTrainerClient(directory),
 		agent: &localcluster.Process{Name: name, LogPath: filepath.Join(c.t.TempDir(), "agent.log")}, deltaSeeds: map[uint32]uint64{},
 	}
 	c.t.Cleanup(func() {
-		m.agent.Kill()
+		m.agent.KillProcess()
 		if c.t.Failed() {
 			c.t.Logf("agent %s:\n%s", name, m.agent.ReadLogTail())
 		}
@@ -175,14 +175,14 @@ func (m *testMember) applyAction(action protocol.MemberAction) {
 func (m *testMember) startAgent(environment ...string) {
 	m.agent.Binary, m.agent.Environment = clustertest.GetBinary(m.t), environment
 	m.agent.Arguments = []string{"member", "agent", "--directory", m.directory, "--exit-with-stdin"}
-	require.NoError(m.t, m.agent.Start())
+	require.NoError(m.t, m.agent.StartProcess())
 }
 
 func (m *testMember) startCrashingAgent(step string) {
 	binary, err := os.Executable()
 	require.NoError(m.t, err)
 	m.agent.Binary, m.agent.Arguments, m.agent.Environment = binary, []string{m.directory}, []string{crashStepVariable + "=" + step}
-	require.NoError(m.t, m.agent.Start())
+	require.NoError(m.t, m.agent.StartProcess())
 }
 
 func (m *testMember) waitForStatus(description string, condition func(member.Status) bool) (status member.Status) {
@@ -330,14 +330,14 @@ func (m *testMember) countEvents(event member.LedgerEvent) (count int) {
 
 // copyState copies the regular files of the stopped agent's directory.
 func (m *testMember) copyState() string {
-	require.NoError(m.t, m.agent.Stop())
+	require.NoError(m.t, m.agent.StopProcess())
 	copyDirectory := filepath.Join(m.t.TempDir(), "copy")
 	require.NoError(m.t, os.CopyFS(copyDirectory, os.DirFS(m.directory)))
 	return copyDirectory
 }
 
 func (m *testMember) restoreState(copyDirectory string) {
-	m.agent.Kill()
+	m.agent.KillProcess()
 	require.NoError(m.t, os.RemoveAll(m.directory))
 	require.NoError(m.t, os.Rename(copyDirectory, m.directory))
 }

@@ -24,10 +24,10 @@ func (c Config) getIdentity(key ed25519.PrivateKey) Identity {
 	return Identity{Member: c.Member, Name: c.Name, PublicKey: PublicKey(key[ed25519.SeedSize:])}
 }
 
-// Join enrols directory with an invitation. The key is generated here and stored before the cluster learns it, so Join
+// JoinCluster enrols directory with an invitation. The key is generated here and stored before the cluster learns it, so Join
 // can be repeated after any failure. A directory whose key has stopped working keeps its residual and gets a new key.
 // An empty proxy keeps the directory's proxy setting.
-func Join(ctx context.Context, directory string, invitation protocol.Invitation, proxy string) (Identity, error) {
+func JoinCluster(ctx context.Context, directory string, invitation protocol.Invitation, proxy string) (Identity, error) {
 	if err := checkProxy(proxy); err != nil {
 		return Identity{}, err
 	}
@@ -61,7 +61,7 @@ func Join(ctx context.Context, directory string, invitation protocol.Invitation,
 	if err != nil {
 		return Identity{}, err
 	}
-	enrolment, err := cluster.Enrol(ctx, invitation.Token)
+	enrolment, err := cluster.EnrolMember(ctx, invitation.Token)
 	if err != nil {
 		return Identity{}, explainError(err)
 	}

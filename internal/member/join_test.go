@@ -19,7 +19,7 @@ import (
 )
 
 func findFinding(t testing.TB, directory, checkPrefix string) member.Finding {
-	findings := member.Check(t.Context(), directory)
+	findings := member.RunChecks(t.Context(), directory)
 	index := slices.IndexFunc(findings, func(finding member.Finding) bool { return strings.HasPrefix(finding.Check, checkPrefix) })
 	require.GreaterOrEqual(t, index, 0, "no %q in %v", checkPrefix, findings)
 	return findings[index]
@@ -39,10 +39,10 @@ func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t), t.TempDir()
 	invitation := cluster.inviteMember("firm", false)
-	joined, err := member.Join(t.Context(), directory, invitation, "")
+	joined, err := member.JoinCluster(t.Context(), directory, invitation, "")
 	require.NoError(t, err)
 	checkRepeat := func() {
-		repeated, err := member.Join(t.Context(), directory, invitation, "")
+		repeated, err := member.JoinCluster(t.Context(), directory, invitation, "")
 		require.NoError(t, err)
 		require.Equal(t, joined, repeated)
 	}
@@ -57,15 +57,15 @@ func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 		checkRepeat()
 	}
 
-	_, err = member.Join(t.Context(), t.TempDir(), invitation, "")
+	_, err = member.JoinCluster(t.Context(), t.TempDir(), invitation, "")
 	require.ErrorContains(t, err, "already been used")
-	_, err = member.Join(t.Context(), directory, cluster.inviteMember("other firm", false), "")
+	_, err = member.JoinCluster(t.Context(), directory, cluster.inviteMember("other firm", false), "")
 	require.ErrorContains(t, err, "new member directory")
 	foreign := invitation
 	foreign.ClusterKey = make([]byte, ed25519.PublicKeySize)
-	_, err = member.Join(t.Context(), directory, foreign, "")
+	_, err = member.JoinCluster(t.Context(), directory, foreign, "")
 	require.ErrorContains(t, err, "another cluster")
-	_, err = member.Join(t.Context(), directory, invitation, "user:secret@proxy")
+	_, err = member.JoinCluster(t.Context(), directory, invitation, "user:secret@proxy")
 	require.ErrorContains(t, err, "proxy is not a URL")
 	require.NotContains(t, err.Error(), "secret")
 	checkRepeat()
@@ -80,7 +80,7 @@ func TestNewKeyKeepsTheResidual(t *testing.T) {
 	m.trainRounds(1)
 	_, err := member.RotateKey(t.Context(), m.directory)
 	require.ErrorIs(t, err, durable.ErrLocked)
-	m.agent.Kill()
+	m.agent.KillProcess()
 
 	keyPath := filepath.Join(m.directory, member.KeyFileName)
 	oldKey, err := os.ReadFile(keyPath)
@@ -96,9 +96,9 @@ func TestNewKeyKeepsTheResidual(t *testing.T) {
 	require.Equal(t, rotated, repeated)
 	m.startAgent()
 	m.trainRounds(1)
-	m.agent.Kill()
+	m.agent.KillProcess()
 
-	rejoined, err := member.Join(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
+	rejoined, err := member.JoinCluster(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
 	require.NoError(t, err)
 	require.Equal(t, m.id, rejoined.Member)
 	require.NotEqual(t, rotated.PublicKey, rejoined.PublicKey)
@@ -113,7 +113,7 @@ func TestCheckNamesTheFaultAndTheFix(t *testing.T) {
 	require.Contains(t, findFinding(t, t.TempDir(), "identity").Detail, "member join")
 	m := cluster.joinMember("firm", proxy.URL)
 	cluster.createRun(nil)
-	for _, finding := range member.Check(t.Context(), m.directory) {
+	for _, finding := range member.RunChecks(t.Context(), m.directory) {
 		require.Equal(t, member.SeverityOK, finding.Severity, finding)
 	}
 
@@ -123,7 +123,7 @@ func TestCheckNamesTheFaultAndTheFix(t *testing.T) {
 	require.NoError(t, err)
 	for _, fault := range []struct{ oldText, newText, check, expectedText string }{
 		{"'127.0.0.1:", "'coordinator.invalid:", "coordinator", `does not name "coordinator.invalid"`},
-		{loaded.Authority.String(), digest.Compute(nil).String(), "coordinator", "TLS inspection"},
+		{loaded.Authority.String(), digest.ComputeSHA256(nil).String(), "coordinator", "TLS inspection"},
 		{proxy.URL, "http://" + unusedAddress, "coordinator", "the proxy is unreachable"},
 		{"proxy =", "proxi =", "identity", `unknown key "proxi"`},
 		{"format_version = 1", "format_version = 2", "identity", "format_version is 2"},
@@ -138,7 +138,7 @@ func TestCheckNamesTheFaultAndTheFix(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(m.directory, member.KeyFileName), 0o644))
 	require.Contains(t, findFinding(t, m.directory, "permissions").Fix, "chmod")
 	m.editConfig(proxy.URL, "")
-	cluster.Coordinators[0].Kill()
+	cluster.Coordinators[0].KillProcess()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	_, err = cluster.Operator.Client.GetView(ctx, "")
@@ -169,7 +169,7 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 		task := m.waitForTask()
 		proxy.dropConnections()
 		m.submitDelta(task)
-		m.agent.Kill()
+		m.agent.KillProcess()
 		proxy.isDisconnected.Store(false)
 	}
 	m.startAgent()
@@ -181,7 +181,7 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 
 	// A new invitation invalidates the key at once, so this update returns to the residual.
 	leaveOutbox()
-	_, err = member.Join(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
+	_, err = member.JoinCluster(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
 	require.NoError(t, err)
 	m.startAgent()
 	waitForHeartbeats(m)
@@ -199,7 +199,7 @@ func TestDamagedDatabaseIsAnErrorAndNotACrash(t *testing.T) {
 	cluster.createRun(nil)
 	m.startAgent()
 	m.trainRounds(2)
-	m.agent.Kill()
+	m.agent.KillProcess()
 	path := filepath.Join(m.directory, "state.db")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -75,7 +75,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 		}
 		defer reader.closeFile()
 		if run.getOutbox() != nil {
-			sparsify.Subtract(ledger.Outbox, 0, reader.entries, -reader.levelValue)
+			sparsify.SubtractEntries(ledger.Outbox, 0, reader.entries, -reader.levelValue)
 		}
 		return processChunks(run.ParameterCount, func(start int, buffer, _ []float32) error {
 			return reader.readChunk(ledger.Residual[start:start+len(buffer)], start)

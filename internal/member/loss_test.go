@@ -68,7 +68,7 @@ func TestStateLossIsReportedAndResendsNothing(t *testing.T) {
 			proxy.isDisconnected.Store(false)
 		}},
 		{"empty disk", "state.db was missing", func() {
-			m.agent.Kill()
+			m.agent.KillProcess()
 			require.NoError(t, os.Remove(filepath.Join(m.directory, "state.db")))
 			require.NoError(t, os.RemoveAll(filepath.Join(m.directory, "tensors")))
 		}},
@@ -112,7 +112,7 @@ func TestRecomputableFilesAreRebuiltWithoutLoss(t *testing.T) {
 	} {
 		task := m.waitForTask()
 		start := readVector(t, task.StartPath)
-		m.agent.Kill()
+		m.agent.KillProcess()
 		damage(task.VersionPath)
 		damage(task.StartPath)
 		m.startAgent()
@@ -125,21 +125,21 @@ func TestRecomputableFilesAreRebuiltWithoutLoss(t *testing.T) {
 
 // restoreNodes replaces the data of every coordinator, as only an operator's mistake can.
 func (c *testCluster) restoreNodes(copies []string) {
-	require.NoError(c.t, c.Stop())
+	require.NoError(c.t, c.StopNodes())
 	for index, node := range c.Coordinators {
 		require.NoError(c.t, os.RemoveAll(node.DataDirectory))
 		require.NoError(c.t, os.CopyFS(node.DataDirectory, os.DirFS(copies[index])))
 	}
-	require.NoError(c.t, c.Start(c.t.Context()))
+	require.NoError(c.t, c.StartNodes(c.t.Context()))
 }
 
 func (c *testCluster) copyNodes() (copies []string) {
-	require.NoError(c.t, c.Stop())
+	require.NoError(c.t, c.StopNodes())
 	for _, node := range c.Coordinators {
 		copies = append(copies, filepath.Join(c.t.TempDir(), "copy"))
 		require.NoError(c.t, os.CopyFS(copies[len(copies)-1], os.DirFS(node.DataDirectory)))
 	}
-	require.NoError(c.t, c.Start(c.t.Context()))
+	require.NoError(c.t, c.StartNodes(c.t.Context()))
 	return copies
 }
 
@@ -154,7 +154,7 @@ func TestAgentRefusesAnOlderVersionAndAnEarlierRun(t *testing.T) {
 	m.trainRounds(2)
 	m.waitForTask()
 	checkRefusal := func(expectedError string) {
-		m.agent.Kill()
+		m.agent.KillProcess()
 		cluster.restoreNodes(atVersionZero)
 		m.startAgent()
 		status := m.waitForStatus("the agent has a view and an error", func(status member.Status) bool { return status.RunState != "" && status.LastError != "" })

@@ -74,7 +74,7 @@ func (a *agent) cancelAfterPublication(ctx context.Context, cancel context.Cance
 	var view *timedView
 	a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run || view.Version >= round })
 	if view.Run == run && view.Member.LastSavedRound == round {
-		wait.Sleep(ctx, receiptTimeout)
+		wait.SleepForDuration(ctx, receiptTimeout)
 	}
 }
 

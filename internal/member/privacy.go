@@ -53,7 +53,7 @@ func checkPrivacyLedger(directory string, current *state) (sequence uint64, err 
 		return 0, nil
 	}
 	if privacy.IsLost || privacy.Sequence == current.PrivacySequence {
-		return 0, protocol.Refuse(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
 	}
 	return privacy.Sequence, nil
 }

@@ -98,7 +98,7 @@ func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
 		pollContext, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			for changed := a.changes.Subscribe(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.changes.Subscribe() {
+			for changed := a.changes.GetChannel(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.changes.GetChannel() {
 				select {
 				case <-changed:
 				case <-time.After(readinessCheckInterval):

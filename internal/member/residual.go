@@ -37,7 +37,7 @@ func openResidual(tensorDirectory string, run *runState) (*residualReader, error
 		return reader, nil
 	}
 	if update := run.Update; update != nil {
-		if actual := digest.Compute(update.content); actual != update.Digest {
+		if actual := digest.ComputeSHA256(update.content); actual != update.Digest {
 			return nil, fmt.Errorf("%w: the update of round %d has digest %s, expected %s", errResidualCorrupt, update.Round, actual, update.Digest)
 		}
 		partitioning, err := codec.NewPartitioning(run.ParameterCount)
@@ -67,7 +67,7 @@ func (r *residualReader) readChunk(values []float32, start int) error {
 	if errors.Is(err, io.EOF) || (err == nil && computeChecksum(values) != r.checksums[start/chunkLength]) {
 		return fmt.Errorf("%w: %s is truncated or altered at byte %d", errResidualCorrupt, r.file.Name(), 4*start)
 	}
-	sparsify.Subtract(values, start, r.entries, r.levelValue)
+	sparsify.SubtractEntries(values, start, r.entries, r.levelValue)
 	return err
 }
 

@@ -59,7 +59,7 @@ func checkTrainerLevel(view *timedView, run *runState, trainerLevel int) error {
 	if trainerLevel >= requiredLevel {
 		return nil
 	}
-	return protocol.Refuse(protocol.CodeMalformed, "run %s needs protocol level %d because it has a coordinate map, requires privacy or declares an objective, "+
+	return protocol.NewRefusal(protocol.CodeMalformed, "run %s needs protocol level %d because it has a coordinate map, requires privacy or declares an objective, "+
 		"but the trainer declares level %d; upgrade the sparsemerge Python package, or implement level %d and send the %s header",
 		view.Run, requiredLevel, trainerLevel, requiredLevel, protocol.HeaderProtocol)
 }
@@ -115,7 +115,7 @@ func (a *agent) restoreSpecification(ctx context.Context, run *runState) error {
 	if _, err := a.storeSpecification(ctx, run); err != nil {
 		return err
 	}
-	a.changes.Notify()
+	a.changes.NotifySubscribers()
 	return nil
 }
 
@@ -124,7 +124,7 @@ func (a *agent) storeSpecification(ctx context.Context, run *runState) (protocol
 	if err != nil {
 		return specification, err
 	}
-	if err := specification.Validate(); err != nil {
+	if err := specification.ValidateFields(); err != nil {
 		return specification, fmt.Errorf("this release cannot read the run: %w; upgrade sparsemerge", err)
 	}
 	return specification, durable.WriteFile(a.getSpecificationPath(run), encoded)

@@ -56,7 +56,7 @@ func TestRoundOneWaitsForTheTrainerTheMapAndTheVersion(t *testing.T) {
 	require.EqualValues(t, 200_000, task.Weight)
 	require.InDelta(t, 60, task.OverlapSeconds, 0)
 	corruptFile(t, task.CoordinateMapPath)
-	m.agent.Kill()
+	m.agent.KillProcess()
 	m.startAgent()
 	content, err := os.ReadFile(m.waitForTask().CoordinateMapPath)
 	require.NoError(t, err)
@@ -152,7 +152,7 @@ func TestCatchUpOutlastsRetentionAndRestarts(t *testing.T) {
 			return proxy.downloadAllowance.Load() <= 0 || status.Version == version
 		})
 		if roundCount == 6 || roundCount == 12 {
-			returning.agent.Kill()
+			returning.agent.KillProcess()
 			returning.startAgent()
 		}
 	}

@@ -98,7 +98,7 @@ func createSocketPath(directory string) (string, error) {
 		}
 		return path, nil
 	}
-	pattern := fmt.Sprintf("sparsemerge-%.16s-*", digest.Compute([]byte(directory)))
+	pattern := fmt.Sprintf("sparsemerge-%.16s-*", digest.ComputeSHA256([]byte(directory)))
 	parent := os.TempDir()
 	if len(parent) > maximumSocketPathLength/2 {
 		parent = "/tmp"
@@ -145,7 +145,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 	})
 	handlePoll(routeRun, func(request *http.Request, previousID string) (any, bool, error) {
 		a.trainer.recordRunRequest()
-		a.changes.Notify()
+		a.changes.NotifySubscribers()
 		var run *RunDescription
 		isFound := a.waitUntil(request.Context(), func() bool { run = a.describeRun(previousID); return run != nil })
 		return run, isFound, nil
@@ -186,7 +186,7 @@ func decodeRequest[T any](request *http.Request) (message T, err error) {
 	decoder := json.NewDecoder(request.Body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&message); err != nil {
-		return message, protocol.Refuse(protocol.CodeMalformed, "decode request: %v", err)
+		return message, protocol.NewRefusal(protocol.CodeMalformed, "decode request: %v", err)
 	}
 	return message, nil
 }
@@ -215,11 +215,11 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 // forwardEvaluation reports an evaluation to the cluster. Evaluations are recomputable, so they are not stored, and
 // neither an outage nor a refusal by the cluster stops the trainer.
 func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest) error {
-	if err := request.Validate(); err != nil {
+	if err := request.ValidateFields(); err != nil {
 		return err
 	}
 	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
-		return protocol.Refuse(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
+		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
 	}
 	done := make(chan struct{})
 	go func() {

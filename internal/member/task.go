@@ -60,7 +60,7 @@ func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
 // waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
 func (a *agent) waitForTask(ctx context.Context, previousID string, trainerLevel int) (task *Task, err error) {
 	a.trainer.beginTaskRequest()
-	a.changes.Notify()
+	a.changes.NotifySubscribers()
 	a.waitUntil(ctx, func() bool {
 		task, err = a.issueTask(previousID, trainerLevel)
 		return task != nil || err != nil

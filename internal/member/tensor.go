@@ -11,17 +11,17 @@ import (
 const (
 	// chunkLength is part of the stored format, as the unit of the residual's checksums. Two chunks fit in an L2 cache.
 	chunkLength = 1 << 16
-	// extentLength is the unit of parallel work and of writeback. It fills a huge page, so no two workers fault in the same one.
-	extentLength = 8 * chunkLength
+	// batchLength is the unit of parallel work and of writeback. It fills a huge page, so no two workers fault in the same one.
+	batchLength = 8 * chunkLength
 )
 
 func countChunks(length int) int { return (length + chunkLength - 1) / chunkLength }
 
-// processChunks calls process for each chunk of a vector of the given length: in order within an extent, and in
+// processChunks calls process for each chunk of a vector of the given length: in order within an batchIndex, and in
 // parallel across extents. Both buffers have the chunk's length and undefined content.
 func processChunks(length int, process func(start int, first, second []float32) error) error {
-	return parallel.RunTasks((length+extentLength-1)/extentLength, func(buffers *[2][chunkLength]float32, extent int) error {
-		for start, end := extent*extentLength, min((extent+1)*extentLength, length); start < end; start += chunkLength {
+	return parallel.RunTasks((length+batchLength-1)/batchLength, func(buffers *[2][chunkLength]float32, batchIndex int) error {
+		for start, end := batchIndex*batchLength, min((batchIndex+1)*batchLength, length); start < end; start += chunkLength {
 			count := min(chunkLength, end-start)
 			if err := process(start, buffers[0][:count], buffers[1][:count]); err != nil {
 				return err
@@ -58,11 +58,11 @@ func writeRecomputable(directory, path string, write func(*os.File) error) error
 	if err != nil {
 		return err
 	}
-	defer file.Discard()
+	defer file.DiscardFile()
 	if err := write(file.File); err != nil {
 		return err
 	}
-	return file.Rename(path)
+	return file.RenameFile(path)
 }
 
 // removeFile unlinks path at once, and frees its pages and blocks in the background by closing the last descriptor there.

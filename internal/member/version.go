@@ -70,7 +70,7 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 
 func (a *agent) setVerifiedVersion(held *heldVersion) {
 	a.verifiedVersion.Store(held)
-	a.changes.Notify()
+	a.changes.NotifySubscribers()
 }
 
 // loadHeldVersion reads the held version's file, and hashes it unless this process has already verified it.
@@ -80,7 +80,7 @@ func (a *agent) loadHeldVersion(run *runState, weights *model.Model) error {
 		return err
 	}
 	if held != a.verifiedVersion.Load() {
-		return weights.Validate(protocol.Manifest{Version: held.Number, Weights: held.Weights})
+		return weights.ValidateWeights(protocol.Manifest{Version: held.Number, Weights: held.Weights})
 	}
 	weights.Valid, weights.Version, weights.Weights = true, held.Number, held.Weights
 	return nil
@@ -99,7 +99,7 @@ func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource,
 		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
 	})
 	if errors.Is(err, client.ErrUnknownRoute) {
-		err = weights.Synchronize(ctx, source, view.Version)
+		err = weights.SynchronizeVersion(ctx, source, view.Version)
 	}
 	if err != nil {
 		return nil, err

@@ -29,7 +29,9 @@ type memorySource struct {
 	delta    []byte
 }
 
-func getManifestDigest(version uint32) digest.Digest { return digest.Compute(fmt.Append(nil, version)) }
+func getManifestDigest(version uint32) digest.Digest {
+	return digest.ComputeSHA256(fmt.Append(nil, version))
+}
 
 func (s *memorySource) GetManifest(context.Context, protocol.RunID, uint32) (protocol.Manifest, digest.Digest, error) {
 	return s.manifest, getManifestDigest(s.manifest.Version), nil
@@ -79,7 +81,7 @@ func (f *versionFixture) publishVersion(t testing.TB) *timedView {
 	manifest := &f.source.manifest
 	manifest.Version, manifest.Previous = manifest.Version+1, getManifestDigest(manifest.Version)
 	var err error
-	manifest.Weights, err = weights.Apply(f.partitioning, f.values, f.values, bytes.NewReader(f.source.delta), manifest.GetFactor())
+	manifest.Weights, err = weights.ApplyDelta(f.partitioning, f.values, f.values, bytes.NewReader(f.source.delta), manifest.GetFactor())
 	require.NoError(t, err)
 	view := new(timedView)
 	view.Run, view.Version, view.Manifest = f.agent.state.Load().Run.ID, manifest.Version, getManifestDigest(manifest.Version)

@@ -63,7 +63,7 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 		return BackupSummary{}, fmt.Errorf("the backup in %q is incomplete; repeat the command: %w", directory, err)
 	}
 	summary.ByteCount += int64(len(backup.State))
-	index := backupIndex{FormatVersion: backupFormatVersion, BackupSummary: summary, State: digest.Compute(backup.State), Blobs: backup.Blobs}
+	index := backupIndex{FormatVersion: backupFormatVersion, BackupSummary: summary, State: digest.ComputeSHA256(backup.State), Blobs: backup.Blobs}
 	if err := durable.WriteFile(getBackupBlobPath(directory, index.State), backup.State); err != nil {
 		return BackupSummary{}, err
 	}
@@ -116,7 +116,7 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	return index.BackupSummary, o.Client.Restore(ctx, protocol.Backup{State: state, Blobs: index.Blobs}, blobs[1:]...)
+	return index.BackupSummary, o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs}, blobs[1:]...)
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a

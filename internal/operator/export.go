@@ -41,11 +41,11 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 	if err != nil {
 		return Export{}, err
 	}
-	copied, err := model.New(run, specification.ParameterCount)
+	copied, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
 		return Export{}, err
 	}
-	if err := copied.Synchronize(ctx, o.Client, version); err != nil {
+	if err := copied.SynchronizeVersion(ctx, o.Client, version); err != nil {
 		return Export{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	export := Export{Directory: directory, Run: run, Version: version, Weights: copied.Weights, ParameterCount: specification.ParameterCount}

@@ -38,16 +38,16 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 		token := protocol.NewInvitationToken()
 		text, err := protocol.Invitation{
 			Coordinators: o.Cluster.ListCoordinators(), Authority: o.Credentials.AuthorityDigest, ClusterKey: o.Credentials.ClusterKey, Token: token,
-		}.Encode()
+		}.EncodeText()
 		if err != nil {
 			return nil, err
 		}
 		invitations[index] = Invitation{Invitee: invitee, Text: text, ExpiresAt: expiry}
 		requests[index] = protocol.InvitationRequest{
-			Name: invitee.Name, ContractCount: invitee.ContractCount, TokenDigest: digest.Compute([]byte(token)), ExpiresAt: expiry, Reinvite: options.Reinvite,
+			Name: invitee.Name, ContractCount: invitee.ContractCount, TokenDigest: digest.ComputeSHA256([]byte(token)), ExpiresAt: expiry, Reinvite: options.Reinvite,
 		}
 	}
-	if err := o.Client.Invite(ctx, requests); err != nil {
+	if err := o.Client.InviteMembers(ctx, requests); err != nil {
 		return nil, err
 	}
 	return invitations, nil

@@ -83,7 +83,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protoco
 		return nil, err
 	}
 	// The operator's own certificate may be the one that was replaced.
-	reopened, err := Open(o.Directory)
+	reopened, err := OpenDirectory(o.Directory)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChang
 func findMember(members []protocol.MemberStatus, name string) (protocol.MemberStatus, error) {
 	index := slices.IndexFunc(members, func(member protocol.MemberStatus) bool { return member.Name == name })
 	if index < 0 {
-		return protocol.MemberStatus{}, protocol.Refuse(protocol.CodeNotFound, "no member is named %q; see `sparsemerge member list`", name)
+		return protocol.MemberStatus{}, protocol.NewRefusal(protocol.CodeNotFound, "no member is named %q; see `sparsemerge member list`", name)
 	}
 	return members[index], nil
 }

@@ -25,13 +25,13 @@ type Operator struct {
 	Client                *client.Client
 }
 
-// Open reads the cluster file and the operator's credentials from a cluster directory. It makes no request.
-func Open(directory string) (*Operator, error) {
+// OpenDirectory reads the cluster file and the operator's credentials from a cluster directory. It makes no request.
+func OpenDirectory(directory string) (*Operator, error) {
 	cluster, err := provision.LoadCluster(directory)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := identity.Load(filepath.Join(directory, provision.OperatorDirectory))
+	credentials, err := identity.LoadCredentials(filepath.Join(directory, provision.OperatorDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func Open(directory string) (*Operator, error) {
 	return &Operator{
 		Directory: directory, Cluster: cluster, Credentials: credentials,
 		HTTP: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLS(), transport)), CoordinatorHTTP: httpClient,
-		Client: client.New(client.Config{
+		Client: client.NewClient(client.Config{
 			HTTP: httpClient, Coordinators: cluster.ListCoordinators(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
 		}),
 	}, nil

@@ -35,7 +35,7 @@ func OverrideRunSettings(settings protocol.RunSettings, path string, assignments
 			return settings, fmt.Errorf("%w; expected KEY=VALUE with a key that `sparsemerge run defaults` lists, such as training_seconds=120", err)
 		}
 	}
-	if err := settings.Validate(); err != nil {
+	if err := settings.ValidateFields(); err != nil {
 		return settings, fmt.Errorf("invalid run settings: %s", getRefusalMessage(err))
 	}
 	return settings, nil
@@ -73,7 +73,7 @@ func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol
 }
 
 func stageBlob(content []byte) client.StagedBlob {
-	reference := protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}
+	reference := protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
 	return client.StagedBlob{BlobReference: reference, Content: bytes.NewReader(content)}
 }
 
@@ -85,14 +85,14 @@ func (o *Operator) FindRun(ctx context.Context, selector string) (protocol.RunSt
 		return protocol.RunStatus{}, err
 	}
 	if len(status.Runs) == 0 {
-		return protocol.RunStatus{}, protocol.Refuse(protocol.CodeNotFound, "the cluster has no run; start one with `sparsemerge run create`")
+		return protocol.RunStatus{}, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run; start one with `sparsemerge run create`")
 	}
 	for _, run := range slices.Backward(status.Runs) {
 		if selector == "" || run.Name == selector || (len(selector) >= minimumPrefixLength && strings.HasPrefix(run.ID.String(), selector)) {
 			return run, nil
 		}
 	}
-	return protocol.RunStatus{}, protocol.Refuse(protocol.CodeNotFound, "no run has the name or id %q; see `sparsemerge run list`", selector)
+	return protocol.RunStatus{}, protocol.NewRefusal(protocol.CodeNotFound, "no run has the name or id %q; see `sparsemerge run list`", selector)
 }
 
 // ControlRun applies action to the newest run and returns the run's status once the action has had its effect.

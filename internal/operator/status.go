@@ -106,7 +106,7 @@ func waitUntilSuccess(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil || lastError == nil {
 			lastError = err
 		}
-		if !wait.Sleep(ctx, pollInterval) {
+		if !wait.SleepForDuration(ctx, pollInterval) {
 			return fmt.Errorf("%w\nlast check: %w", context.Cause(ctx), lastError)
 		}
 	}

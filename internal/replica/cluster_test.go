@@ -34,7 +34,7 @@ type listMachine struct {
 	names         []digest.Digest
 }
 
-func (m *listMachine) Apply(command []byte) []byte {
+func (m *listMachine) ApplyCommand(command []byte) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !slices.Contains(m.names, digest.Digest(command)) {
@@ -49,7 +49,7 @@ func (m *listMachine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	return data, names[max(0, len(names)-m.retainedCount):], err
 }
 
-func (m *listMachine) Restore(data []byte) error {
+func (m *listMachine) RestoreSnapshot(data []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return json.Unmarshal(data, &m.names)
@@ -143,11 +143,11 @@ func (c *testCluster) startReplica(id uint64) *Node {
 	replica := c.replicas[id]
 	replica.machine = &listMachine{retainedCount: c.retainedCount}
 	replica.config.StateMachine = replica.machine
-	node, err := Open(replica.config)
+	node, err := OpenNode(replica.config)
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	finished := make(chan error)
-	go func() { finished <- node.Run(ctx) }()
+	go func() { finished <- node.RunLoop(ctx) }()
 	replica.node.Store(node)
 	replica.stop = sync.OnceFunc(func() {
 		replica.node.Store(nil)
@@ -202,8 +202,8 @@ func (c *testCluster) isolateReplica(id uint64) (heal func()) {
 
 func newRandomBlob(size int) Blob {
 	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(digest.Compute(fmt.Append(nil, rand.Uint64()))).Read(content)
-	return Blob{Digest: digest.Compute(content), Content: content}
+	_, _ = rand.NewChaCha8(digest.ComputeSHA256(fmt.Append(nil, rand.Uint64()))).Read(content)
+	return Blob{Digest: digest.ComputeSHA256(content), Content: content}
 }
 
 // retryWhileUnavailable repeats request as a client does.
@@ -220,7 +220,7 @@ func (c *testCluster) retryWhileUnavailable(request func(context.Context) error)
 
 func (c *testCluster) submitBlob(id uint64, submitted Blob) error {
 	return c.retryWhileUnavailable(func(ctx context.Context) error {
-		result, err := c.getNode(id).Submit(ctx, submitted.Digest[:], submitted)
+		result, err := c.getNode(id).SubmitCommand(ctx, submitted.Digest[:], submitted)
 		if err == nil && !slices.Equal(result, submitted.Digest[:]) {
 			return fmt.Errorf("result %x belongs to another command", result)
 		}
@@ -244,7 +244,7 @@ func (c *testCluster) requireReplicated(id uint64, names []digest.Digest) {
 	require.NoError(c.t, c.retryWhileUnavailable(c.getNode(id).WaitForReadIndex))
 	require.ElementsMatch(c.t, names, c.replicas[id].machine.listNames())
 	for _, name := range names {
-		_, err := c.getNode(id).GetStore().Read(name)
+		_, err := c.getNode(id).GetStore().ReadBlob(name)
 		require.NoError(c.t, err)
 	}
 }

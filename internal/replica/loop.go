@@ -26,8 +26,8 @@ const (
 	recoveryGracePeriod = 10 * time.Minute
 )
 
-// Run runs the replica until ctx ends or an error stops it. It may be called once.
-func (n *Node) Run(ctx context.Context) error {
+// RunLoop runs the replica until ctx ends or an error stops it. It may be called once.
+func (n *Node) RunLoop(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	writes, tasks := make(chan *consensus.Write, 1), make(chan []*consensus.Task)
 	group.Go(func() error { return n.runTasks(ctx, tasks) })
@@ -130,7 +130,7 @@ func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) err
 }
 
 func (n *Node) runCollector(ctx context.Context) {
-	for wait.Sleep(ctx, collectionInterval) {
+	for wait.SleepForDuration(ctx, collectionInterval) {
 		gracePeriod := collectionGracePeriod
 		if status := n.status.Load(); status.Recovering && status.DiskError == "" {
 			gracePeriod = recoveryGracePeriod

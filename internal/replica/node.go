@@ -88,8 +88,8 @@ type Node struct {
 	fetches       sync.WaitGroup
 }
 
-// Open locks the data directory and loads the replica. Run starts it and releases the lock.
-func Open(config Config) (_ *Node, err error) {
+// OpenNode locks the data directory and loads the replica. Run starts it and releases the lock.
+func OpenNode(config Config) (_ *Node, err error) {
 	if _, isListed := config.Peers[config.ID]; config.ID == 0 || !isListed && !config.Join {
 		return nil, fmt.Errorf("replica ID %d is not one of the initial voters %v, and Join is not set", config.ID, config.Peers)
 	}
@@ -116,7 +116,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.loadDisk(); err != nil {
 		return nil, errors.Join(err, n.closeFiles())
 	}
-	n.transport = transport.New(transport.Config{
+	n.transport = transport.NewTransport(transport.Config{
 		ID: config.ID, Client: config.Client, Store: n.store, Logger: config.Logger, Receiver: eventReceiver{n},
 	})
 	n.publishStatus()
@@ -125,14 +125,14 @@ func Open(config Config) (_ *Node, err error) {
 
 func (n *Node) loadDisk() (err error) {
 	config := n.config
-	if n.store, err = blob.Open(filepath.Join(config.DataDirectory, "blobs")); err != nil {
+	if n.store, err = blob.OpenStore(filepath.Join(config.DataDirectory, "blobs")); err != nil {
 		return err
 	}
 	var state wal.State
-	if n.log, state, err = wal.Open(config.ID, config.DataDirectory, config.RuntimeDirectory, config.Logger); err != nil {
+	if n.log, state, err = wal.OpenLog(config.ID, config.DataDirectory, config.RuntimeDirectory, config.Logger); err != nil {
 		return err
 	}
-	n.core, err = consensus.New(consensus.Config{
+	n.core, err = consensus.NewCore(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Join: config.Join,
 		Disk: state.Disk, Marker: state.Marker, Blobs: n.store,
 		SnapshotEntryCount: config.SnapshotEntryCount, SnapshotBlobBytes: defaultSnapshotBlobBytes,

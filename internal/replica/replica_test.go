@@ -191,13 +191,13 @@ func TestCorruptBlobIsRepairedFromPeer(t *testing.T) {
 	}
 	content, err := cluster.getNode(1).ReadBlob(t.Context(), names[0])
 	require.NoError(t, err)
-	require.Equal(t, names[0], digest.Compute(content))
+	require.Equal(t, names[0], digest.ComputeSHA256(content))
 	file, err := cluster.getNode(1).OpenBlob(t.Context(), names[1])
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	cluster.requireReplicated(1, names)
 
-	_, err = cluster.getNode(1).ReadBlob(t.Context(), digest.Compute([]byte("unknown")))
+	_, err = cluster.getNode(1).ReadBlob(t.Context(), digest.ComputeSHA256([]byte("unknown")))
 	require.ErrorIs(t, err, blob.ErrNotFound)
 }
 
@@ -230,9 +230,9 @@ func TestCompactionReleasesBlobs(t *testing.T) {
 	require.Eventually(t, func() bool {
 		err := store.CollectGarbage(0)
 		blobCount, _ := store.GetUsage()
-		return err == nil && blobCount <= 3*16+4 && store.Has(names[99])
+		return err == nil && blobCount <= 3*16+4 && store.HasBlob(names[99])
 	}, testTimeout, 10*time.Millisecond)
-	require.False(t, store.Has(names[0]))
+	require.False(t, store.HasBlob(names[0]))
 }
 
 // Without the blob directory every blob write fails, as on a full disk.
@@ -263,15 +263,15 @@ func TestOpenRefusesUnsafeConfiguration(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
 	config := cluster.replicas[1].config
-	_, err := Open(config)
+	_, err := OpenNode(config)
 	require.ErrorIs(t, err, durable.ErrLocked)
 	cluster.replicas[1].stop()
 
 	otherID, nestedRuntime := config, config
 	otherID.ID, otherID.Join = 2, true
-	_, err = Open(otherID)
+	_, err = OpenNode(otherID)
 	require.ErrorContains(t, err, "belongs to replica 1")
 	nestedRuntime.RuntimeDirectory = filepath.Join(config.DataDirectory, "runtime")
-	_, err = Open(nestedRuntime)
+	_, err = OpenNode(nestedRuntime)
 	require.ErrorContains(t, err, "outside the data directory")
 }

@@ -20,24 +20,24 @@ type Blob struct {
 	// Content is nil if the blob is in the local store and pinned by the caller.
 	Content []byte
 
-	// isDistributed, set by StartDistribution, spares the first Submit a second push.
+	// isDistributed, set by StartDistribution, spares the first SubmitCommand a second push.
 	isDistributed *atomic.Bool
 }
 
 // StartDistribution starts to store and push a blob with content whose command is not known yet.
-// Pass the result to Submit within 10 s, after which the replicas delete the blob.
+// Pass the result to SubmitCommand within 10 s, after which the replicas delete the blob.
 func (n *Node) StartDistribution(ctx context.Context, started Blob) (Blob, error) {
 	started.isDistributed = new(atomic.Bool)
 	started.isDistributed.Store(true)
 	return started, n.transport.DistributeBlob(ctx, started.Digest, started.Content)
 }
 
-// Submit replicates command and its blobs from any replica, and returns the state machine's result once the
+// SubmitCommand replicates command and its blobs from any replica, and returns the state machine's result once the
 // command is committed. The result may come from the leader before the local state machine has applied it.
 //
 // After an error the outcome is unknown, so commands must be idempotent. The caller must not modify command
 // or the blobs' content afterwards, because transfers to slower replicas may continue.
-func (n *Node) Submit(ctx context.Context, command []byte, blobs ...Blob) (result []byte, err error) {
+func (n *Node) SubmitCommand(ctx context.Context, command []byte, blobs ...Blob) (result []byte, err error) {
 	names := make([]digest.Digest, len(blobs))
 	var storedNames []digest.Digest
 	for index, candidate := range blobs {
@@ -46,7 +46,7 @@ func (n *Node) Submit(ctx context.Context, command []byte, blobs ...Blob) (resul
 			storedNames = append(storedNames, candidate.Digest)
 		}
 	}
-	defer n.store.Pin(names...)()
+	defer n.store.PinBlobs(names...)()
 	if err := n.transport.OfferBlobs(ctx, storedNames); err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 		if err := n.postEvent(ctx, n.core.TransferLeadership); err != nil {
 			return err
 		}
-		if !wait.Sleep(ctx, consensus.TickInterval/5) {
+		if !wait.SleepForDuration(ctx, consensus.TickInterval/5) {
 			return fmt.Errorf("transfer the leadership: %w", ctx.Err())
 		}
 	}
@@ -140,7 +140,7 @@ func (n *Node) completeRequest(result consensus.Result) {
 // ReadBlob returns the verified content of a blob. A corrupt or missing blob is first fetched from a peer.
 // The error wraps blob.ErrNotFound if no reachable replica has it.
 func (n *Node) ReadBlob(ctx context.Context, name digest.Digest) ([]byte, error) {
-	return readWithRepair(ctx, n, name, n.store.Read)
+	return readWithRepair(ctx, n, name, n.store.ReadBlob)
 }
 
 // OpenBlob is ReadBlob for a large blob. The caller must close the file.
@@ -149,7 +149,7 @@ func (n *Node) OpenBlob(ctx context.Context, name digest.Digest) (*os.File, erro
 }
 
 func readWithRepair[T any](ctx context.Context, n *Node, name digest.Digest, read func(digest.Digest) (T, error)) (T, error) {
-	defer n.store.Pin(name)()
+	defer n.store.PinBlobs(name)()
 	value, err := read(name)
 	if errors.Is(err, blob.ErrCorrupt) {
 		n.config.Logger.Warn("repairing a corrupt blob", "error", err)

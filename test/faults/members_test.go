@@ -34,7 +34,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	f := startFixture(t, options)
 	agent, trainer := f.Testbed.Agents[0], f.Trainers[0]
 	f.waitUntil("the agent is saved in round 1", func() bool { return f.getAgentStatus(agent).LastSavedRound == 1 })
-	resumeTrainer := trainer.Pause()
+	resumeTrainer := trainer.PauseTraining()
 
 	round := f.startGatedRound()
 	heal := f.Testbed.Network.AddRules(faults.Rule{Source: faults.SimulatedMembers, Effect: faults.DropReplies})

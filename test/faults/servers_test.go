@@ -141,7 +141,7 @@ func TestEveryRoleRestartsFiftyTimes(t *testing.T) {
 		leader, agent, trainer := f.findLeader(), f.Testbed.Agents[index%2], f.Trainers[1-index%2]
 		f.Workload.WaitForPeak(t.Context())
 		require.NoError(t, faults.KillTargets(leader, f.Testbed.Aggregators[index%2], agent)())
-		trainer.Crash()()
+		trainer.SimulateCrash()()
 		version := f.Workload.GetProgress().Version
 		f.waitUntil("both agents' residuals are checked again", func() bool {
 			return min(f.Trainers[0].GetCheckedRound(), f.Trainers[1].GetCheckedRound()) > version+1
@@ -230,7 +230,7 @@ func TestFiveReplicasWithOneDownSurviveRebootsAndPowerLoss(t *testing.T) {
 	} else {
 		runRoundWithFault(faults.RebootTargets, survivors...)
 	}
-	require.NoError(t, down.Start())
+	require.NoError(t, down.StartProcess())
 	f.requireNoViolation()
 }
 

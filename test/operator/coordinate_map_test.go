@@ -48,7 +48,7 @@ func TestCoordinateMapSurvivesFailoverAndRestore(t *testing.T) {
 	c.trainRound(firms...)
 	trained := c.readVersion(firms[0])
 
-	c.findLeader().Kill()
+	c.findLeader().KillProcess()
 	c.runCommand("export", "exported")
 	require.InDeltaSlice(t, applyCoordinateMap(trained), c.readAdapter("exported"), tolerance)
 

@@ -97,9 +97,9 @@ func (s shell) startProcess(name string, arguments ...string) *localcluster.Proc
 		Name: name, Binary: s.getBinary(), Arguments: append(arguments, "--exit-with-stdin"), LogPath: s.getPath(name + ".log"),
 		Environment: []string{"RUNTIME_DIRECTORY=" + s.getPath("runtime-"+name)},
 	}
-	require.NoError(s.t, process.Start())
+	require.NoError(s.t, process.StartProcess())
 	s.t.Cleanup(func() {
-		process.Kill()
+		process.KillProcess()
 		if s.t.Failed() {
 			s.t.Logf("log of %s:\n%s", name, process.ReadLogTail())
 		}
@@ -172,11 +172,11 @@ func (s shell) writeAdapterOfSize(name string, valueCount int) {
 		Tensors:       []protocol.Tensor{{Name: "layer.lora_A.weight", Shape: []int{valueCount}, DType: "F32"}},
 		AdapterConfig: json.RawMessage(`{"peft_type":"LORA"}`),
 	}
-	require.NoError(s.t, adapter.Write(s.getPath(name), specification, generateValues(0, valueCount)))
+	require.NoError(s.t, adapter.WriteDirectory(s.getPath(name), specification, generateValues(0, valueCount)))
 }
 
 func (s shell) readAdapter(name string) []float32 {
-	_, values, err := adapter.Read(s.getPath(name))
+	_, values, err := adapter.ReadDirectory(s.getPath(name))
 	require.NoError(s.t, err)
 	return values
 }
@@ -300,7 +300,7 @@ func (c *consortium) reserveAddress() string {
 
 // eraseNode kills node and deletes its data and its restart marker.
 func (c *consortium) eraseNode(node *localcluster.Node) {
-	node.Kill()
+	node.KillProcess()
 	require.NoError(c.t, os.RemoveAll(node.DataDirectory))
 	require.NoError(c.t, os.RemoveAll(node.RuntimeDirectory))
 }

@@ -69,10 +69,10 @@ func TestWriteStoredFormats(t *testing.T) {
 	}
 
 	// Without a coordinator, the second member's update stays in its outbox.
-	require.NoError(t, coordinator.Stop())
+	require.NoError(t, coordinator.StopProcess())
 	s.submitDelta(outbox, task, 1)
-	require.NoError(t, saved.agent.Stop())
-	require.NoError(t, outbox.agent.Stop())
+	require.NoError(t, saved.agent.StopProcess())
+	require.NoError(t, outbox.agent.StopProcess())
 	expected.Members = map[string]storedMember{
 		savedMemberPath: s.readStoredMember(savedMemberPath), outboxMemberPath: s.readStoredMember(outboxMemberPath),
 	}
@@ -83,7 +83,7 @@ func TestWriteStoredFormats(t *testing.T) {
 // forceSnapshotAndAuditArchive commits snapshotEntryCount commands that each add an audit record.
 func (s shell) forceSnapshotAndAuditArchive(proxyURL string) {
 	credentials := s.loadOperatorCredentials()
-	cluster := client.New(client.Config{
+	cluster := client.NewClient(client.Config{
 		HTTP:         client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: proxyURL}),
 		Coordinators: []string{storedAddress}, ClusterKey: credentials.ClusterKey,
 	})
@@ -101,7 +101,7 @@ func (s shell) forceSnapshotAndAuditArchive(proxyURL string) {
 }
 
 func (s shell) requireSnapshotAndLogTail() {
-	log, state, err := wal.Open(1, s.getPath(dataDirectoryPath), s.t.TempDir(), slog.Default())
+	log, state, err := wal.OpenLog(1, s.getPath(dataDirectoryPath), s.t.TempDir(), slog.Default())
 	require.NoError(s.t, err)
 	require.NoError(s.t, log.Close())
 	firstIndex, err := state.Disk.Log.FirstIndex()

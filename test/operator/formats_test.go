@@ -183,7 +183,7 @@ func (s shell) startStoredAgent(name string) *firm {
 }
 
 func (s shell) loadOperatorCredentials() *identity.Credentials {
-	credentials, err := identity.Load(s.getPath("cluster", provision.OperatorDirectory))
+	credentials, err := identity.LoadCredentials(s.getPath("cluster", provision.OperatorDirectory))
 	require.NoError(s.t, err)
 	return credentials
 }
@@ -192,14 +192,14 @@ func (s shell) readStoredMember(name string) storedMember {
 	ledger, err := member.ReadLedger(s.getPath(name))
 	require.NoError(s.t, err)
 	return storedMember{
-		Residual: digest.Compute(weights.ViewBytes(ledger.Residual)), Outbox: digest.Compute(weights.ViewBytes(ledger.Outbox)),
+		Residual: digest.ComputeSHA256(weights.ViewBytes(ledger.Residual)), Outbox: digest.ComputeSHA256(weights.ViewBytes(ledger.Outbox)),
 		Update: ledger.Records[len(ledger.Records)-1].Update,
 	}
 }
 
 func (s shell) computeExportDigest() digest.Digest {
 	s.runCommand("export", "exported")
-	return digest.Compute(weights.ViewBytes(s.readAdapter("exported")))
+	return digest.ComputeSHA256(weights.ViewBytes(s.readAdapter("exported")))
 }
 
 func (s shell) listAuditEvents() (events []string) {
@@ -212,7 +212,7 @@ func (s shell) listAuditEvents() (events []string) {
 }
 
 func computeEventsDigest(events []string) digest.Digest {
-	return digest.Compute([]byte(strings.Join(events, "\n")))
+	return digest.ComputeSHA256([]byte(strings.Join(events, "\n")))
 }
 
 func (s shell) readFile(name string) string {

@@ -57,10 +57,10 @@ func TestRollingRestartKeepsTheRunGoing(t *testing.T) {
 		nodes[node.Name] = node
 	}
 	order, err := c.cluster.Operator.RestartNodes(t.Context(), func(node provision.Node) error {
-		require.NoError(t, nodes[node.Name].Stop())
+		require.NoError(t, nodes[node.Name].StopProcess())
 		require.True(t, nodes[node.Name].GetExitState().Success())
 		c.trainRound(firms...)
-		return nodes[node.Name].Start()
+		return nodes[node.Name].StartProcess()
 	})
 	require.NoError(t, err)
 	require.Equal(t, leader.Name, order[len(order)-1].Name)
@@ -70,7 +70,7 @@ func TestRollingRestartKeepsTheRunGoing(t *testing.T) {
 	require.FileExists(t, c.getPath("restarted-aggregator-1-127.0.0.1"))
 	require.FileExists(t, c.getPath("restarted-coordinator-3-127.0.0.1"))
 
-	leader.Kill()
+	leader.KillProcess()
 	c.expectError(3, "no node was restarted", "cluster", "restart", "--timeout", "1s", "--", "touch", "unsafe")
 	require.NoFileExists(t, c.getPath("unsafe"))
 }
@@ -85,7 +85,7 @@ func TestAddAndRemoveAggregator(t *testing.T) {
 	require.Positive(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
 
 	c.runCommand("cluster", "remove-aggregator", "2")
-	require.NoError(t, process.Stop())
+	require.NoError(t, process.StopProcess())
 	c.runCommand("cluster", "wait")
 	require.Zero(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Aggregators, 1) })
@@ -102,7 +102,7 @@ func TestReplaceCoordinator(t *testing.T) {
 
 	added := runJSON[provision.Node](c.shell, "cluster", "replace-coordinator", fmt.Sprint(lost.ID), "--address", c.reserveAddress())
 	require.Equal(t, "coordinator-4", added.Name)
-	require.NoError(t, c.cluster.Reload())
+	require.NoError(t, c.cluster.ReloadDefinition())
 	clustertest.StartNodes(t, c.cluster)
 	require.Empty(t, c.getReport().Warnings, "a healthy cluster has completed the replacement")
 	c.trainRound(firms...)
@@ -137,9 +137,9 @@ func TestStatusNamesTheRecoveryOverride(t *testing.T) {
 	lost, rebooted := c.cluster.Coordinators[0], c.cluster.Coordinators[1]
 	c.expectExit(4, "cluster", "override-recovery", "2")
 	c.eraseNode(lost)
-	rebooted.Kill()
+	rebooted.KillProcess()
 	require.NoError(t, os.RemoveAll(rebooted.RuntimeDirectory))
-	require.NoError(t, rebooted.Start())
+	require.NoError(t, rebooted.StartProcess())
 
 	c.waitUntil(func(t *assert.CollectT) {
 		stdout, _ := c.expectExit(3, "status", "--timeout", "500ms", "--json")
@@ -166,7 +166,7 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 
 	foreign := startConsortium(t, 0)
 	foreign.expectError(4, "another signing key", "cluster", "restore", c.getPath("backup"))
-	require.NoError(t, foreign.cluster.Stop())
+	require.NoError(t, foreign.cluster.StopNodes())
 
 	for _, node := range c.cluster.Coordinators {
 		c.eraseNode(node)

@@ -31,7 +31,7 @@ func fetchURL(t require.TestingT, httpClient *http.Client, url string) (status i
 }
 
 func (c *consortium) newRoleClient(directory string) *http.Client {
-	credentials, err := identity.Load(c.getPath("cluster", directory))
+	credentials, err := identity.LoadCredentials(c.getPath("cluster", directory))
 	require.NoError(c.t, err)
 	return client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{})
 }
@@ -107,7 +107,7 @@ func TestMetricsAndReadinessFollowTheCluster(t *testing.T) {
 
 	for _, node := range c.cluster.Coordinators {
 		if node != leader {
-			node.Kill()
+			node.KillProcess()
 		}
 	}
 	status, _ := fetchURL(t, monitor, "https://"+leader.Address+"/readyz")

@@ -32,7 +32,7 @@ func (c *consortium) copyCredentials(name string) *identity.Credentials {
 			require.NoError(c.t, os.Link(c.getPath("cluster", name, entry.Name()), directory+"/"+entry.Name()))
 		}
 	}
-	credentials, err := identity.Load(directory)
+	credentials, err := identity.LoadCredentials(directory)
 	require.NoError(c.t, err)
 	return credentials
 }
@@ -92,7 +92,7 @@ func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	require.True(t, removed.IsRunning())
 
 	// A new aggregator may get the same name.
-	removed.Kill()
+	removed.KillProcess()
 	added := runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress())
 	require.Equal(t, removed.Name, added.Name)
 	c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
@@ -116,7 +116,7 @@ func TestRevocationEndsEveryEarlierCertificate(t *testing.T) {
 	c.runCommand("cluster", "wait")
 	c.trainRound(firms...)
 
-	require.NoError(t, c.cluster.Reload())
+	require.NoError(t, c.cluster.ReloadDefinition())
 	addRevocation := func(name string, cutoff time.Time) protocol.Code {
 		return protocol.GetCode(c.cluster.Operator.Client.AddRevocations(t.Context(), protocol.Revocations{name: cutoff}))
 	}
@@ -126,7 +126,7 @@ func TestRevocationEndsEveryEarlierCertificate(t *testing.T) {
 	// The revocations survive a restart of every node, and the loss of every disk.
 	c.runCommand("cluster", "backup", "backup")
 	for _, losesDisks := range []bool{false, true} {
-		require.NoError(t, c.cluster.Stop())
+		require.NoError(t, c.cluster.StopNodes())
 		for _, node := range c.cluster.Coordinators {
 			if losesDisks {
 				c.eraseNode(node)
@@ -162,6 +162,6 @@ func TestAggregatorIsNotRemovedWithoutRevocation(t *testing.T) {
 	cluster := clustertest.CreateCluster(t, 3, 1)
 	s := shell{t: t, directory: filepath.Dir(cluster.Directory)}
 	s.expectError(3, "aggregator-1 was not removed", "cluster", "remove-aggregator", "1", "--timeout", "200ms")
-	require.NoError(t, cluster.Reload())
+	require.NoError(t, cluster.ReloadDefinition())
 	require.Len(t, cluster.Aggregators, 1)
 }

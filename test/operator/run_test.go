@@ -76,7 +76,7 @@ func TestMemberManagement(t *testing.T) {
 	c.trainRound(first, second)
 
 	// A lost key: the old one stops working, and the member continues under the same id.
-	first.agent.Kill()
+	first.agent.KillProcess()
 	invitation := strings.TrimSpace(c.runCommand("member", "invite", "Müller & Söhne", "--reinvite"))
 	c.expectExit(4, "member", "evidence", "refused", "--directory", "first")
 	require.NoError(t, os.Remove(c.getPath("first", "member.key")))
@@ -105,7 +105,7 @@ func TestEvidenceVerifiesOffline(t *testing.T) {
 	c.readVersion(firms[0])
 	c.runCommand("evidence", "for-auditor", "--rounds", "100")
 	c.runCommand("member", "evidence", "from-member", "--directory", "first")
-	require.NoError(t, c.cluster.Stop())
+	require.NoError(t, c.cluster.StopNodes())
 	const key = "cluster/monitor/cluster-key.pem"
 
 	audited := runJSON[evidence.Summary](c.shell, "verify", "for-auditor", "--cluster-key", key)

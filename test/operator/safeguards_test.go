@@ -26,7 +26,7 @@ func (c *consortium) trainWithLosses(firms []*firm, losses ...float64) protocol.
 	return c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
 }
 
-// Invariant 11: under default settings a run does not damage the model unnoticed.
+// No unnoticed damage: under default settings a run does not damage the model unnoticed.
 func TestRunPausesWhenTheMajoritysLossRegresses(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
@@ -68,7 +68,7 @@ func (c *consortium) trainWithCommonDirection(firms []*firm, flipper *firm) prot
 	})
 }
 
-// Invariant 9 holds even for a member that screening suspends: it is saved once in any 10 rounds.
+// Inclusion holds even for a member that screening suspends: it is saved once in any 10 rounds.
 func TestScreeningSuspendsASignFlipperForAProbation(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
@@ -115,4 +115,12 @@ func TestEmptyRoundIsAWarningUnlessTheRunWasStopped(t *testing.T) {
 	c.expectExit(5, "status", "--strict")
 	c.runCommand("run", "stop")
 	c.runCommand("status", "--strict")
+}
+
+func TestPrivateRunHasNoBestVersion(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	c.createRun("initial", "privacy.epsilon=8")
+	c.expectError(4, "is private", "export", "exported", "--best")
 }

@@ -58,7 +58,7 @@ func TestPageAndStatusHaveTheSameWarnings(t *testing.T) {
 	pageURL := c.startDashboard()
 	c.waitForWarnings(pageURL)
 
-	c.cluster.Aggregators[0].Kill()
+	c.cluster.Aggregators[0].KillProcess()
 	c.waitForWarnings(pageURL, "aggregator_unhealthy")
 	c.runCommand("cluster", "remove-aggregator", "1")
 	require.Len(t, c.waitForWarnings(pageURL).Aggregators, 1)
@@ -66,12 +66,12 @@ func TestPageAndStatusHaveTheSameWarnings(t *testing.T) {
 	// To the coordinators, an aggregator that never started equals one whose last heartbeat they have forgotten.
 	c.runCommand("cluster", "add-aggregator", "--address", c.reserveAddress())
 	c.runCommand("member", "invite", "late", "--contracts", "1", "--expires-in", "1ms")
-	c.cluster.Coordinators[0].Kill()
+	c.cluster.Coordinators[0].KillProcess()
 	report := c.waitForWarnings(pageURL, "aggregator_missing", "invitation_expired", "replica_unreachable")
 	require.Len(t, report.Aggregators, 2)
 	require.Contains(t, report.Members[0].Note, "invitation expired")
 
-	c.cluster.Coordinators[1].Kill()
+	c.cluster.Coordinators[1].KillProcess()
 	c.waitForWarnings(pageURL, "no_quorum", "replica_unreachable", "replica_unreachable")
 }
 
@@ -85,14 +85,14 @@ func TestPageLearnsAReplacedCoordinatorWithoutTheClusterFile(t *testing.T) {
 	c.waitForWarnings(pageURL)
 
 	address := c.reserveAddress()
-	replaced.Kill()
+	replaced.KillProcess()
 	c.runCommand("cluster", "replace-coordinator", "1", "--address", address)
 	c.startProcess("replacement", "coordinator", "--directory", c.getPath("cluster", "coordinator-4"))
 	c.runCommand("cluster", "wait")
 	c.waitForWarnings(pageURL)
 
 	for _, node := range c.cluster.Coordinators {
-		node.Kill()
+		node.KillProcess()
 	}
 	_, content := fetchURL(t, http.DefaultClient, pageURL+"report.json")
 	require.Contains(t, content, fmt.Sprintf(`{"id":4,"address":%q,"role"`, address), "only the replacement answers")
@@ -113,7 +113,7 @@ func TestPageClaimsNothingWhileConnectionsHang(t *testing.T) {
 	}
 	signalCoordinators := func(signal syscall.Signal) {
 		for _, node := range c.cluster.Coordinators {
-			require.NoError(t, node.Signal(signal))
+			require.NoError(t, node.SendSignal(signal))
 		}
 	}
 

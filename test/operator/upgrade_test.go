@@ -56,15 +56,15 @@ func TestRunOfThePreviousReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 		run = c.trainWithCommonDirection(firms[len(firms)-run.Round.Descriptor.RosterCount:], nil)
 	}
 	for _, node := range cluster.ListNodes() {
-		require.NoError(t, node.Stop())
+		require.NoError(t, node.StopProcess())
 		node.Binary = clustertest.GetBinary(t)
-		require.NoError(t, node.Start())
+		require.NoError(t, node.StartProcess())
 		c.runCommand("cluster", "wait")
 		trainRound()
 		require.Len(t, run.LastPublication.EntryCounts, len(cluster.Aggregators), "aggregators of both releases merge")
 	}
 	for index, upgraded := range firms {
-		require.NoError(t, upgraded.agent.Stop())
+		require.NoError(t, upgraded.agent.StopProcess())
 		firms[index] = c.startAgent(filepath.Base(upgraded.directory))
 		trainRound()
 	}

@@ -56,7 +56,7 @@ func (m *Model) CatchUp(ctx context.Context, source CatchUpSource, progressPath 
 	if err != nil {
 		return err
 	}
-	if err := m.Validate(manifest); err != nil {
+	if err := m.ValidateWeights(manifest); err != nil {
 		return errors.Join(err, os.Remove(progressPath))
 	}
 	return nil
@@ -102,13 +102,13 @@ func (p *prefix) storeProgress() error {
 	if err != nil {
 		return err
 	}
-	defer file.Discard()
+	defer file.DiscardFile()
 	for _, part := range [][]byte{binary.LittleEndian.AppendUint32([]byte(progressMagic), p.version), weights.ViewBytes(p.model.Values[:p.length])} {
 		if _, err := file.Write(part); err != nil {
 			return err
 		}
 	}
-	return file.Rename(p.path)
+	return file.RenameFile(p.path)
 }
 
 // downloadSegments extends the prefix by one response, or fails if that has no complete segment.
@@ -164,7 +164,7 @@ func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
 	case p.version == version:
 		return nil
 	case p.version > version:
-		return protocol.Refuse(protocol.CodeGone, "the partial download has version %d, but the newest is %d", p.version, version)
+		return protocol.NewRefusal(protocol.CodeGone, "the partial download has version %d, but the newest is %d", p.version, version)
 	}
 	for ; p.version < version; p.version++ {
 		manifest, _, err := p.source.GetManifest(ctx, p.model.Run, p.version+1)
@@ -172,7 +172,7 @@ func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
 			return err
 		}
 		if p.model.IsChainTooLarge(manifest, version) {
-			return protocol.Refuse(protocol.CodeGone, "the partial download has version %d, too far behind %d", p.version, version)
+			return protocol.NewRefusal(protocol.CodeGone, "the partial download has version %d, too far behind %d", p.version, version)
 		}
 		if err := p.applyDelta(ctx, manifest); err != nil {
 			return fmt.Errorf("apply the first %d values of delta %d: %w", p.length, manifest.Version, err)
@@ -202,6 +202,6 @@ func (p *prefix) applyDelta(ctx context.Context, manifest protocol.Manifest) err
 		return err
 	}
 	values := p.model.Values[:length] // Segments overwrite those after p.length.
-	_, err = weights.Apply(partitioning, values, values, delta, manifest.GetFactor())
+	_, err = weights.ApplyDelta(partitioning, values, values, delta, manifest.GetFactor())
 	return err
 }

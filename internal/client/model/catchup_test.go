@@ -50,7 +50,7 @@ type simulatedRun struct {
 func newSimulatedRun(t *testing.T, deltaShare float64) *simulatedRun {
 	run := &simulatedRun{t: t, disconnectionBytes: math.MaxInt, progressPath: filepath.Join(t.TempDir(), "partial")}
 	var err error
-	run.newest, err = New(protocol.RunID{}, parameterCount)
+	run.newest, err = NewModel(protocol.RunID{}, parameterCount)
 	require.NoError(t, err)
 	random, sums := rand.New(rand.NewPCG(1, 1)), make([]int32, blockLength)
 	for index := range run.newest.Values {
@@ -72,7 +72,7 @@ func (r *simulatedRun) publishVersions(count int) {
 			Version: uint32(len(r.manifests)), Plan: recipe.Plan{Step: 1}, Scale: 1, Delta: protocol.BlobReference{Digest: digest.Digest{1}, Size: int64(len(r.delta))},
 			Updates: []protocol.SavedUpdate{{Weight: uint32(1000 + len(r.manifests))}},
 		}
-		require.NoError(r.t, r.newest.Advance(manifest, bytes.NewReader(r.delta)))
+		require.NoError(r.t, r.newest.AdvanceVersion(manifest, bytes.NewReader(r.delta)))
 		manifest.Weights = r.newest.Weights
 		r.manifests = append(r.manifests, manifest)
 	}
@@ -122,7 +122,7 @@ func (r *simulatedRun) OpenWeights(_ context.Context, _ protocol.RunID, start, e
 
 func (r *simulatedRun) OpenDeltaPrefix(_ context.Context, _ protocol.RunID, version uint32, length int) (io.ReadCloser, error) {
 	if version+retainedDeltaCount <= r.newest.Version {
-		return nil, protocol.Refuse(protocol.CodeGone, "version %d has no retained delta", version)
+		return nil, protocol.NewRefusal(protocol.CodeGone, "version %d has no retained delta", version)
 	}
 	prefix, err := codec.CutDelta(bytes.NewReader(r.delta), length)
 	if err == nil && r.isSmall {
@@ -137,7 +137,7 @@ func (r *simulatedRun) OpenDeltaPrefix(_ context.Context, _ protocol.RunID, vers
 
 // runCatchUp uses a new model, as a restarted process does, and checks its values if it succeeds.
 func (r *simulatedRun) runCatchUp() error {
-	member, err := New(protocol.RunID{}, parameterCount)
+	member, err := NewModel(protocol.RunID{}, parameterCount)
 	require.NoError(r.t, err)
 	if err := member.CatchUp(r.t.Context(), r, r.progressPath, func(uint32, int) {}); err != nil {
 		return err

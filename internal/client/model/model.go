@@ -23,7 +23,7 @@ type Source interface {
 	OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error)
 }
 
-// Model is a copy of one version. A caller that restores Values from its own storage sets Version and calls Validate.
+// Model is a copy of one version. A caller that restores Values from its own storage sets Version and calls ValidateWeights.
 type Model struct {
 	Run          protocol.RunID
 	Partitioning *codec.Partitioning
@@ -34,8 +34,8 @@ type Model struct {
 	Weights digest.Digest
 }
 
-// New returns a model that holds no version yet.
-func New(run protocol.RunID, parameterCount int) (*Model, error) {
+// NewModel returns a model that holds no version yet.
+func NewModel(run protocol.RunID, parameterCount int) (*Model, error) {
 	partitioning, err := codec.NewPartitioning(parameterCount)
 	if err != nil {
 		return nil, err
@@ -43,8 +43,8 @@ func New(run protocol.RunID, parameterCount int) (*Model, error) {
 	return &Model{Run: run, Partitioning: partitioning, Values: make([]float32, parameterCount)}, nil
 }
 
-// Validate marks the model as holding manifest's version if Values have that version's weights digest.
-func (m *Model) Validate(manifest protocol.Manifest) error {
+// ValidateWeights marks the model as holding manifest's version if Values have that version's weights digest.
+func (m *Model) ValidateWeights(manifest protocol.Manifest) error {
 	return m.setVersion(manifest, weights.ComputeDigest(m.Partitioning, m.Values))
 }
 
@@ -56,9 +56,9 @@ func (m *Model) setVersion(manifest protocol.Manifest, actual digest.Digest) err
 	return nil
 }
 
-// Synchronize moves the model to version by the cheaper of the delta chain and a checkpoint. After an error the model
+// SynchronizeVersion moves the model to version by the cheaper of the delta chain and a checkpoint. After an error the model
 // holds an intermediate version or is not Valid, and another call continues from there.
-func (m *Model) Synchronize(ctx context.Context, source Source, version uint32) error {
+func (m *Model) SynchronizeVersion(ctx context.Context, source Source, version uint32) error {
 	if m.Valid && m.Version == version {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (m *Model) loadCheckpoint(ctx context.Context, source Source, plan protocol
 	if err := weights.ReadCheckpoint(reader, m.Values); err != nil {
 		return err
 	}
-	return m.Validate(manifest)
+	return m.ValidateWeights(manifest)
 }
 
 func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) error {
@@ -131,17 +131,17 @@ func (m *Model) ApplyDelta(ctx context.Context, source Source, manifest protocol
 		}
 		defer delta.Close()
 	}
-	if err := m.Advance(manifest, delta); err != nil {
+	if err := m.AdvanceVersion(manifest, delta); err != nil {
 		return err
 	}
 	return m.setVersion(manifest, m.Weights)
 }
 
-// Advance applies the delta of the next version without comparing the result with manifest.Weights, which the
+// AdvanceVersion applies the delta of the next version without comparing the result with manifest.Weights, which the
 // publisher does not know yet. delta is not read for an empty round.
-func (m *Model) Advance(manifest protocol.Manifest, delta io.Reader) (err error) {
+func (m *Model) AdvanceVersion(manifest protocol.Manifest, delta io.Reader) (err error) {
 	if manifest.HasDelta() {
-		m.Weights, err = weights.Apply(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor())
+		m.Weights, err = weights.ApplyDelta(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor())
 	}
 	m.Valid, m.Version = err == nil, manifest.Version
 	return err

@@ -116,13 +116,13 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; start it", replica.ID, replica.Address)
 	case replica.Error != "":
 		r.addWarning("replica_unreachable", SeverityWarning,
-			"coordinator %d at %s does not answer; start it or, if it is lost for good, run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`",
+			"coordinator %d at %s does not answer; start it or, if it is permanently lost, run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`",
 			replica.ID, replica.Address, replica.ID)
 	case replica.DiskError != "":
 		r.addWarning("replica_disk_error", SeverityCritical, "coordinator %d cannot write to its disk (%s); free space or replace the disk", replica.ID, replica.DiskError)
 	case replica.Recovering && len(replica.AwaitedPeers) > 0:
 		r.addWarning("replica_awaiting_peers", SeverityWarning,
-			"coordinator %d cannot trust its disk until coordinators %v answer; start them or, if they are lost for good and this disk is current, "+
+			"coordinator %d cannot trust its disk until coordinators %v answer; start them or, if they are permanently lost and this disk is current, "+
 				"run `sparsemerge cluster override-recovery %d`", replica.ID, replica.AwaitedPeers, replica.ID)
 	case replica.Recovering:
 		r.addWarning("replica_recovering", SeverityWarning, "coordinator %d is catching up and does not vote yet; stop no other coordinator", replica.ID)

@@ -13,11 +13,15 @@ func (r *Report) checkRun() {
 	}
 	run := r.Runs[len(r.Runs)-1]
 	if regression := run.LossRegression; regression != nil {
+		flag := "--best"
+		if run.Settings.Privacy.IsRequired() {
+			flag = fmt.Sprintf("--version %d", regression.ReferenceVersion)
+		}
 		if regression.CausedPause && run.State == protocol.RunPaused {
-			r.addWarning("loss_regression", SeverityCritical, "the run has paused itself: %s; keep the best version with `sparsemerge export DIRECTORY --best`, "+
-				"or remove the cause and run `sparsemerge run resume`", DescribeRegression(*regression))
+			r.addWarning("loss_regression", SeverityCritical, "the run has paused itself: %s; keep the best version with `sparsemerge export DIRECTORY %s`, "+
+				"or remove the cause and run `sparsemerge run resume`", DescribeRegression(*regression), flag)
 		} else {
-			r.addWarning("loss_regression", SeverityWarning, "%s; `sparsemerge export DIRECTORY --best` writes the best version", DescribeRegression(*regression))
+			r.addWarning("loss_regression", SeverityWarning, "%s; `sparsemerge export DIRECTORY %s` writes the best version", DescribeRegression(*regression), flag)
 		}
 	}
 	// `run stop` publishes the open round even if it is empty.

@@ -76,8 +76,8 @@ func TestMergeBalancesAnAdapterWithFewHotStripes(t *testing.T) {
 	require.NoError(t, err)
 	summary, err := codec.InspectUpdate(cluster.partitioning, payload)
 	require.NoError(t, err)
-	cluster.payloads.Store(digest.Compute(payload), payload)
-	job := Job{ID: "a", ParameterCount: testParameterCount, Updates: []digest.Digest{digest.Compute(payload)}, Checksum: summary.Checksum}
+	cluster.payloads.Store(digest.ComputeSHA256(payload), payload)
+	job := Job{ID: "a", ParameterCount: testParameterCount, Updates: []digest.Digest{digest.ComputeSHA256(payload)}, Checksum: summary.Checksum}
 	result, err := cluster.pool.MergeJob(t.Context(), job)
 	require.NoError(t, err)
 	require.Len(t, result.EntryCounts, 5)

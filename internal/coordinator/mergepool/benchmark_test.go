@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 		Address: getAddress(listener), Coordinators: []string{coordinator}, Client: listener.Client(), Logger: slog.New(slog.DiscardHandler),
 	})
 	mux.Handle("/", server.NewHandler())
-	go func() { _ = server.Run(context.Background()) }()
+	go func() { _ = server.RunHeartbeats(context.Background()) }()
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
@@ -106,7 +106,7 @@ func createBenchmarkJob(b *testing.B, benchmark mergeCase) (Job, func(context.Co
 	}
 	return job, func(_ context.Context, update digest.Digest) ([]byte, error) {
 		payload := slices.Clone(payloads[int(binary.LittleEndian.Uint32(update[:]))%len(payloads)])
-		digest.Compute(payload)
+		digest.ComputeSHA256(payload)
 		return payload, nil
 	}
 }

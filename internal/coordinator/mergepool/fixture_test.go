@@ -126,7 +126,7 @@ func runServer(t *testing.T, server *aggregator.Server) (stop func()) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)
-	go func() { done <- server.Run(ctx) }()
+	go func() { done <- server.RunHeartbeats(ctx) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(t, <-done)
@@ -163,7 +163,7 @@ type testJob struct {
 // createJob saves updateCount updates; jobs with the same id share their first updates.
 func (c *testCluster) createJob(id string, updateCount int) testJob {
 	job := testJob{Job: Job{ID: id, ParameterCount: testParameterCount}, sums: make([]int32, testParameterCount)}
-	random := rand.New(rand.NewChaCha8(digest.Compute([]byte(id))))
+	random := rand.New(rand.NewChaCha8(digest.ComputeSHA256([]byte(id))))
 	for range updateCount {
 		var entries codec.Entries
 		for index := random.IntN(100); index < testParameterCount; index += 1 + random.IntN(200) {
@@ -175,8 +175,8 @@ func (c *testCluster) createJob(id string, updateCount int) testJob {
 		require.NoError(c.t, err)
 		summary, err := codec.InspectUpdate(c.partitioning, payload)
 		require.NoError(c.t, err)
-		c.payloads.Store(digest.Compute(payload), payload)
-		job.Updates = append(job.Updates, digest.Compute(payload))
+		c.payloads.Store(digest.ComputeSHA256(payload), payload)
+		job.Updates = append(job.Updates, digest.ComputeSHA256(payload))
 		job.Checksum += summary.Checksum
 		job.entryCount += int64(len(entries.Levels))
 	}
@@ -192,7 +192,7 @@ func (c *testCluster) mergeAndCheck(job testJob) Result {
 	require.NoError(c.t, err)
 	expectedDelta, err := codec.EncodeDelta(c.partitioning, job.sums)
 	require.NoError(c.t, err)
-	require.Equal(c.t, digest.Compute(expectedDelta), digest.Compute(result.Delta))
+	require.Equal(c.t, digest.ComputeSHA256(expectedDelta), digest.ComputeSHA256(result.Delta))
 	var squaredNorm float64
 	for _, sum := range job.sums {
 		squaredNorm += float64(sum) * float64(sum)

@@ -65,7 +65,7 @@ func (s *session) prefetchUpdates(ctx context.Context, updates []digest.Digest, 
 				reportError(err)
 				delay = prefetchRetryDelay
 			}
-			if !wait.Sleep(ctx, delay) {
+			if !wait.SleepForDuration(ctx, delay) {
 				return
 			}
 			s.prefetching.Store(false)

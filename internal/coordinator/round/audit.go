@@ -72,7 +72,7 @@ type LogRefusal struct {
 func (c *LogRefusal) computeDecision(s *State, command *Command) (decision, error) {
 	member := s.GetMember(c.Member)
 	if member.Logged.Refusals >= recordLimit {
-		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
+		return decision{}, protocol.NewRefusal(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
 	}
 	return newEffect(func(log auditor) {
 		member.Logged.Refusals++

@@ -25,14 +25,14 @@ type Command struct {
 	RecordContacts *RecordContacts `json:"record_contacts,omitempty"`
 	Withdraw       *Withdraw       `json:"withdraw,omitempty"`
 
-	CreateRun  *CreateRun  `json:"create_run,omitempty"`
-	ControlRun *ControlRun `json:"control_run,omitempty"`
-	UpdateRun  *UpdateRun  `json:"update_run,omitempty"`
-	OpenRound  *OpenRound  `json:"open_round,omitempty"`
-	Save       *Save       `json:"save,omitempty"`
-	Hold       *Hold       `json:"hold,omitempty"`
-	Tick       *Tick       `json:"tick,omitempty"`
-	Publish    *Publish    `json:"publish,omitempty"`
+	CreateRun      *CreateRun      `json:"create_run,omitempty"`
+	ControlRun     *ControlRun     `json:"control_run,omitempty"`
+	UpdateRun      *UpdateRun      `json:"update_run,omitempty"`
+	OpenRound      *OpenRound      `json:"open_round,omitempty"`
+	Save           *Save           `json:"save,omitempty"`
+	RecordDeferral *RecordDeferral `json:"hold,omitempty"`
+	Tick           *Tick           `json:"tick,omitempty"`
+	Publish        *Publish        `json:"publish,omitempty"`
 
 	AddCheckpoint *AddCheckpoint `json:"add_checkpoint,omitempty"`
 	Evaluate      *Evaluate      `json:"evaluate,omitempty"`
@@ -83,7 +83,7 @@ func (c *Command) getOperation() operation {
 		operation operation
 	}{
 		{c.Save != nil, c.Save},
-		{c.Hold != nil, c.Hold},
+		{c.RecordDeferral != nil, c.RecordDeferral},
 		{c.Tick != nil, c.Tick},
 		{c.Evaluate != nil, c.Evaluate},
 		{c.Invite != nil, c.Invite},
@@ -130,15 +130,15 @@ func (s *State) decideCommand(command *Command) decision {
 	return outcome
 }
 
-// Preview returns the result that command would have now, and whether it would change the state. After a linearizable
+// PreviewCommand returns the result that command would have now, and whether it would change the state. After a linearizable
 // read barrier, a command that changes nothing needs no log entry.
-func (s *State) Preview(command *Command) (result Result, changesState bool) {
+func (s *State) PreviewCommand(command *Command) (result Result, changesState bool) {
 	outcome := s.decideCommand(command)
 	return outcome.result, outcome.effect != nil
 }
 
-// Apply executes a supported command.
-func (s *State) Apply(command *Command) Result {
+// ApplyCommand executes a supported command.
+func (s *State) ApplyCommand(command *Command) Result {
 	outcome := s.decideCommand(command)
 	if outcome.effect == nil {
 		return outcome.result

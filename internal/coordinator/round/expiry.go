@@ -6,14 +6,14 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// Hold records that a member's valid update has arrived and found no slot. It does not replicate the update.
-type Hold struct {
+// RecordDeferral records that a member's valid update has arrived and found no slot. It does not replicate the update.
+type RecordDeferral struct {
 	Run    protocol.RunID `json:"run"`
 	Round  uint32         `json:"round"`
 	Member uint32         `json:"member"`
 }
 
-func (c *Hold) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *RecordDeferral) computeDecision(s *State, _ *Command) (decision, error) {
 	_, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || round.countReservedSlots() == 0 || round.hasQuorumArrived() {
 		return decision{}, nil

@@ -75,7 +75,7 @@ func TestTheDefaultWeightCapConcealsMostIndicesOfAHeavyMember(t *testing.T) {
 	}
 }
 
-// Invariant 10 for uneven weights, in rounds that reach their quorum and in rounds that end at the deadline.
+// No version shows one member's update with uneven weights, in rounds that reach their quorum and in rounds that end at the deadline.
 func TestEverySavedUpdateHasTwoOthersOfHalfItsWeight(t *testing.T) {
 	for seed := range uint64(300) {
 		s := newSimulation(seed)
@@ -97,7 +97,7 @@ func TestEverySavedUpdateHasTwoOthersOfHalfItsWeight(t *testing.T) {
 				slices.SortFunc(updates, func(a, b protocol.SavedUpdate) int { return cmp.Compare(b.Weight, a.Weight) })
 				require.GreaterOrEqual(t, updates[2].Weight, updates[0].Weight/2, "seed %d", seed)
 			}
-			s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 		}
 	}
 }

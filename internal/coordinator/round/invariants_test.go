@@ -41,7 +41,7 @@ type simulation struct {
 // newSimulation opens round 1 of a run with at least three honest members and any number of hostile ones.
 func newSimulation(seed uint64) *simulation {
 	s := &simulation{state: round.NewState(), random: rand.New(rand.NewPCG(seed, 0))}
-	s.state.Apply(&round.Command{Upgrade: &round.Upgrade{}})
+	s.state.ApplyCommand(&round.Command{Upgrade: &round.Upgrade{}})
 	memberCount := 3 + s.random.IntN(30)
 	honestCount := 3 + s.random.IntN(memberCount-2)
 	for index, position := range s.random.Perm(memberCount) {
@@ -49,13 +49,13 @@ func newSimulation(seed uint64) *simulation {
 			s.behaviours[index] = behaviourHonestLight + behaviour(s.random.IntN(int(behaviourRandom)))
 		}
 		name := fmt.Sprint(index)
-		s.state.Apply(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, ContractCount: 100, TokenDigest: computeDigest(name)}}}})
-		s.state.Apply(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
+		s.state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, ContractCount: 100, TokenDigest: computeDigest(name)}}}})
+		s.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
 	}
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.MinimumUpdates, settings.QuorumPercent = 1000, 3, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
-	s.state.Apply(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
-	s.state.Apply(&round.Command{OpenRound: &round.OpenRound{Round: 1, Plan: simulatedPlan}})
+	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
+	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Plan: simulatedPlan}})
 	s.run = s.state.GetLastRun()
 	return s
 }
@@ -63,13 +63,13 @@ func newSimulation(seed uint64) *simulation {
 // submitAt advances the open round to the elapsed time and submits the members' updates.
 func (s *simulation) submitAt(elapsed time.Duration, members []uint32, entryCounts map[uint32]int) {
 	number := s.run.Round.Descriptor.Round
-	s.state.Apply(&round.Command{Tick: &round.Tick{Round: number, Elapsed: elapsed}})
+	s.state.ApplyCommand(&round.Command{Tick: &round.Tick{Round: number, Elapsed: elapsed}})
 	for _, member := range members {
 		command := &round.Command{Save: &round.Save{
 			Round: number, Member: member, Weight: s.run.Round.Roster[member], PreviousRound: s.run.Participants[member].LastSavedRound,
 			Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member], Statistics: round.Statistics{CycleSeconds: 1e9},
 		}}
-		recordHold(s.state, command, s.state.Apply(command))
+		recordDeferral(s.state, command, s.state.ApplyCommand(command))
 	}
 }
 
@@ -101,8 +101,8 @@ func (s *simulation) runRound() map[uint32]int {
 	return entryCounts
 }
 
-// Invariant 9: an honest member is saved once in any 10 rounds. Invariant 10: a version sums at least minimum_updates
-// updates that are not nearly empty. Promise 3: a round whose quorum has uploaded closes, within 110% of the cycle.
+// Inclusion: an honest member is saved once in any 10 rounds. No exposure: a version sums at least minimum_updates
+// updates that are not nearly empty. Round close: a round whose quorum has uploaded closes, within 110% of the cycle.
 func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 	for seed := range uint64(300) {
 		s := newSimulation(seed)
@@ -120,7 +120,7 @@ func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 			}
 			require.GreaterOrEqual(t, concealingCount, 3, "seed %d", seed)
 			require.True(t, len(current.Saved) <= current.Descriptor.QuorumCount || concealingCount == 3, "seed %d exceeds the quorum", seed)
-			s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 		}
 		for index, action := range s.behaviours {
 			if action <= behaviourHonestLight {
@@ -130,7 +130,7 @@ func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 	}
 }
 
-// Invariant 9 when the honest members need 2 to 4 times the cycle that the settings imply, and a quarter uploads at once.
+// Inclusion when the honest members need 2 to 4 times the cycle that the settings imply, and a quarter uploads at once.
 func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 	for seed := range uint64(30) {
 		s := newSimulation(seed)
@@ -151,7 +151,7 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 				s.submitAt(arrivalTime, arrived, entryCounts)
 			}
 			require.True(t, current.Closed, "seed %d", seed)
-			s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 		}
 		for member, participant := range s.run.Participants {
 			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
@@ -159,7 +159,7 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 	}
 }
 
-// Invariant 9 when a member's fixed costs exceed the whole cycle, and a quorum uploads at once.
+// Inclusion when a member's fixed costs exceed the whole cycle, and a quorum uploads at once.
 func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 	s := newSimulation(1)
 	s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, 0.05, 1e6
@@ -174,7 +174,7 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 		s.submitAt(min(current.GetNextExpiry(), latency), members[1:], entryCounts)
 		s.submitAt(latency, members, entryCounts)
 		require.True(t, current.Closed)
-		s.state.Apply(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+		s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 	}
 	require.Equal(t, 7, s.run.Participants[members[0]].LongestMissedStreak)
 }

@@ -54,7 +54,7 @@ func (s *State) findMemberByName(name string) (*Member, error) {
 	if member := s.membersByName[name]; member != nil {
 		return member, nil
 	}
-	return nil, protocol.Refuse(protocol.CodeNotFound, "member %q does not exist", name)
+	return nil, protocol.NewRefusal(protocol.CodeNotFound, "member %q does not exist", name)
 }
 
 func (s *State) setKey(member *Member, key ed25519.PublicKey) {
@@ -78,7 +78,7 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 			return decision{}, err
 		}
 		if names[invitation.Name] {
-			return decision{}, protocol.Refuse(protocol.CodeConflict, "member %q is listed twice", invitation.Name)
+			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "member %q is listed twice", invitation.Name)
 		}
 		names[invitation.Name] = true
 		if !invitation.Reinvite {
@@ -86,7 +86,7 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 	}
 	if memberCount > protocol.MaximumMemberCount {
-		return decision{}, protocol.Refuse(protocol.CodeTooLarge, "%d members exceed the limit of %d", memberCount, protocol.MaximumMemberCount)
+		return decision{}, protocol.NewRefusal(protocol.CodeTooLarge, "%d members exceed the limit of %d", memberCount, protocol.MaximumMemberCount)
 	}
 	return newEffect(func(log auditor) {
 		for _, invitation := range c.Invitations {
@@ -119,9 +119,9 @@ func (s *State) checkInvitation(invitation protocol.InvitationRequest) error {
 	case invitation.Reinvite:
 		return err
 	case err == nil:
-		return protocol.Refuse(protocol.CodeConflict, "member %q already exists; reinvite it to replace its invitation or key", invitation.Name)
+		return protocol.NewRefusal(protocol.CodeConflict, "member %q already exists; reinvite it to replace its invitation or key", invitation.Name)
 	case invitation.ContractCount == 0:
-		return protocol.Refuse(protocol.CodeMalformed, "contract_count of member %q must be positive", invitation.Name)
+		return protocol.NewRefusal(protocol.CodeMalformed, "contract_count of member %q must be positive", invitation.Name)
 	}
 	return nil
 }
@@ -134,7 +134,7 @@ type Enrol struct {
 
 func (c *Enrol) computeDecision(s *State, command *Command) (decision, error) {
 	refuse := func(cause string) (decision, error) {
-		return decision{}, protocol.Refuse(protocol.CodeBadInvitation, "the invitation %s; ask the operator for a new one", cause)
+		return decision{}, protocol.NewRefusal(protocol.CodeBadInvitation, "the invitation %s; ask the operator for a new one", cause)
 	}
 	index := slices.IndexFunc(s.Members, func(member *Member) bool { return member.TokenDigest == c.TokenDigest })
 	if index < 0 {
@@ -152,7 +152,7 @@ func (c *Enrol) computeDecision(s *State, command *Command) (decision, error) {
 	case command.Time.After(member.InvitationExpiry):
 		return refuse("expired at " + member.InvitationExpiry.UTC().Format(time.RFC3339))
 	case s.FindMemberByKey(c.PublicKey) != nil:
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "the key belongs to another member; join with a new member directory")
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the key belongs to another member; join with a new member directory")
 	}
 	return decision{result: result, effect: func(log auditor) {
 		s.setKey(member, c.PublicKey)
@@ -171,11 +171,11 @@ func (c *RotateKey) computeDecision(s *State, _ *Command) (decision, error) {
 	member := s.FindMemberByKey(c.OldKey)
 	switch {
 	case member == nil || member.State == protocol.MemberRevoked:
-		return decision{}, protocol.Refuse(protocol.CodeUnauthenticated, "the key to rotate is no longer valid")
+		return decision{}, protocol.NewRefusal(protocol.CodeUnauthenticated, "the key to rotate is no longer valid")
 	case s.FindMemberByKey(c.NewKey) != nil:
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "new_key is already in use")
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "new_key is already in use")
 	case member.Logged.Rotations >= rotationLimit:
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
 	}
 	return newEffect(func(log auditor) {
 		s.setKey(member, c.NewKey)
@@ -200,7 +200,7 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		changed.State = protocol.MemberRevoked
 	case protocol.ActionSuspend, protocol.ActionReinstate:
 		if member.State != protocol.MemberActive && member.State != protocol.MemberSuspended {
-			return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
+			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
 		}
 		changed.State = protocol.MemberSuspended
 		if c.Action == protocol.ActionReinstate {
@@ -208,12 +208,12 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 	case protocol.ActionSetWeight:
 		if c.ContractCount == 0 {
-			return decision{}, protocol.Refuse(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
+			return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
 		}
 		changed.ContractCount, changed.StateReason, changed.ProbationEnd = c.ContractCount, member.StateReason, member.ProbationEnd
 		detail = fmt.Sprintf("%s %d", c.Action, c.ContractCount)
 	default:
-		return decision{}, protocol.Refuse(protocol.CodeMalformed, "unknown member action %q", c.Action)
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown member action %q", c.Action)
 	}
 	return newEffect(func(log auditor) {
 		if *member = changed; c.Action == protocol.ActionRevoke {

@@ -29,10 +29,10 @@ func TestALogOfTheBaseFormatReplaysToIdenticalSnapshots(t *testing.T) {
 			Snapshot digest.Digest `json:"snapshot"`
 		}
 		require.NoError(t, decoder.Decode(&entry))
-		require.Equal(t, entry.Result, state.Apply(&entry.Command), "entry %d", index)
-		snapshot, err := state.Encode()
+		require.Equal(t, entry.Result, state.ApplyCommand(&entry.Command), "entry %d", index)
+		snapshot, err := state.EncodeSnapshot()
 		require.NoError(t, err)
-		require.Equal(t, entry.Snapshot.String(), digest.Compute(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
+		require.Equal(t, entry.Snapshot.String(), digest.ComputeSHA256(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
 	}
 	require.Greater(t, len(state.Runs), 1)
 }

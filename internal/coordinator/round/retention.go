@@ -105,7 +105,7 @@ func (r *Retained) getChainSize(from, to uint32) (size int64, isRetained bool) {
 // CheckPublished refuses a version that does not exist.
 func (r *Run) CheckPublished(version uint32) error {
 	if version > r.GetVersion() {
-		return protocol.Refuse(protocol.CodeNotFound, "version %d does not exist; the newest is %d", version, r.GetVersion())
+		return protocol.NewRefusal(protocol.CodeNotFound, "version %d does not exist; the newest is %d", version, r.GetVersion())
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 		}
 	}
 	if !isUsable {
-		return plan, protocol.Refuse(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)
+		return plan, protocol.NewRefusal(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)
 	}
 	return plan, nil
 }

@@ -122,11 +122,11 @@ type CreateRun struct {
 
 func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if _, err := s.FindRun(c.Request.Run); err == nil {
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "run %s already exists", c.Request.Run)
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %s already exists", c.Request.Run)
 	}
 	previous := s.GetLastRun()
 	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
 	}
 	return newEffect(func(log auditor) {
 		if previous != nil {
@@ -158,11 +158,11 @@ func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
 	case err != nil:
 		return decision{}, err
 	case c.Action != protocol.ActionPause && c.Action != protocol.ActionResume && c.Action != protocol.ActionStop:
-		return decision{}, protocol.Refuse(protocol.CodeMalformed, "unknown run action %q", c.Action)
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown run action %q", c.Action)
 	case run.Ending != "" && c.Action == protocol.ActionStop:
 		return decision{}, nil
 	case run.Ending != "":
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
 	}
 	return newEffect(func(log auditor) {
 		log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})

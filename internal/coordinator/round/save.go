@@ -27,7 +27,7 @@ func (c *Save) DecideClosed(saved digest.Digest) (protocol.Outcome, error) {
 	case saved.IsZero():
 		return protocol.OutcomeStale, nil
 	}
-	return "", protocol.Refuse(protocol.CodeReplay, "member %d already has the different update %s in round %d", c.Member, saved, c.Round)
+	return "", protocol.NewRefusal(protocol.CodeReplay, "member %d already has the different update %s in round %d", c.Member, saved, c.Round)
 }
 
 func (c *Save) computeDecision(s *State, _ *Command) (decision, error) {
@@ -46,15 +46,15 @@ func (c *Save) computeDecision(s *State, _ *Command) (decision, error) {
 	participant := run.Participants[c.Member]
 	switch weight := round.Roster[c.Member]; {
 	case s.GetMember(c.Member).State == protocol.MemberRevoked:
-		return decision{}, protocol.Refuse(protocol.CodeRevoked, "member %d is revoked", c.Member)
+		return decision{}, protocol.NewRefusal(protocol.CodeRevoked, "member %d is revoked", c.Member)
 	case s.GetMember(c.Member).State == protocol.MemberInvited:
-		return decision{}, protocol.Refuse(protocol.CodeUnauthenticated, "the key of member %d was replaced by a new invitation", c.Member)
+		return decision{}, protocol.NewRefusal(protocol.CodeUnauthenticated, "the key of member %d was replaced by a new invitation", c.Member)
 	case weight == 0:
-		return decision{}, protocol.Refuse(protocol.CodeNotInRoster, "member %d is not in the roster of round %d", c.Member, c.Round)
+		return decision{}, protocol.NewRefusal(protocol.CodeNotInRoster, "member %d is not in the roster of round %d", c.Member, c.Round)
 	case c.Weight != weight:
-		return decision{}, protocol.Refuse(protocol.CodeWeightMismatch, "header weight is %d, but the roster weight is %d", c.Weight, weight)
+		return decision{}, protocol.NewRefusal(protocol.CodeWeightMismatch, "header weight is %d, but the roster weight is %d", c.Weight, weight)
 	case c.PreviousRound != participant.LastSavedRound:
-		return decision{}, protocol.Refuse(protocol.CodePreviousRound,
+		return decision{}, protocol.NewRefusal(protocol.CodePreviousRound,
 			"header names previous round %d, but the member was last saved in round %d; its disk was lost or rolled back",
 			c.PreviousRound, participant.LastSavedRound)
 	}
@@ -70,7 +70,7 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 		return decision{result: round.deferAsPending(missingCount)}, err
 	}
 	if s.CountAvailableSlots(c.Run, c.Round, c.Member) == 0 {
-		return decision{result: Result{IsDeferred: true, Refusal: protocol.Refuse(protocol.CodeUnknownRound,
+		return decision{result: Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnknownRound,
 			"the remaining slots of round %d are reserved for members that missed the last round; retry after hold_seconds", c.Round)}}, nil
 	}
 	if !isNearlyEmpty {
@@ -104,7 +104,7 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 }
 
 func (r *Round) deferAsPending(missingCount int) Result {
-	return Result{IsDeferred: true, Refusal: protocol.Refuse(protocol.CodeUnavailable,
+	return Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
 		"the update is pending: round %d saves none until minimum_updates (%d) members of weight %d or more have sent %d or more entries each, and %d are missing; retry",
 		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.ConcealingWeight), r.Descriptor.MinimumEntries, missingCount)}
 }
@@ -121,7 +121,7 @@ func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
 // RefuseUnopenedRound returns the refusal of an update for a round that has not opened.
 func (r *Run) RefuseUnopenedRound(number uint32) error {
 	if r.Ending != "" {
-		return protocol.Refuse(protocol.CodeNotFound, "run %s is %s and has no round %d", r.ID, r.Ending, number)
+		return protocol.NewRefusal(protocol.CodeNotFound, "run %s is %s and has no round %d", r.ID, r.Ending, number)
 	}
-	return protocol.Refuse(protocol.CodeUnknownRound, "round %d has not opened; the newest version is %d", number, r.GetVersion())
+	return protocol.NewRefusal(protocol.CodeUnknownRound, "round %d has not opened; the newest version is %d", number, r.GetVersion())
 }

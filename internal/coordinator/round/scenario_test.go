@@ -27,7 +27,7 @@ func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		runner := &scenario{state: round.NewState(), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 		if !strings.Contains(path, "base_format") {
-			runner.state.Apply(&round.Command{Upgrade: &round.Upgrade{}})
+			runner.state.ApplyCommand(&round.Command{Upgrade: &round.Upgrade{}})
 		}
 		datadriven.RunTest(t, path, func(t *testing.T, step *datadriven.TestData) string {
 			runner.t, runner.step = t, step
@@ -75,7 +75,7 @@ func (s *scenario) applyForEachMember(build func(member uint32) round.Command) s
 }
 
 func computeDigest(parts ...any) digest.Digest {
-	return digest.Compute(fmt.Appendln(nil, parts...))
+	return digest.ComputeSHA256(fmt.Appendln(nil, parts...))
 }
 
 func createKey(name string) []byte {
@@ -92,9 +92,9 @@ func (s *scenario) applyCommand(original round.Command) string {
 	require.True(s.t, command.IsSupported())
 
 	before := s.encodeState()
-	expected, changesState := s.state.Preview(command)
+	expected, changesState := s.state.PreviewCommand(command)
 	require.Equal(s.t, before, s.encodeState(), "Preview changed the state")
-	result := s.state.Apply(command)
+	result := s.state.ApplyCommand(command)
 	require.Equal(s.t, expected, result)
 	s.state, err = round.ParseState([]byte(s.encodeState()))
 	require.NoError(s.t, err)
@@ -112,19 +112,19 @@ func (s *scenario) applyCommand(original round.Command) string {
 		require.Equal(s.t, before, s.encodeState())
 		text += ", no change"
 	}
-	recordHold(s.state, command, result)
+	recordDeferral(s.state, command, result)
 	return text
 }
 
-// recordHold follows a deferred update with the command that its replica commits.
-func recordHold(state *round.State, command *round.Command, result round.Result) {
+// recordDeferral follows a deferred update with the command that its replica commits.
+func recordDeferral(state *round.State, command *round.Command, result round.Result) {
 	if result.IsDeferred {
-		state.Apply(&round.Command{Hold: &round.Hold{Run: command.Save.Run, Round: command.Save.Round, Member: command.Save.Member}})
+		state.ApplyCommand(&round.Command{RecordDeferral: &round.RecordDeferral{Run: command.Save.Run, Round: command.Save.Round, Member: command.Save.Member}})
 	}
 }
 
 func (s *scenario) encodeState() string {
-	content, err := s.state.Encode()
+	content, err := s.state.EncodeSnapshot()
 	require.NoError(s.t, err)
 	return string(content)
 }
@@ -193,7 +193,7 @@ func (s *scenario) inviteMember(name, token string) string {
 // parseSettings overrides settings with the step's input, which is TOML.
 func (s *scenario) parseSettings(settings protocol.RunSettings) protocol.RunSettings {
 	require.NoError(s.t, config.DecodeTOML(s.step.Pos, []byte(s.step.Input), &settings))
-	require.NoError(s.t, settings.Validate())
+	require.NoError(s.t, settings.ValidateFields())
 	return settings
 }
 

@@ -56,8 +56,8 @@ func ParseState(content []byte) (*State, error) {
 	return state, nil
 }
 
-// Encode returns the snapshot of the state.
-func (s *State) Encode() ([]byte, error) {
+// EncodeSnapshot returns the snapshot of the state.
+func (s *State) EncodeSnapshot() ([]byte, error) {
 	return json.Marshal(s)
 }
 
@@ -91,7 +91,7 @@ func (s *State) FindRun(id protocol.RunID) (*Run, error) {
 			return run, nil
 		}
 	}
-	return nil, protocol.Refuse(protocol.CodeNotFound, "run %s does not exist", id)
+	return nil, protocol.NewRefusal(protocol.CodeNotFound, "run %s does not exist", id)
 }
 
 // Restore replaces the state of an empty cluster with a backup. The backup may predate versions and receipts that
@@ -102,12 +102,12 @@ type Restore struct {
 
 func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
 	if len(s.Members) > 0 || len(s.Runs) > 0 {
-		return decision{}, protocol.Refuse(protocol.CodeConflict,
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict,
 			"the cluster has %d members and %d runs; a backup can be restored only into an empty cluster", len(s.Members), len(s.Runs))
 	}
 	restored, err := ParseState(c.State)
 	if err != nil {
-		return decision{}, protocol.Refuse(protocol.CodeMalformed, "backup: %v", err)
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
 	return newEffect(func(log auditor) {
 		if s.IsUpgraded() {

@@ -53,7 +53,10 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 		ID: r.ID, Name: r.Name, State: r.GetState(), Settings: r.Settings, ParameterCount: r.ParameterCount,
 		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.Losses.ListPoints(), LastPublication: r.LastPublication,
 	}
-	status.BestVersion, status.CurrentLoss = FindBestVersion(status.Losses), findCurrentLoss(status.Losses)
+	status.CurrentLoss = findCurrentLoss(status.Losses)
+	if !status.Settings.Privacy.IsRequired() { // A private run's losses are of a short public text, which cannot rank versions.
+		status.BestVersion = FindBestVersion(status.Losses)
+	}
 	if r.LastPublication != nil && r.LastPublication.SavedCount > 0 {
 		status.LastMerge = r.LastPublication
 	}

@@ -19,7 +19,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	if run != s.GetLastRun() {
-		return decision{}, protocol.Refuse(protocol.CodeConflict, "cannot update run %q, because a later run exists", run.Name)
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, because a later run exists", run.Name)
 	}
 	if err := run.checkUpdate(c.Update); err != nil {
 		return decision{}, err
@@ -47,19 +47,19 @@ func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 	hasSavedUpdates := r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 	switch {
 	case r.Ending != "" && !isComplete:
-		return protocol.Refuse(protocol.CodeConflict, "cannot update run %q, which was stopped or restored from a backup; %s", r.Name, alternative)
+		return protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, which was stopped or restored from a backup; %s", r.Name, alternative)
 	case update.Previous != r.Settings:
-		return protocol.Refuse(protocol.CodeConflict, "the settings of run %q have changed since they were read; repeat the command", r.Name)
+		return protocol.NewRefusal(protocol.CodeConflict, "the settings of run %q have changed since they were read; repeat the command", r.Name)
 	case settings.Privacy != r.Settings.Privacy:
 		// A stricter value would claim a guarantee that the earlier rounds did not give.
-		return protocol.Refuse(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
+		return protocol.NewRefusal(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
 	case settings.MinimumUpdates < r.Settings.MinimumUpdates && hasSavedUpdates:
-		return protocol.Refuse(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
+		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
 			r.Settings.MinimumUpdates, settings.MinimumUpdates, alternative)
 	case settings.Learning.PartitionPeriod > 1 && r.getProtocolLevel() == protocol.BaseLevel:
-		return protocol.Refuse(protocol.CodeConflict, "learning.partition_period cannot exceed 1 in run %q, whose members may not support it; %s", r.Name, alternative)
+		return protocol.NewRefusal(protocol.CodeConflict, "learning.partition_period cannot exceed 1 in run %q, whose members may not support it; %s", r.Name, alternative)
 	case settings.Rounds <= r.TrainedRoundCount:
-		return protocol.Refuse(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
+		return protocol.NewRefusal(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
 	}
 	return nil
 }

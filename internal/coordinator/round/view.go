@@ -70,6 +70,6 @@ func (r *Run) CheckProtocolLevel(level int) error {
 	if level >= r.getProtocolLevel() || r.Ending == protocol.RunRestored {
 		return nil
 	}
-	return protocol.Refuse(protocol.CodeForbidden, "upgrade sparsemerge on this machine and restart it: "+
+	return protocol.NewRefusal(protocol.CodeForbidden, "upgrade sparsemerge on this machine and restart it: "+
 		"run %q uses %s, which needs protocol level %d, but this client has level %d", r.Name, strings.Join(r.LevelFeatures, " and "), r.getProtocolLevel(), level)
 }

@@ -29,9 +29,9 @@ const (
 
 const maximumConfigSize = 1 << 20
 
-// Read loads a directory written by PeftModel.save_pretrained. The values are the tensors sorted by name,
+// ReadDirectory loads a directory written by PeftModel.save_pretrained. The values are the tensors sorted by name,
 // each in row-major order, converted exactly to float32.
-func Read(directory string) (protocol.Specification, []float32, error) {
+func ReadDirectory(directory string) (protocol.Specification, []float32, error) {
 	specification := protocol.Specification{FormatVersion: protocol.SpecificationFormatVersion}
 	var err error
 	if specification.AdapterConfig, err = readJSONObject(filepath.Join(directory, ConfigFileName)); err != nil {
@@ -58,9 +58,9 @@ func Read(directory string) (protocol.Specification, []float32, error) {
 	return specification, values, nil
 }
 
-// Write creates an adapter directory that PeftModel.from_pretrained loads. Every tensor is stored as F32, whatever
+// WriteDirectory creates an adapter directory that PeftModel.from_pretrained loads. Every tensor is stored as F32, whatever
 // its type in the initial adapter, because a version is float32 and a narrower type would round it.
-func Write(directory string, specification protocol.Specification, values []float32) error {
+func WriteDirectory(directory string, specification protocol.Specification, values []float32) error {
 	header, err := encodeHeader(specification.Tensors, len(values))
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func createDirectory(t *testing.T, config string, weights []byte) string {
 }
 
 func TestReadSortsTensorsAndConvertsEveryType(t *testing.T) {
-	specification, values, err := Read(createDirectory(t, "\ufeff{\r\n  \"r\": 1\r\n}\r\n", mixedFile))
+	specification, values, err := ReadDirectory(createDirectory(t, "\ufeff{\r\n  \"r\": 1\r\n}\r\n", mixedFile))
 	require.NoError(t, err)
 	require.Equal(t, []float32{-0.5, 0x1p-24, 1.5, -3, 10}, values)
 	require.Equal(t, protocol.Specification{
@@ -56,13 +56,13 @@ func TestWriteKeepsValuesThatTheInitialTypeWouldRound(t *testing.T) {
 		AdapterConfig: []byte(`{"r":3}`), Trainer: []byte(`{"base_model":"distilgpt2"}`),
 	}
 	directory := filepath.Join(t.TempDir(), "export")
-	require.NoError(t, Write(directory, specification, values))
-	actualSpecification, actualValues, err := Read(directory)
+	require.NoError(t, WriteDirectory(directory, specification, values))
+	actualSpecification, actualValues, err := ReadDirectory(directory)
 	require.NoError(t, err)
 	specification.Tensors[0].DType = "F32"
 	require.Equal(t, specification, actualSpecification)
 	require.Equal(t, values, actualValues)
-	require.ErrorContains(t, Write(directory, specification, values[1:]), "but there are 196607 values")
+	require.ErrorContains(t, WriteDirectory(directory, specification, values[1:]), "but there are 196607 values")
 }
 
 func TestReadNamesTheDefect(t *testing.T) {
@@ -79,14 +79,14 @@ func TestReadNamesTheDefect(t *testing.T) {
 		"[0 4], expected [4 8]":         buildFile(`{"a":`+scalar+`,"b":`+scalar+`}`, 0, 0, 0, 0),
 		`"a" contains NaN or infinity`:  buildFile(`{"a":`+scalar+`}`, 0, 0, 0x80, 0x7f),
 	} {
-		_, _, err := Read(createDirectory(t, "{}", weights))
+		_, _, err := ReadDirectory(createDirectory(t, "{}", weights))
 		require.ErrorContains(t, err, expectedError)
 	}
-	_, _, err := Read(createDirectory(t, "[]", mixedFile))
+	_, _, err := ReadDirectory(createDirectory(t, "[]", mixedFile))
 	require.ErrorContains(t, err, "does not hold a JSON object")
 	_, err = ReadVersion(createDirectory(t, `{"init_lora_weights":"PiSSA_niter_4"}`, mixedFile))
 	require.ErrorContains(t, err, "rewrites the base weights")
-	_, _, err = Read(t.TempDir())
+	_, _, err = ReadDirectory(t.TempDir())
 	require.ErrorContains(t, err, "PeftModel.save_pretrained")
 }
 

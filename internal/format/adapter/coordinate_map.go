@@ -28,7 +28,7 @@ type Version struct {
 // ReadVersion loads an adapter directory as version 0 of a run: it applies the inverse of the directory's coordinate
 // map, if there is one.
 func ReadVersion(directory string) (Version, error) {
-	specification, values, err := Read(directory)
+	specification, values, err := ReadDirectory(directory)
 	if err != nil {
 		return Version{}, err
 	}
@@ -54,7 +54,7 @@ func ReadVersion(directory string) (Version, error) {
 		specification.Tensors[index].Name += protocol.MappedTensorSuffix
 	}
 	specification.FormatVersion = protocol.MappedSpecificationFormatVersion
-	specification.CoordinateMap = protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}
+	specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
 	return Version{Specification: specification, Values: values, CoordinateMap: content}, nil
 }
 
@@ -62,11 +62,11 @@ func ReadVersion(directory string) (Version, error) {
 // another run. It overwrites version.Values with the adapter's values.
 func WriteVersion(directory string, version Version) error {
 	specification, path := version.Specification, filepath.Join(directory, CoordinateMapFileName)
-	if err := specification.Validate(); err != nil {
+	if err := specification.ValidateFields(); err != nil {
 		return err
 	}
 	if !specification.HasCoordinateMap() {
-		if err := Write(directory, specification, version.Values); err != nil {
+		if err := WriteDirectory(directory, specification, version.Values); err != nil {
 			return err
 		}
 		// The map of a replaced adapter must not become that of the next run.
@@ -86,7 +86,7 @@ func WriteVersion(directory string, version Version) error {
 	if err != nil {
 		return fmt.Errorf("apply the run's coordinate map: %w", err)
 	}
-	if err := Write(directory, specification, version.Values); err != nil {
+	if err := WriteDirectory(directory, specification, version.Values); err != nil {
 		return err
 	}
 	return durable.WriteFile(path, version.CoordinateMap)

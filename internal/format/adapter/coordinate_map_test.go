@@ -56,17 +56,17 @@ func TestReadVersionInvertsTheMapAndWriteVersionAppliesIt(t *testing.T) {
 	version, err := ReadVersion(directory)
 	require.NoError(t, err)
 	require.InDeltaSlice(t, []float32{1, 0, 0, 1, 1, -1, 7, 1, 0, 1, 0, 1, -1, 3, 2}, version.Values, 1e-12)
-	require.NoError(t, version.Specification.Validate())
-	require.Equal(t, digest.Compute(version.CoordinateMap), version.Specification.CoordinateMap.Digest)
+	require.NoError(t, version.Specification.ValidateFields())
+	require.Equal(t, digest.ComputeSHA256(version.CoordinateMap), version.Specification.CoordinateMap.Digest)
 	for index, expected := range []string{"lora_A.mapped", "lora_A.head", "lora_B.mapped", "lora_B.bias.mapped"} {
 		require.Equal(t, expected, version.Specification.Tensors[index].Name)
 	}
 
 	export := t.TempDir()
 	require.NoError(t, WriteVersion(export, version))
-	expectedSpecification, expectedValues, err := Read(directory)
+	expectedSpecification, expectedValues, err := ReadDirectory(directory)
 	require.NoError(t, err)
-	specification, values, err := Read(export)
+	specification, values, err := ReadDirectory(export)
 	require.NoError(t, err)
 	require.Equal(t, expectedSpecification, specification)
 	require.InDeltaSlice(t, expectedValues, values, 1e-12)

@@ -11,8 +11,8 @@ import (
 // Digest is a SHA-256 hash. Its text form is lowercase hexadecimal.
 type Digest [sha256.Size]byte
 
-// Compute returns the digest of content.
-func Compute(content []byte) Digest {
+// ComputeSHA256 returns the digest of content.
+func ComputeSHA256(content []byte) Digest {
 	return sha256.Sum256(content)
 }
 
@@ -23,8 +23,8 @@ func ComputeStream(reader io.Reader) (Digest, int64, error) {
 	return Digest(hash.Sum(nil)), size, err
 }
 
-// Parse decodes the text form of a digest.
-func Parse(text string) (Digest, error) {
+// ParseHex decodes the text form of a digest.
+func ParseHex(text string) (Digest, error) {
 	decoded, err := hex.DecodeString(text)
 	if err != nil || len(decoded) != sha256.Size {
 		return Digest{}, fmt.Errorf("digest %.80q is not %d hexadecimal digits", text, 2*sha256.Size)
@@ -48,6 +48,6 @@ func (d Digest) MarshalText() ([]byte, error) {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Digest) UnmarshalText(text []byte) (err error) {
-	*d, err = Parse(string(text))
+	*d, err = ParseHex(string(text))
 	return err
 }

@@ -8,7 +8,7 @@ import (
 // CheckUpdateSize refuses a payload size that puts the signed update above the byte limit of plan.
 func CheckUpdateSize(plan recipe.Plan, payloadSize int64) error {
 	if size := int64(UpdateOverhead) + payloadSize; size > int64(plan.ByteLimit) {
-		return Refuse(CodeTooLarge, "update has %d bytes, above the round's limit of %d", size, plan.ByteLimit)
+		return NewRefusal(CodeTooLarge, "update has %d bytes, above the round's limit of %d", size, plan.ByteLimit)
 	}
 	return nil
 }
@@ -21,23 +21,23 @@ func CheckBounds(partitioning *codec.Partitioning, plan recipe.Plan, weight uint
 	}
 	summary, err := codec.InspectUpdate(partitioning, payload)
 	if err != nil {
-		return summary, Refuse(CodeMalformed, "decode payload: %v", err)
+		return summary, NewRefusal(CodeMalformed, "decode payload: %v", err)
 	}
 	partitions, _ := codec.ListOccupiedPartitions(partitioning, payload) // InspectUpdate has parsed the same frame.
 	for _, partition := range partitions {
 		if !plan.AdmitsPartition(partition) {
-			return summary, Refuse(CodeMalformed, "update has entries in partition %d, but the round admits only partitions %d modulo %d",
+			return summary, NewRefusal(CodeMalformed, "update has entries in partition %d, but the round admits only partitions %d modulo %d",
 				partition, plan.PartitionPhase, plan.PartitionPeriod)
 		}
 	}
 	maximumLevel, maximumSquaredNorm := plan.GetLevelLimits(weight)
 	switch {
 	case summary.EntryCount > plan.EntryLimit:
-		return summary, Refuse(CodeTooLarge, "update has %d entries, above the round's limit of %d", summary.EntryCount, plan.EntryLimit)
+		return summary, NewRefusal(CodeTooLarge, "update has %d entries, above the round's limit of %d", summary.EntryCount, plan.EntryLimit)
 	case summary.MaximumLevel > maximumLevel:
-		return summary, Refuse(CodeEntryBound, "largest level is %d, above the limit of %d for weight %d", summary.MaximumLevel, maximumLevel, weight)
+		return summary, NewRefusal(CodeEntryBound, "largest level is %d, above the limit of %d for weight %d", summary.MaximumLevel, maximumLevel, weight)
 	case summary.SquaredNorm > maximumSquaredNorm:
-		return summary, Refuse(CodeNormBound, "squared norm of the levels is %d, above the limit of %d for weight %d",
+		return summary, NewRefusal(CodeNormBound, "squared norm of the levels is %d, above the limit of %d for weight %d",
 			summary.SquaredNorm, maximumSquaredNorm, weight)
 	}
 	return summary, nil

@@ -48,9 +48,9 @@ func ParseMemberManifest(key ed25519.PublicKey, content []byte, member uint32) (
 	}
 	if response.Excerpt == nil {
 		manifest, err := ParseManifest(key, content)
-		return manifest, digest.Compute(content), err
+		return manifest, digest.ComputeSHA256(content), err
 	}
-	excerpt, err := response.Excerpt.Verify(key)
+	excerpt, err := response.Excerpt.VerifyMessage(key)
 	if err != nil {
 		return Manifest{}, digest.Digest{}, err
 	}

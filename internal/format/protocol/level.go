@@ -30,7 +30,7 @@ func ListLevelFeatures(settings RunSettings, specification Specification) (featu
 	}
 	if len(specification.Trainer) > 0 {
 		if err := json.Unmarshal(specification.Trainer, &trainer); err != nil {
-			return nil, Refuse(CodeMalformed, "decode the objective in sparsemerge.json: %v", err)
+			return nil, NewRefusal(CodeMalformed, "decode the objective in sparsemerge.json: %v", err)
 		}
 	}
 	if specification.HasCoordinateMap() {

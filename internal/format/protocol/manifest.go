@@ -58,7 +58,7 @@ func ParseManifest(key ed25519.PublicKey, content []byte) (Manifest, error) {
 	if err := json.Unmarshal(content, &signed); err != nil {
 		return Manifest{}, fmt.Errorf("decode signed manifest: %w", err)
 	}
-	manifest, err := signed.Verify(key)
+	manifest, err := signed.VerifyMessage(key)
 	if err != nil {
 		return manifest, err
 	}

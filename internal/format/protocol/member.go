@@ -37,10 +37,10 @@ const (
 // ValidateName refuses a member or run name that is empty, too long or contains control characters.
 func ValidateName(name string) error {
 	if length := utf8.RuneCountInString(name); length == 0 || length > maximumNameLength {
-		return Refuse(CodeMalformed, "name %.40q has %d characters, expected 1 to %d", name, length, maximumNameLength)
+		return NewRefusal(CodeMalformed, "name %.40q has %d characters, expected 1 to %d", name, length, maximumNameLength)
 	}
 	if strings.ContainsFunc(name, unicode.IsControl) {
-		return Refuse(CodeMalformed, "name %q contains a control character", name)
+		return NewRefusal(CodeMalformed, "name %q contains a control character", name)
 	}
 	return nil
 }
@@ -56,8 +56,8 @@ type Invitation struct {
 // NewInvitationToken returns a random token. Coordinators store only its digest.
 func NewInvitationToken() string { return rand.Text() }
 
-// Encode returns the invitation as one word that is safe in a shell, a URL and a spreadsheet.
-func (i Invitation) Encode() (string, error) {
+// EncodeText returns the invitation as one word that is safe in a shell, a URL and a spreadsheet.
+func (i Invitation) EncodeText() (string, error) {
 	content, err := json.Marshal(i)
 	return invitationPrefix + base64.RawURLEncoding.EncodeToString(content), err
 }
@@ -115,10 +115,10 @@ func NewKeyRotation(oldKey ed25519.PublicKey, newKey ed25519.PrivateKey) KeyRota
 	}
 }
 
-// Verify checks the proof for a rotation away from oldKey.
-func (r KeyRotation) Verify(oldKey ed25519.PublicKey) error {
+// VerifyProof checks the proof for a rotation away from oldKey.
+func (r KeyRotation) VerifyProof(oldKey ed25519.PublicKey) error {
 	if len(r.NewKey) != ed25519.PublicKeySize || !ed25519.Verify(r.NewKey, append([]byte(rotationContext), oldKey...), r.Proof) {
-		return Refuse(CodeBadSignature, "proof is not a signature of new_key over the current key")
+		return NewRefusal(CodeBadSignature, "proof is not a signature of new_key over the current key")
 	}
 	return nil
 }

@@ -25,13 +25,13 @@ func (p Privacy) GetRequirement() Privacy {
 	return p
 }
 
-// Validate names the first setting that is out of range.
-func (p Privacy) Validate() error {
+// ValidateFields names the first setting that is out of range.
+func (p Privacy) ValidateFields() error {
 	if !isFiniteAndNonNegative(p.Epsilon) || p.Epsilon > maximumPrivacyEpsilon {
-		return Refuse(CodeMalformed, "privacy.epsilon is %g, expected up to %g, or 0 for no privacy", p.Epsilon, maximumPrivacyEpsilon)
+		return NewRefusal(CodeMalformed, "privacy.epsilon is %g, expected up to %g, or 0 for no privacy", p.Epsilon, maximumPrivacyEpsilon)
 	}
 	if !isFiniteAndNonNegative(p.Delta) || p.Delta > maximumPrivacyDelta || (p.IsRequired() && p.Delta == 0) {
-		return Refuse(CodeMalformed, "privacy.delta is %g, expected above 0 and up to %g", p.Delta, maximumPrivacyDelta)
+		return NewRefusal(CodeMalformed, "privacy.delta is %g, expected above 0 and up to %g", p.Delta, maximumPrivacyDelta)
 	}
 	return nil
 }

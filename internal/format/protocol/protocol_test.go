@@ -32,8 +32,8 @@ func signUpdate(t testing.TB, header protocol.UpdateHeader) []byte {
 }
 
 func signReceipt(t *testing.T) protocol.Signed[protocol.Receipt] {
-	receipt := protocol.Receipt{Run: run, Member: 7, Round: 3, Update: digest.Compute(signUpdate(t, header)), Outcome: protocol.OutcomeSaved}
-	signed, err := protocol.Sign(clusterKey, receipt)
+	receipt := protocol.Receipt{Run: run, Member: 7, Round: 3, Update: digest.ComputeSHA256(signUpdate(t, header)), Outcome: protocol.OutcomeSaved}
+	signed, err := protocol.SignMessage(clusterKey, receipt)
 	require.NoError(t, err)
 	return signed
 }
@@ -41,7 +41,7 @@ func signReceipt(t *testing.T) protocol.Signed[protocol.Receipt] {
 func TestDocumentedVectorsMatch(t *testing.T) {
 	document, err := os.ReadFile("../../../docs/protocol.md")
 	require.NoError(t, err)
-	receipt, _, err := signReceipt(t).Encode()
+	receipt, _, err := signReceipt(t).EncodeJSON()
 	require.NoError(t, err)
 	text := strings.ReplaceAll(string(document), "\n", "")
 	for _, expected := range []string{hex.EncodeToString(signUpdate(t, header)), hex.EncodeToString(publicKey), string(receipt)} {
@@ -81,7 +81,7 @@ func TestASignatureSurvivesIndentationButNotAChangeOfType(t *testing.T) {
 	require.NoError(t, err)
 	var signed protocol.Signed[protocol.Receipt]
 	require.NoError(t, json.Unmarshal(indented, &signed))
-	receipt, err := signed.Verify(publicKey)
+	receipt, err := signed.VerifyMessage(publicKey)
 	require.NoError(t, err)
 	require.Equal(t, protocol.OutcomeSaved, receipt.Outcome)
 	_, err = protocol.ParseManifest(publicKey, indented)
@@ -90,7 +90,7 @@ func TestASignatureSurvivesIndentationButNotAChangeOfType(t *testing.T) {
 
 func TestAnInvitationSurvivesLineWrappingButNotTruncation(t *testing.T) {
 	expected := protocol.Invitation{Coordinators: []string{"a.example:443"}, ClusterKey: publicKey, Token: protocol.NewInvitationToken()}
-	text, err := expected.Encode()
+	text, err := expected.EncodeText()
 	require.NoError(t, err)
 	actual, err := protocol.ParseInvitation(" " + text[:70] + "\r\n" + text[70:] + "\n")
 	require.NoError(t, err)
@@ -107,17 +107,17 @@ func FuzzParseUpdate(f *testing.F) {
 			require.NotEmpty(t, protocol.GetCode(err))
 			return
 		}
-		require.Equal(t, parsed.PayloadDigest, digest.Compute(payload))
+		require.Equal(t, parsed.PayloadDigest, digest.ComputeSHA256(payload))
 	})
 }
 
 // FuzzParseMessages covers the text decoders: invitations and signed JSON.
 func FuzzParseMessages(f *testing.F) {
-	signed, err := protocol.Sign(clusterKey, protocol.Manifest{FormatVersion: protocol.ManifestFormatVersion, Run: run})
+	signed, err := protocol.SignMessage(clusterKey, protocol.Manifest{FormatVersion: protocol.ManifestFormatVersion, Run: run})
 	require.NoError(f, err)
-	manifest, _, err := signed.Encode()
+	manifest, _, err := signed.EncodeJSON()
 	require.NoError(f, err)
-	invitation, err := protocol.Invitation{Coordinators: []string{"a:1"}, ClusterKey: publicKey, Token: "token"}.Encode()
+	invitation, err := protocol.Invitation{Coordinators: []string{"a:1"}, ClusterKey: publicKey, Token: "token"}.EncodeText()
 	require.NoError(f, err)
 	f.Add(manifest)
 	f.Add([]byte(invitation))

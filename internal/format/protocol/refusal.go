@@ -47,8 +47,8 @@ type Refusal struct { //nolint:errname // It is a wire message first, and an err
 	Message string `json:"message"`
 }
 
-// Refuse returns a refusal with a formatted message.
-func Refuse(code Code, format string, arguments ...any) *Refusal {
+// NewRefusal returns a refusal with a formatted message.
+func NewRefusal(code Code, format string, arguments ...any) *Refusal {
 	return &Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 

@@ -111,10 +111,10 @@ const (
 // IsReady reports whether rounds await the member.
 func (r Readiness) IsReady() bool { return r == ReadinessReady || r == ReadinessUnreported }
 
-// Validate refuses an unknown value.
-func (r Readiness) Validate() error {
+// ValidateValue refuses an unknown value.
+func (r Readiness) ValidateValue() error {
 	if !r.IsReady() && r != ReadinessIdle && r != ReadinessPreparing {
-		return Refuse(CodeMalformed, "readiness is %.40q, expected %s, %s or %s", r, ReadinessIdle, ReadinessPreparing, ReadinessReady)
+		return NewRefusal(CodeMalformed, "readiness is %.40q, expected %s, %s or %s", r, ReadinessIdle, ReadinessPreparing, ReadinessReady)
 	}
 	return nil
 }
@@ -134,10 +134,10 @@ type Evaluation struct {
 // maximumLoss keeps sums of losses finite.
 const maximumLoss = 1e9
 
-// Validate refuses losses that are negative or too large.
-func (e Evaluation) Validate() error {
+// ValidateFields refuses losses that are negative or too large.
+func (e Evaluation) ValidateFields() error {
 	if !isFiniteAndNonNegative(e.Loss) || !isFiniteAndNonNegative(e.BaseLoss) || max(e.Loss, e.BaseLoss) > maximumLoss {
-		return Refuse(CodeMalformed, "loss %g and base_loss %g must be between 0 and %g", e.Loss, e.BaseLoss, float64(maximumLoss))
+		return NewRefusal(CodeMalformed, "loss %g and base_loss %g must be between 0 and %g", e.Loss, e.BaseLoss, float64(maximumLoss))
 	}
 	return nil
 }

@@ -104,8 +104,8 @@ const (
 const SmallConsortiumAdvice = "a consortium of N < 3 members needs `--set minimum_members=N --set minimum_updates=N`, " +
 	"and each member can then compute the other's update from a version"
 
-// Validate names the first setting that is out of range.
-func (s RunSettings) Validate() error {
+// ValidateFields names the first setting that is out of range.
+func (s RunSettings) ValidateFields() error {
 	for _, check := range []struct {
 		name                    string
 		value, minimum, maximum float64
@@ -124,19 +124,19 @@ func (s RunSettings) Validate() error {
 		{"payload_retention", float64(s.PayloadRetention), 1, 1e6},
 	} {
 		if !(check.value >= check.minimum && check.value <= check.maximum) {
-			return Refuse(CodeMalformed, "%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
+			return NewRefusal(CodeMalformed, "%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
 		}
 	}
 	if s.MinimumMembers < s.MinimumUpdates {
-		return Refuse(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); raise minimum_members. Only %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
+		return NewRefusal(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); raise minimum_members. Only %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
 	}
 	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= 1 && s.WeightCapRatio <= maximumWeightCapRatio) {
-		return Refuse(CodeMalformed, "weight_cap_ratio is %g, expected 1 to %g, or 0 for no cap", s.WeightCapRatio, maximumWeightCapRatio)
+		return NewRefusal(CodeMalformed, "weight_cap_ratio is %g, expected 1 to %g, or 0 for no cap", s.WeightCapRatio, maximumWeightCapRatio)
 	}
-	if err := s.Learning.Validate(); err != nil {
-		return Refuse(CodeMalformed, "learning settings: %v", err)
+	if err := s.Learning.ValidateFields(); err != nil {
+		return NewRefusal(CodeMalformed, "learning settings: %v", err)
 	}
-	return s.Privacy.Validate()
+	return s.Privacy.ValidateFields()
 }
 
 // RunRequest creates a run from two staged blobs: the encoded Specification and the checkpoint of version 0.
@@ -148,15 +148,15 @@ type RunRequest struct {
 	Checkpoint    digest.Digest `json:"checkpoint"`
 }
 
-// Validate refuses a request with a zero id, an invalid name or invalid settings.
-func (r RunRequest) Validate() error {
+// ValidateFields refuses a request with a zero id, an invalid name or invalid settings.
+func (r RunRequest) ValidateFields() error {
 	if r.Run.IsZero() {
-		return Refuse(CodeMalformed, "run id must not be zero")
+		return NewRefusal(CodeMalformed, "run id must not be zero")
 	}
 	if err := ValidateName(r.Name); err != nil {
 		return err
 	}
-	return r.Settings.Validate()
+	return r.Settings.ValidateFields()
 }
 
 // RunAction is an operator action on a run.

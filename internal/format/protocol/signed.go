@@ -24,8 +24,8 @@ type Signed[T Signable] struct {
 	Signature []byte          `json:"signature"`
 }
 
-// Sign encodes and signs message. Ed25519 is deterministic, so every replica produces the same bytes.
-func Sign[T Signable](key ed25519.PrivateKey, message T) (Signed[T], error) {
+// SignMessage encodes and signs message. Ed25519 is deterministic, so every replica produces the same bytes.
+func SignMessage[T Signable](key ed25519.PrivateKey, message T) (Signed[T], error) {
 	body, err := json.Marshal(message)
 	if err != nil {
 		return Signed[T]{}, fmt.Errorf("encode %T: %w", message, err)
@@ -33,8 +33,8 @@ func Sign[T Signable](key ed25519.PrivateKey, message T) (Signed[T], error) {
 	return Signed[T]{Body: body, Signature: ed25519.Sign(key, append([]byte(message.getSigningContext()), body...))}, nil
 }
 
-// Verify checks the signature and returns the message.
-func (s Signed[T]) Verify(key ed25519.PublicKey) (T, error) {
+// VerifyMessage checks the signature and returns the message.
+func (s Signed[T]) VerifyMessage(key ed25519.PublicKey) (T, error) {
 	var message T
 	signedBytes := bytes.NewBufferString(message.getSigningContext())
 	if err := json.Compact(signedBytes, s.Body); err != nil {
@@ -49,8 +49,8 @@ func (s Signed[T]) Verify(key ed25519.PublicKey) (T, error) {
 	return message, nil
 }
 
-// Encode returns the compact JSON form, which coordinators store and serve, and its digest.
-func (s Signed[T]) Encode() ([]byte, digest.Digest, error) {
+// EncodeJSON returns the compact JSON form, which coordinators store and serve, and its digest.
+func (s Signed[T]) EncodeJSON() ([]byte, digest.Digest, error) {
 	content, err := json.Marshal(s)
-	return content, digest.Compute(content), err
+	return content, digest.ComputeSHA256(content), err
 }

@@ -36,28 +36,28 @@ type Specification struct {
 // HasCoordinateMap reports whether the run's vector differs from the PEFT adapter's values.
 func (s Specification) HasCoordinateMap() bool { return !s.CoordinateMap.Digest.IsZero() }
 
-// Validate refuses another format version, and shapes that do not add up to ParameterCount.
-func (s Specification) Validate() error {
+// ValidateFields refuses another format version, and shapes that do not add up to ParameterCount.
+func (s Specification) ValidateFields() error {
 	expectedVersion := SpecificationFormatVersion
 	if s.HasCoordinateMap() {
 		expectedVersion = MappedSpecificationFormatVersion
 	}
 	if s.FormatVersion != expectedVersion {
-		return Refuse(CodeMalformed, "specification has format version %d, expected %d", s.FormatVersion, expectedVersion)
+		return NewRefusal(CodeMalformed, "specification has format version %d, expected %d", s.FormatVersion, expectedVersion)
 	}
 	var total float64 // Unlike an int, it cannot wrap around.
 	for _, tensor := range s.Tensors {
 		size := 1.0
 		for _, length := range tensor.Shape {
 			if length < 0 {
-				return Refuse(CodeMalformed, "tensor %q has the negative shape %v", tensor.Name, tensor.Shape)
+				return NewRefusal(CodeMalformed, "tensor %q has the negative shape %v", tensor.Name, tensor.Shape)
 			}
 			size *= float64(length)
 		}
 		total += size
 	}
 	if total != float64(s.ParameterCount) {
-		return Refuse(CodeMalformed, "the tensors have %.0f values, but parameter_count is %d", total, s.ParameterCount)
+		return NewRefusal(CodeMalformed, "the tensors have %.0f values, but parameter_count is %d", total, s.ParameterCount)
 	}
 	return nil
 }

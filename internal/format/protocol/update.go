@@ -61,7 +61,7 @@ func (h *UpdateHeader) listFields(magic string) []any {
 func SignUpdate(key ed25519.PrivateKey, header UpdateHeader, payload []byte) ([]byte, error) {
 	copy(header.PublicKey[:], key[ed25519.SeedSize:])
 	header.PayloadSize = uint32(len(payload))
-	header.PayloadDigest = digest.Compute(payload)
+	header.PayloadDigest = digest.ComputeSHA256(payload)
 	magic := updateMagic
 	if header.VersionDivergence != 0 {
 		magic = divergenceMagic
@@ -82,24 +82,24 @@ func SignUpdate(key ed25519.PrivateKey, header UpdateHeader, payload []byte) ([]
 func ParseUpdateHeader(content []byte) (UpdateHeader, error) {
 	var header UpdateHeader
 	if len(content) < UpdateOverhead {
-		return header, Refuse(CodeMalformed, "update has %d bytes, fewer than its %d-byte header", len(content), UpdateOverhead)
+		return header, NewRefusal(CodeMalformed, "update has %d bytes, fewer than its %d-byte header", len(content), UpdateOverhead)
 	}
 	magic, fields := string(content[:len(updateMagic)]), bytes.NewReader(content[len(updateMagic):])
 	if magic != updateMagic && magic != divergenceMagic {
-		return header, Refuse(CodeMalformed, "update format is %q, expected %q or %q", magic, updateMagic, divergenceMagic)
+		return header, NewRefusal(CodeMalformed, "update format is %q, expected %q or %q", magic, updateMagic, divergenceMagic)
 	}
 	for _, field := range header.listFields(magic) {
 		if err := binary.Read(fields, binary.LittleEndian, field); err != nil {
-			return header, Refuse(CodeMalformed, "decode update header: %v", err)
+			return header, NewRefusal(CodeMalformed, "decode update header: %v", err)
 		}
 	}
 	message := append([]byte(updateSigningContext), content[:updateSignedSize]...)
 	if !ed25519.Verify(header.PublicKey[:], message, content[updateSignedSize:UpdateOverhead]) {
-		return header, Refuse(CodeBadSignature, "update signature does not match its header")
+		return header, NewRefusal(CodeBadSignature, "update signature does not match its header")
 	}
 	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence} {
 		if !isFiniteAndNonNegative(float64(value)) {
-			return header, Refuse(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, version_divergence %g",
+			return header, NewRefusal(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, version_divergence %g",
 				header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence)
 		}
 	}
@@ -109,10 +109,10 @@ func ParseUpdateHeader(content []byte) (UpdateHeader, error) {
 // CheckPayload verifies that payload is the one that the header signs. Errors are of type *Refusal.
 func (h UpdateHeader) CheckPayload(payload []byte) error {
 	if int64(len(payload)) != int64(h.PayloadSize) {
-		return Refuse(CodeMalformed, "payload has %d bytes, but the header declares %d", len(payload), h.PayloadSize)
+		return NewRefusal(CodeMalformed, "payload has %d bytes, but the header declares %d", len(payload), h.PayloadSize)
 	}
-	if digest.Compute(payload) != h.PayloadDigest {
-		return Refuse(CodeBadSignature, "payload does not match the signed digest %s", h.PayloadDigest)
+	if digest.ComputeSHA256(payload) != h.PayloadDigest {
+		return NewRefusal(CodeBadSignature, "payload does not match the signed digest %s", h.PayloadDigest)
 	}
 	return nil
 }

@@ -20,10 +20,10 @@ const digestFormatVersion = 1
 // chunkLength is the number of values that are hashed together.
 const chunkLength = 1 << 18
 
-// Apply sets destination[i] = source[i] + float32(factor*float32(sum[i])) for the sums in delta and
+// ApplyDelta sets destination[i] = source[i] + float32(factor*float32(sum[i])) for the sums in delta and
 // returns the digest of destination. It decodes on all cores while delta is read, and reads delta
 // to its end. destination may be source. After an error, the content of destination is undefined.
-func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader, factor float32) (digest.Digest, error) {
+func ApplyDelta(p *codec.Partitioning, destination, source []float32, delta io.Reader, factor float32) (digest.Digest, error) {
 	if len(destination) != p.GetParameterCount() || len(source) != p.GetParameterCount() {
 		return digest.Digest{}, fmt.Errorf("destination has %d values and source has %d, expected %d", len(destination), len(source), p.GetParameterCount())
 	}
@@ -36,7 +36,7 @@ func Apply(p *codec.Partitioning, destination, source []float32, delta io.Reader
 			chunk, count := getChunk(destination, index), min(len(sums), chunkLength-start%chunkLength)
 			addScaledSums(destination[start:], source[start:], sums[:count], factor)
 			if int(writtenCounts[index].Add(int32(count))) == len(chunk) {
-				chunkDigests[index] = digest.Compute(ViewBytes(chunk))
+				chunkDigests[index] = digest.ComputeSHA256(ViewBytes(chunk))
 			}
 			start, sums = start+count, sums[count:]
 		}
@@ -59,7 +59,7 @@ func addScaledSums(destination, source []float32, sums []int32, factor float32) 
 func ComputeDigest(p *codec.Partitioning, values []float32) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(values)))
 	parallel.RunLoop(len(chunkDigests), func(index int) {
-		chunkDigests[index] = digest.Compute(ViewBytes(getChunk(values, index)))
+		chunkDigests[index] = digest.ComputeSHA256(ViewBytes(getChunk(values, index)))
 	})
 	return combineDigests(p, chunkDigests)
 }
@@ -78,5 +78,5 @@ func combineDigests(p *codec.Partitioning, chunkDigests []digest.Digest) digest.
 	for _, chunkDigest := range chunkDigests {
 		content = append(content, chunkDigest[:]...)
 	}
-	return digest.Compute(content)
+	return digest.ComputeSHA256(content)
 }

@@ -53,7 +53,7 @@ func TestApplyRoundsTheProductAndTheSumSeparately(t *testing.T) {
 			expected[index] = applyInFloat64(version.source[index], version.sums[index], factor)
 		}
 		for _, destination := range [][]float32{make([]float32, parameterCount), version.source} {
-			actual, err := Apply(version.partitioning, destination, version.source, iotest.HalfReader(bytes.NewReader(version.delta)), factor)
+			actual, err := ApplyDelta(version.partitioning, destination, version.source, iotest.HalfReader(bytes.NewReader(version.delta)), factor)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(ViewBytes(expected), ViewBytes(destination)))
 			require.Equal(t, ComputeDigest(version.partitioning, expected), actual)
@@ -64,12 +64,12 @@ func TestApplyRoundsTheProductAndTheSumSeparately(t *testing.T) {
 func TestApplyReportsErrors(t *testing.T) {
 	version := createVersion(t, 1000)
 	p, values := version.partitioning, version.source
-	_, err := Apply(p, values[1:], values, bytes.NewReader(version.delta), 1)
+	_, err := ApplyDelta(p, values[1:], values, bytes.NewReader(version.delta), 1)
 	require.ErrorContains(t, err, "999 values")
 	// A download reports a wrong digest in place of io.EOF.
 	errDownload := errors.New("download failed")
 	for _, length := range []int{0, len(version.delta) / 2, len(version.delta)} {
-		_, err = Apply(p, values, values, io.MultiReader(bytes.NewReader(version.delta[:length]), iotest.ErrReader(errDownload)), 1)
+		_, err = ApplyDelta(p, values, values, io.MultiReader(bytes.NewReader(version.delta[:length]), iotest.ErrReader(errDownload)), 1)
 		require.ErrorIs(t, err, errDownload)
 	}
 }
@@ -117,7 +117,7 @@ func BenchmarkVersion(b *testing.B) {
 	values := slices.Repeat([]float32{0.01}, len(sums))
 	b.Run("apply", func(b *testing.B) {
 		for b.Loop() {
-			_, err := Apply(p, values, values, bytes.NewReader(delta), 1e-6)
+			_, err := ApplyDelta(p, values, values, bytes.NewReader(delta), 1e-6)
 			require.NoError(b, err)
 		}
 	})

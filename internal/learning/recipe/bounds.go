@@ -14,7 +14,7 @@ func (p Plan) GetNormBound(weight uint32) float64 {
 // GetLevelLimits returns the bounds of the plan in level space for a member of the given weight.
 func (p Plan) GetLevelLimits(weight uint32) (maximumLevel int32, maximumSquaredNorm uint64) {
 	levelsPerUnit := float64(weight) / p.Step
-	level := clamp(math.Ceil(p.EntryBound*levelsPerUnit), 1, levelLimit)
+	level := clampValue(math.Ceil(p.EntryBound*levelsPerUnit), 1, levelLimit)
 	norm, entryCount := p.GetNormBound(weight)*levelsPerUnit, float64(p.EntryLimit)
 	// The conversion prevents a fused multiply-add: agents and coordinators must compute the same limit.
 	squaredNorm := max(1, float64(norm*norm))

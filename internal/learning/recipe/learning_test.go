@@ -45,14 +45,14 @@ func trainQuadratic(t *testing.T, settings recipe.Settings) float64 {
 		plan := recipe.PlanRound(settings, state, input)
 		sums, savedWeight := make([]int32, parameterCount), 0.0
 		for member, residual := range residuals {
-			require.NoError(t, sparsify.Accumulate(residual, computeLocalDelta(version, residual, plan, random), plan))
+			require.NoError(t, sparsify.AccumulateDelta(residual, computeLocalDelta(version, residual, plan, random), plan))
 			if (member+2*input.TrainedRoundCount)%5 < 2 {
 				continue // This member misses the round.
 			}
 			weight := input.Members[member].Weight
 			update, err := sparsify.BuildUpdate(partitioning, residual, plan, weight, random)
 			require.NoError(t, err)
-			sparsify.Subtract(residual, 0, update.Entries, sparsify.GetLevelValue(plan, weight))
+			sparsify.SubtractEntries(residual, 0, update.Entries, sparsify.GetLevelValue(plan, weight))
 			for position, index := range update.Entries.Indices {
 				sums[index] += update.Entries.Levels[position]
 			}
@@ -109,10 +109,10 @@ func TestDefaultDecaySendsAPersistentEntryThatIsNeverTheLargest(t *testing.T) {
 		var sentIndices []uint32
 		residual := make([]float32, 2)
 		for range 4 {
-			require.NoError(t, sparsify.Accumulate(residual, []float32{10, 6}, plan))
+			require.NoError(t, sparsify.AccumulateDelta(residual, []float32{10, 6}, plan))
 			update, err := sparsify.BuildUpdate(partitioning, residual, plan, 1, rand.New(rand.NewPCG(1, 2)))
 			require.NoError(t, err)
-			sparsify.Subtract(residual, 0, update.Entries, sparsify.GetLevelValue(plan, 1))
+			sparsify.SubtractEntries(residual, 0, update.Entries, sparsify.GetLevelValue(plan, 1))
 			sentIndices = append(sentIndices, update.Entries.Indices...)
 		}
 		require.Equal(t, isSent, slices.Contains(sentIndices, 1), "decay %g", decay)

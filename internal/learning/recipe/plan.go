@@ -115,8 +115,8 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	} else {
 		margin = initialMargin
 	}
-	magnitude = clamp(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
-	norm = clamp(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
+	magnitude = clampValue(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
+	norm = clampValue(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
 	medianWeight := max(1, computeMedian(weights))
 	plan.Step = settings.StepRatio * magnitude * medianWeight
 	if state.Revision >= currentRevision {

@@ -120,7 +120,7 @@ func TestScale(t *testing.T) {
 }
 
 func TestValidateNamesTheSetting(t *testing.T) {
-	require.NoError(t, GetDefaultSettings().Validate())
+	require.NoError(t, GetDefaultSettings().ValidateFields())
 	for name, modify := range map[string]func(*Settings){
 		"decay is 1.5":           func(s *Settings) { s.Decay = 1.5 },
 		"gain is NaN":            func(s *Settings) { s.Gain = math.NaN() },
@@ -129,6 +129,6 @@ func TestValidateNamesTheSetting(t *testing.T) {
 	} {
 		settings := GetDefaultSettings()
 		modify(&settings)
-		require.ErrorContains(t, settings.Validate(), name)
+		require.ErrorContains(t, settings.ValidateFields(), name)
 	}
 }

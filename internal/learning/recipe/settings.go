@@ -55,8 +55,8 @@ func GetDefaultSettings() Settings {
 	}
 }
 
-// Validate names the first setting that is out of range.
-func (s Settings) Validate() error {
+// ValidateFields names the first setting that is out of range.
+func (s Settings) ValidateFields() error {
 	for _, check := range []struct {
 		name                    string
 		value, minimum, maximum float64

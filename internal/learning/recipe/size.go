@@ -86,4 +86,4 @@ func findDensity(bitsPerParameter float64) float64 {
 	return low
 }
 
-func clamp(value, minimum, maximum float64) float64 { return min(max(value, minimum), maximum) }
+func clampValue(value, minimum, maximum float64) float64 { return min(max(value, minimum), maximum) }

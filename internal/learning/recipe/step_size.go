@@ -64,7 +64,7 @@ func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 // afford smaller steps, which leave less noise.
 func computeDivergencePerToken(input RoundInput) float64 {
 	dilution := float64(len(input.Members)) / computeGain(len(input.Members), defaultCompression, defaultDecay)
-	lengthFactor := clamp(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
+	lengthFactor := clampValue(math.Sqrt(referenceRoundCount/float64(input.TotalRoundCount)), 0.5, 2)
 	return tokenDivergence * dilution * dilution * lengthFactor
 }
 
@@ -81,12 +81,12 @@ func (p Plan) correctGain(input RoundInput) float64 {
 	}
 	correction := unreportedCorrection
 	if input.hasEnoughReports(len(divergences)) {
-		correction = clamp(math.Pow(p.VersionDivergence/computeMedian(divergences), correctionExponent), minimumCorrection, maximumCorrection)
+		correction = clampValue(math.Pow(p.VersionDivergence/computeMedian(divergences), correctionExponent), minimumCorrection, maximumCorrection)
 	}
 	if p.Anneal < 1 {
 		correction = min(correction, 1)
 	}
-	return clamp(cmp.Or(input.PreviousGain, p.Gain)*correction, p.Gain*minimumRelativeGain, p.Gain)
+	return clampValue(cmp.Or(input.PreviousGain, p.Gain)*correction, p.Gain*minimumRelativeGain, p.Gain)
 }
 
 // computeGain returns the gain before any report. More members average more noise away, and a smaller update or a shorter

@@ -29,7 +29,7 @@ func planGaussianRound(t *testing.T) ([]float32, recipe.Plan) {
 	return residual, recipe.PlanRound(recipe.GetDefaultSettings(), state, input)
 }
 
-// Promise 4: the published bound is the enforced one.
+// Admission: the published bound is the enforced one.
 func TestAdmissionEnforcesThePublishedNormBound(t *testing.T) {
 	residual, plan := planGaussianRound(t)
 	partitioning := newPartitioning(t, len(residual))

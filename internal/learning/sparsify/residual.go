@@ -16,8 +16,8 @@ import (
 // ErrNotFinite reports a delta that contains NaN or infinity, or that overflows float32 in the residual.
 var ErrNotFinite = errors.New("delta contains NaN or infinity, or overflows float32 when multiplied by the gain")
 
-// Accumulate sets residual = Decay*residual + Gain*Anneal*delta. After ErrNotFinite, residual must be discarded.
-func Accumulate(residual, delta []float32, plan recipe.Plan) error {
+// AccumulateDelta sets residual = Decay*residual + Gain*Anneal*delta. After ErrNotFinite, residual must be discarded.
+func AccumulateDelta(residual, delta []float32, plan recipe.Plan) error {
 	decay, gain := float32(plan.Decay), float32(plan.Gain*plan.Anneal)
 	delta = delta[:len(residual)]
 	var carries uint32
@@ -47,9 +47,9 @@ func GetLevelValue(plan recipe.Plan, weight uint32) float64 {
 	return plan.Step / float64(weight)
 }
 
-// Subtract removes level*levelValue from each entry of residual, which starts at flat index start.
+// SubtractEntries removes level*levelValue from each entry of residual, which starts at flat index start.
 // Each result is rounded once, from float64.
-func Subtract(residual []float32, start int, entries codec.Entries, levelValue float64) {
+func SubtractEntries(residual []float32, start int, entries codec.Entries, levelValue float64) {
 	first, _ := slices.BinarySearch(entries.Indices, uint32(start))
 	for position := first; position < len(entries.Indices); position++ {
 		index := int(entries.Indices[position]) - start

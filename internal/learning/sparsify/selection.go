@@ -38,15 +38,15 @@ func selectLargest(values []float32, count int) selection {
 		}
 	}
 	indices := findLargest(values, count)
-	return selection{indices: indices, values: gather(values, indices)}
+	return selection{indices: indices, values: gatherValues(values, indices)}
 }
 
 func (s selection) keepLargest(count int) selection {
 	positions := findLargest(s.values, count)
-	return selection{indices: gather(s.indices, positions), values: gather(s.values, positions)}
+	return selection{indices: gatherValues(s.indices, positions), values: gatherValues(s.values, positions)}
 }
 
-func gather[T any](values []T, positions []uint32) []T {
+func gatherValues[T any](values []T, positions []uint32) []T {
 	result := make([]T, len(positions))
 	for index, position := range positions {
 		result[index] = values[position]
@@ -81,7 +81,7 @@ func collectCandidates(values []float32, count int) (candidates selection, compl
 	if len(indices) > candidateLimit || (len(indices) < count && threshold > 1) {
 		return selection{}, false
 	}
-	return selection{indices: indices, values: gather(values, indices)}, true
+	return selection{indices: indices, values: gatherValues(values, indices)}, true
 }
 
 // findAtOrAbove returns start+i for each values[i] whose key is at least threshold. It stops after limit+1 of them.

@@ -69,7 +69,7 @@ func TestSelectionEqualsStableSort(t *testing.T) {
 				expected := slices.Sorted(slices.Values(order[:min(count, len(order))]))
 				actual := selectLargest(values, count)
 				require.True(t, slices.Equal(expected, actual.indices), "%s, length %d, count %d", name, length, count)
-				require.True(t, slices.Equal(gather(values, expected), actual.values))
+				require.True(t, slices.Equal(gatherValues(values, expected), actual.values))
 			}
 		}
 	}
@@ -85,8 +85,8 @@ func TestUpdateIsClippedRoundedAndDescribed(t *testing.T) {
 	require.InEpsilon(t, 2.2, update.Magnitude, 1e-6)
 	require.InEpsilon(t, math.Sqrt(900+2.2*2.2+1.4*1.4), update.Norm, 1e-6)
 
-	Subtract(residual[:2], 0, update.Entries, GetLevelValue(plan, 4))
-	Subtract(residual[2:], 2, update.Entries, GetLevelValue(plan, 4))
+	SubtractEntries(residual[:2], 0, update.Entries, GetLevelValue(plan, 4))
+	SubtractEntries(residual[2:], 2, update.Entries, GetLevelValue(plan, 4))
 	require.InDeltaSlice(t, []float32{0.1, -25, 0, 0.2, 0.1, 0.2}, residual, 1e-6)
 }
 
@@ -138,12 +138,12 @@ func TestRandomPlansConserveMassAndPassAdmission(t *testing.T) {
 			}
 			weight, scale := uint32(1+random.IntN(40)), drawScale()
 			delta := generateValues(length, func(int) float64 { return scale * random.NormFloat64() })
-			require.NoError(t, Accumulate(residual, delta, plan))
+			require.NoError(t, AccumulateDelta(residual, delta, plan))
 			update, err := BuildUpdate(partitioning, residual, plan, weight, random)
 			require.NoError(t, err)
 			_, err = protocol.CheckBounds(partitioning, plan, weight, update.Payload)
 			require.NoError(t, err)
-			Subtract(residual, 0, update.Entries, GetLevelValue(plan, weight))
+			SubtractEntries(residual, 0, update.Entries, GetLevelValue(plan, weight))
 
 			for index := range expected {
 				expected[index] = plan.Decay*expected[index] + plan.Gain*plan.Anneal*float64(delta[index])
@@ -166,10 +166,10 @@ func TestRandomPlansConserveMassAndPassAdmission(t *testing.T) {
 
 func TestAccumulateRefusesValuesThatAreNotFinite(t *testing.T) {
 	plan := newUnboundedPlan(1)
-	require.NoError(t, Accumulate(make([]float32, 2), []float32{math.MaxFloat32, -math.MaxFloat32}, plan))
+	require.NoError(t, AccumulateDelta(make([]float32, 2), []float32{math.MaxFloat32, -math.MaxFloat32}, plan))
 	plan.Gain = 16
 	for _, value := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), 1e38} {
-		require.ErrorIs(t, Accumulate(make([]float32, 3), []float32{1, float32(value), 1}, plan), ErrNotFinite)
+		require.ErrorIs(t, AccumulateDelta(make([]float32, 3), []float32{1, float32(value), 1}, plan), ErrNotFinite)
 	}
 }
 
@@ -204,7 +204,7 @@ func BenchmarkSparsify40M(b *testing.B) {
 	b.Run("accumulate", func(b *testing.B) {
 		delta := make([]float32, len(residual))
 		for b.Loop() {
-			require.NoError(b, Accumulate(residual, delta, plan))
+			require.NoError(b, AccumulateDelta(residual, delta, plan))
 		}
 	})
 }

@@ -78,7 +78,7 @@ func BuildUpdateFromSelection(
 			max(0, float64(plan.ByteLimit-protocol.UpdateOverhead))/float64(len(update.Payload)),
 			float64(maximumSquaredNorm)/float64(max(1, summary.SquaredNorm)), 1)
 		positions := findLargest(values, min(entryCount-1, int(float64(entryCount)*math.Pow(ratio, shrinkExponent))))
-		update.Entries = codec.Entries{Indices: gather(entries.Indices, positions), Levels: gather(entries.Levels, positions)}
+		update.Entries = codec.Entries{Indices: gatherValues(entries.Indices, positions), Levels: gatherValues(entries.Levels, positions)}
 	}
 }
 

@@ -34,7 +34,7 @@ const (
 	updateDirectory   = "updates"
 )
 
-// Index states what an evidence directory covers. It is not signed, so Verify trusts none of it.
+// Index states what an evidence directory covers. It is not signed, so VerifyEvidence trusts none of it.
 type Index struct {
 	FormatVersion int            `json:"format_version"`
 	Run           protocol.RunID `json:"run"`

@@ -34,8 +34,8 @@ type exporter struct {
 	manifests []protocol.Manifest
 }
 
-// Export writes the evidence for a run up to options.Version to directory. It never replaces a complete export.
-func Export(ctx context.Context, cluster *client.Client, directory string, options ExportOptions) (index Index, err error) {
+// ExportEvidence writes the evidence for a run up to options.Version to directory. It never replaces a complete export.
+func ExportEvidence(ctx context.Context, cluster *client.Client, directory string, options ExportOptions) (index Index, err error) {
 	e := &exporter{layout: layout(directory), ExportOptions: options, client: cluster}
 	if _, err := os.Stat(e.getPath(indexFile)); err == nil {
 		return index, fmt.Errorf("%q already holds evidence; choose a new directory", directory)

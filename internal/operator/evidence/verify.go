@@ -44,9 +44,9 @@ type verifier struct {
 	mergedRounds map[digest.Digest]uint32
 }
 
-// Verify checks the evidence in directory against clusterKey, which must come from a trusted source, and reports the
+// VerifyEvidence checks the evidence in directory against clusterKey, which must come from a trusted source, and reports the
 // first inconsistency. It uses no network and changes no file.
-func Verify(ctx context.Context, directory string, index Index, clusterKey ed25519.PublicKey) (Summary, error) {
+func VerifyEvidence(ctx context.Context, directory string, index Index, clusterKey ed25519.PublicKey) (Summary, error) {
 	if index.BaseVersion > index.LastUnsummedRound || index.LastUnsummedRound > index.Version {
 		return Summary{}, fmt.Errorf("%s has base_version %d, last_unsummed_round %d and version %d, expected them in ascending order",
 			indexFile, index.BaseVersion, index.LastUnsummedRound, index.Version)
@@ -109,7 +109,7 @@ func (v *verifier) appendManifest(version uint32) error {
 		}
 		v.mergedRounds[update.Update] = version
 	}
-	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, digest.Compute(content))
+	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, digest.ComputeSHA256(content))
 	return nil
 }
 
@@ -119,7 +119,7 @@ func isCanonical(content []byte) bool {
 	if json.Unmarshal(content, &signed) != nil {
 		return false
 	}
-	encoded, _, err := signed.Encode()
+	encoded, _, err := signed.EncodeJSON()
 	return err == nil && bytes.Equal(encoded, content)
 }
 
@@ -143,7 +143,7 @@ func (v *verifier) readSpecification() error {
 func (v *verifier) verifyReceipts(summary *Summary) error {
 	seen := map[protocol.Receipt]bool{}
 	for index, signed := range v.Receipts {
-		receipt, err := signed.Verify(v.key)
+		receipt, err := signed.VerifyMessage(v.key)
 		if err != nil {
 			return fmt.Errorf("receipt number %d: %w", index+1, err)
 		}
@@ -178,7 +178,7 @@ func readVerifiedFile(path string, expected digest.Digest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if actual := digest.Compute(content); actual != expected {
+	if actual := digest.ComputeSHA256(content); actual != expected {
 		return nil, fmt.Errorf("%s has digest %s, but the signed manifest states %s", path, actual, expected)
 	}
 	return content, nil

@@ -57,7 +57,7 @@ func newPublisher(t *testing.T) *publisher {
 	require.NoError(t, weights.WriteCheckpoint(&checkpoint, p.values))
 	p.writeFile(p.getPath(checkpointFile), checkpoint.Bytes())
 	p.publishRound(&draft{Manifest: protocol.Manifest{
-		FormatVersion: protocol.ManifestFormatVersion, Run: p.index.Run, Specification: digest.Compute(specification),
+		FormatVersion: protocol.ManifestFormatVersion, Run: p.index.Run, Specification: digest.ComputeSHA256(specification),
 	}})
 	return p
 }
@@ -82,14 +82,14 @@ func (p *publisher) addUpdate(round *draft, member, signedRound uint32, level in
 	require.NoError(p.t, err)
 	update, err := protocol.SignUpdate(memberKey, protocol.UpdateHeader{Run: round.Run, Member: member, Round: signedRound, Weight: 10}, payload)
 	require.NoError(p.t, err)
-	p.writeFile(p.getUpdatePath(digest.Compute(update)), update)
-	round.Updates = append(round.Updates, protocol.SavedUpdate{Member: member, Weight: 10, Update: digest.Compute(update)})
+	p.writeFile(p.getUpdatePath(digest.ComputeSHA256(update)), update)
+	round.Updates = append(round.Updates, protocol.SavedUpdate{Member: member, Weight: 10, Update: digest.ComputeSHA256(update)})
 	round.sums[7] += level
 	round.sums[1000*member]--
 }
 
 func (p *publisher) addReceipt(round uint32, update protocol.SavedUpdate, outcome protocol.Outcome) {
-	receipt, err := protocol.Sign(clusterKey, protocol.Receipt{Run: p.index.Run, Member: update.Member, Round: round, Update: update.Update, Outcome: outcome})
+	receipt, err := protocol.SignMessage(clusterKey, protocol.Receipt{Run: p.index.Run, Member: update.Member, Round: round, Update: update.Update, Outcome: outcome})
 	require.NoError(p.t, err)
 	p.index.Receipts = append(p.index.Receipts, receipt)
 }
@@ -98,17 +98,17 @@ func (p *publisher) publishRound(round *draft) {
 	if len(round.Updates) > 0 {
 		delta, err := codec.EncodeDelta(p.partitioning, round.sums)
 		require.NoError(p.t, err)
-		round.Delta = protocol.BlobReference{Digest: digest.Compute(delta), Size: int64(len(delta))}
+		round.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(delta), Size: int64(len(delta))}
 		p.writeFile(p.getDeltaPath(round.Version), delta)
-		_, err = weights.Apply(p.partitioning, p.values, p.values, bytes.NewReader(delta), round.GetFactor())
+		_, err = weights.ApplyDelta(p.partitioning, p.values, p.values, bytes.NewReader(delta), round.GetFactor())
 		require.NoError(p.t, err)
 	}
 	if round.Weights.IsZero() {
 		round.Weights = weights.ComputeDigest(p.partitioning, p.values)
 	}
-	signed, err := protocol.Sign(clusterKey, round.Manifest)
+	signed, err := protocol.SignMessage(clusterKey, round.Manifest)
 	require.NoError(p.t, err)
-	content, name, err := signed.Encode()
+	content, name, err := signed.EncodeJSON()
 	require.NoError(p.t, err)
 	p.writeFile(p.getManifestPath(round.Version), content)
 	p.previous, p.index.Version, p.manifests = name, round.Version, append(p.manifests, round.Manifest)
@@ -131,7 +131,7 @@ func publishHistory(t *testing.T, tamper func(p *publisher, round *draft)) *publ
 }
 
 func (p *publisher) verifyEvidence() (Summary, error) {
-	return Verify(p.t.Context(), string(p.layout), p.index, clusterKey.Public().(ed25519.PublicKey))
+	return VerifyEvidence(p.t.Context(), string(p.layout), p.index, clusterKey.Public().(ed25519.PublicKey))
 }
 
 func TestCorrectHistoryVerifies(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 
 // verifyWeights recomputes every version from the checkpoint on, as a member would, with the directory as the source.
 func (v *verifier) verifyWeights(ctx context.Context) error {
-	weights, err := model.New(v.Run, v.parameterCount)
+	weights, err := model.NewModel(v.Run, v.parameterCount)
 	if err != nil {
 		return err
 	}
-	return weights.Synchronize(ctx, v, v.Version)
+	return weights.SynchronizeVersion(ctx, v, v.Version)
 }
 
 // GetManifest implements model.Source.

@@ -70,8 +70,8 @@ func (n *Node) FormatRestartCommand() string {
 	return shellescape.QuoteCommand(slices.Concat([]string{"env"}, n.Environment, []string{n.Binary, string(n.Role), "--directory", n.Directory}))
 }
 
-// Create provisions a cluster on free ports in directory. It starts no node. The caller must call Close.
-func Create(directory string, options Options) (_ *Cluster, err error) {
+// CreateCluster provisions a cluster on free ports in directory. It starts no node. The caller must call Close.
+func CreateCluster(directory string, options Options) (_ *Cluster, err error) {
 	cluster := &Cluster{Directory: directory, binary: options.Binary}
 	defer func() {
 		if err != nil {
@@ -89,13 +89,13 @@ func Create(directory string, options Options) (_ *Cluster, err error) {
 	if err := provision.CreateCluster(directory, definition); err != nil {
 		return nil, err
 	}
-	return cluster, cluster.Reload()
+	return cluster, cluster.ReloadDefinition()
 }
 
-// Open returns the provisioned cluster in directory. It starts no node. An empty binary means the running executable.
-func Open(directory, binary string) (*Cluster, error) {
+// OpenCluster returns the provisioned cluster in directory. It starts no node. An empty binary means the running executable.
+func OpenCluster(directory, binary string) (*Cluster, error) {
 	cluster := &Cluster{Directory: directory, binary: binary}
-	return cluster, cluster.Reload()
+	return cluster, cluster.ReloadDefinition()
 }
 
 // ReserveAddress returns a free loopback address that stays reserved until Close.
@@ -120,8 +120,8 @@ func (c *Cluster) reserveServers(host string, count int) ([]config.Server, error
 	return servers, nil
 }
 
-// Reload reads the cluster file again. It adds new nodes without starting them, and kills nodes that were removed.
-func (c *Cluster) Reload() (err error) {
+// ReloadDefinition reads the cluster file again. It adds new nodes without starting them, and kills nodes that were removed.
+func (c *Cluster) ReloadDefinition() (err error) {
 	if c.binary == "" {
 		if c.binary, err = os.Executable(); err != nil {
 			return fmt.Errorf("find the sparsemerge executable: %w", err)
@@ -130,7 +130,7 @@ func (c *Cluster) Reload() (err error) {
 	if c.Directory, err = filepath.Abs(c.Directory); err != nil {
 		return err
 	}
-	if c.Operator, err = operator.Open(c.Directory); err != nil {
+	if c.Operator, err = operator.OpenDirectory(c.Directory); err != nil {
 		return err
 	}
 	if err := durable.MakeDirectory(filepath.Join(c.Directory, logDirectory)); err != nil {
@@ -152,7 +152,7 @@ func (c *Cluster) Reload() (err error) {
 		nodes[node.Role] = append(nodes[node.Role], node)
 	}
 	for _, node := range removed {
-		node.Kill()
+		node.KillProcess()
 	}
 	c.Coordinators, c.Aggregators = nodes[identity.RoleCoordinator], nodes[identity.RoleAggregator]
 	return nil
@@ -184,8 +184,8 @@ func (c *Cluster) ListNodes() []*Node {
 	return slices.Concat(c.Coordinators, c.Aggregators)
 }
 
-// Start starts every node that is not running, and waits until all nodes are healthy. It fails if one exits meanwhile.
-func (c *Cluster) Start(ctx context.Context) error {
+// StartNodes starts every node that is not running, and waits until all nodes are healthy. It fails if one exits meanwhile.
+func (c *Cluster) StartNodes(ctx context.Context) error {
 	// Without the lock, the nodes of another supervisor would pass the health check.
 	if !c.isLocked {
 		lock, err := durable.LockDirectory(c.Directory)
@@ -201,7 +201,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	defer cancel(nil)
 	for _, node := range c.ListNodes() {
 		if !node.IsRunning() {
-			if err := node.Start(); err != nil {
+			if err := node.StartProcess(); err != nil {
 				return err
 			}
 		}
@@ -229,11 +229,11 @@ func (c *Cluster) FindLeader(ctx context.Context) (*Node, error) {
 	return c.Coordinators[index], nil
 }
 
-// Stop stops every node gracefully. Start starts them again.
-func (c *Cluster) Stop() error {
+// StopNodes stops every node gracefully. Start starts them again.
+func (c *Cluster) StopNodes() error {
 	var group errgroup.Group
 	for _, node := range c.ListNodes() {
-		group.Go(node.Stop)
+		group.Go(node.StopProcess)
 	}
 	return group.Wait()
 }
@@ -241,7 +241,7 @@ func (c *Cluster) Stop() error {
 // Close kills every node that still runs and releases the ports.
 func (c *Cluster) Close() error {
 	for _, node := range c.ListNodes() {
-		node.Kill()
+		node.KillProcess()
 	}
 	var err error
 	for _, reservation := range c.reservations {

@@ -22,20 +22,20 @@ func TestReservedPortIsFreeForTCPButNotReservedTwice(t *testing.T) {
 
 func TestStopEndsAPausedProcess(t *testing.T) {
 	process := &Process{Name: "child", Binary: "cat", LogPath: filepath.Join(t.TempDir(), "log")}
-	require.NoError(t, process.Stop(), "a process that never started is stopped")
+	require.NoError(t, process.StopProcess(), "a process that never started is stopped")
 	for range 2 {
-		require.NoError(t, process.Start())
-		require.ErrorContains(t, process.Start(), "already running")
-		require.NoError(t, process.Signal(syscall.SIGSTOP))
-		require.NoError(t, process.Stop())
+		require.NoError(t, process.StartProcess())
+		require.ErrorContains(t, process.StartProcess(), "already running")
+		require.NoError(t, process.SendSignal(syscall.SIGSTOP))
+		require.NoError(t, process.StopProcess())
 		require.Zero(t, process.GetPID())
 		require.Equal(t, "signal: terminated", process.GetExitState().String())
 	}
 }
 
 func TestStartReportsANodeThatExits(t *testing.T) {
-	cluster, err := Create(t.TempDir(), Options{CoordinatorCount: 1, Binary: "false"})
+	cluster, err := CreateCluster(t.TempDir(), Options{CoordinatorCount: 1, Binary: "false"})
 	require.NoError(t, err)
 	defer cluster.Close()
-	require.ErrorContains(t, cluster.Start(t.Context()), "coordinator-1 exited during start-up (exit status 1)")
+	require.ErrorContains(t, cluster.StartNodes(t.Context()), "coordinator-1 exited during start-up (exit status 1)")
 }

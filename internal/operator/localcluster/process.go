@@ -22,7 +22,7 @@ type Process struct {
 	Name      string
 	Binary    string
 	Arguments []string
-	// Environment holds NAME=VALUE pairs that the next Start adds to this process's environment.
+	// Environment holds NAME=VALUE pairs that the next StartProcess adds to this process's environment.
 	Environment []string
 	// LogPath receives the child's output, across restarts.
 	LogPath string
@@ -32,8 +32,8 @@ type Process struct {
 	exited  chan struct{}
 }
 
-// Start starts the child and returns without waiting for it to serve requests.
-func (p *Process) Start() error {
+// StartProcess starts the child and returns without waiting for it to serve requests.
+func (p *Process) StartProcess() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.command != nil && !isClosed(p.exited) {
@@ -64,8 +64,8 @@ func (p *Process) Start() error {
 	return nil
 }
 
-// Signal sends signal to the running child.
-func (p *Process) Signal(signal syscall.Signal) error {
+// SendSignal sends signal to the running child.
+func (p *Process) SendSignal(signal syscall.Signal) error {
 	command, _ := p.getCommand()
 	if command == nil {
 		return fmt.Errorf("signal %s: %w", p.Name, os.ErrProcessDone)
@@ -76,19 +76,19 @@ func (p *Process) Signal(signal syscall.Signal) error {
 	return nil
 }
 
-// Kill ends the child with SIGKILL and waits for it. It does nothing if the child is not running.
-func (p *Process) Kill() {
+// KillProcess ends the child with SIGKILL and waits for it. It does nothing if the child is not running.
+func (p *Process) KillProcess() {
 	if command, exited := p.getCommand(); command != nil {
 		_ = command.Process.Kill() // The only failure is that the child has exited.
 		<-exited
 	}
 }
 
-// Stop ends the child with SIGTERM and waits for it. A child that ignores the signal is killed, and reported.
-func (p *Process) Stop() error {
+// StopProcess ends the child with SIGTERM and waits for it. A child that ignores the signal is killed, and reported.
+func (p *Process) StopProcess() error {
 	_, exited := p.getCommand()
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT} {
-		if err := p.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		if err := p.SendSignal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
 			return err
 		}
 	}
@@ -99,7 +99,7 @@ func (p *Process) Stop() error {
 	case <-exited:
 		return nil
 	case <-time.After(stopTimeout):
-		p.Kill()
+		p.KillProcess()
 		return fmt.Errorf("%s did not stop within %s and was killed; see %s", p.Name, stopTimeout, p.LogPath)
 	}
 }

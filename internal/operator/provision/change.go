@@ -59,7 +59,7 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, co
 	for index := range cluster.Coordinators {
 		cluster.Coordinators[index].Join = true
 	}
-	if err := cluster.Validate(); err != nil {
+	if err := cluster.ValidateFields(); err != nil {
 		return Node{}, err
 	}
 	if _, err := loadAuthority(directory); err != nil {

@@ -69,7 +69,7 @@ func LoadCluster(directory string) (config.Cluster, error) {
 
 // CreateCluster generates the root secrets and every node's directory. It never overwrites a cluster.
 func CreateCluster(directory string, cluster config.Cluster) error {
-	if err := cluster.Validate(); err != nil {
+	if err := cluster.ValidateFields(); err != nil {
 		return err
 	}
 	for _, name := range []string{authorityDirectory, OperatorDirectory} {
@@ -102,7 +102,7 @@ func writeClusterFile(directory string, cluster config.Cluster) error {
 // WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.
 // Earlier certificates stay valid until they expire or are revoked, and data directories are not touched.
 func WriteNodes(directory string, cluster config.Cluster) error {
-	if err := cluster.Validate(); err != nil {
+	if err := cluster.ValidateFields(); err != nil {
 		return err
 	}
 	if _, err := issueCertificates(directory, cluster, listSubjects(cluster)...); err != nil {

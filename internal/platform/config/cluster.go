@@ -51,7 +51,7 @@ func LoadCluster(path string) (Cluster, error) {
 	if err := ReadTOML(path, &cluster); err != nil {
 		return Cluster{}, err
 	}
-	if err := cluster.Validate(); err != nil {
+	if err := cluster.ValidateFields(); err != nil {
 		return Cluster{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return cluster, nil
@@ -62,8 +62,8 @@ func WriteCluster(path string, cluster Cluster) error {
 	return WriteTOML(path, cluster)
 }
 
-// Validate names the first setting that is missing, out of range or repeated.
-func (c Cluster) Validate() error {
+// ValidateFields names the first setting that is missing, out of range or repeated.
+func (c Cluster) ValidateFields() error {
 	if err := durable.CheckFormatVersion(c.FormatVersion, formatVersion); err != nil {
 		return err
 	}

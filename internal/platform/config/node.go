@@ -51,7 +51,7 @@ func LoadNode(directory string) (Node, error) {
 	if err := node.validateFields(); err != nil {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
-	temporaryName := fmt.Sprintf("sparsemerge-%d-%.16s", os.Getuid(), digest.Compute([]byte(directory)))
+	temporaryName := fmt.Sprintf("sparsemerge-%d-%.16s", os.Getuid(), digest.ComputeSHA256([]byte(directory)))
 	node.Listen = cmp.Or(node.Listen, node.Address)
 	node.DataDirectory = resolvePath(directory, cmp.Or(node.DataDirectory, "data"))
 	node.RuntimeDirectory = resolvePath(directory,

@@ -36,7 +36,7 @@ func WriteStream(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %q: %w", path, err)
 	}
-	defer file.Discard()
+	defer file.DiscardFile()
 	buffer := bufio.NewWriterSize(file, writeBufferSize)
 	if err = write(buffer); err == nil {
 		err = buffer.Flush()
@@ -45,7 +45,7 @@ func WriteStream(path string, write func(io.Writer) error) error {
 		err = SyncOpenFile(file.File)
 	}
 	if err == nil {
-		err = file.Rename(path)
+		err = file.RenameFile(path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %q: %w", path, err)
@@ -68,8 +68,8 @@ func CreateTemporary(directory string) (*Temporary, error) {
 	return &Temporary{File: file}, nil
 }
 
-// Rename closes the file and moves it to path, replacing any existing file.
-func (t *Temporary) Rename(path string) error {
+// RenameFile closes the file and moves it to path, replacing any existing file.
+func (t *Temporary) RenameFile(path string) error {
 	if err := t.Close(); err != nil {
 		return err
 	}
@@ -78,8 +78,8 @@ func (t *Temporary) Rename(path string) error {
 	return err
 }
 
-// Discard deletes the file unless Rename succeeded. RemoveTemporaries deletes what it cannot.
-func (t *Temporary) Discard() {
+// DiscardFile deletes the file unless RenameFile succeeded. RemoveTemporaries deletes what it cannot.
+func (t *Temporary) DiscardFile() {
 	if !t.renamed {
 		_ = t.Close()
 		_ = os.Remove(t.Name())

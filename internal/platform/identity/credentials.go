@@ -42,15 +42,15 @@ type Credentials struct {
 	lastReload  time.Time
 }
 
-// Load reads the credentials that Authority.IssueCredentials wrote to directory.
-func Load(directory string) (*Credentials, error) {
+// LoadCredentials reads the credentials that Authority.IssueCredentials wrote to directory.
+func LoadCredentials(directory string) (*Credentials, error) {
 	authority, err := readPEM[*x509.Certificate](filepath.Join(directory, AuthorityFile), x509.ParseCertificate)
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
 	credentials := &Credentials{
 		AuthorityPEM:    encodePEM(certificateBlock, authority.Raw),
-		AuthorityDigest: digest.Compute(authority.Raw),
+		AuthorityDigest: digest.ComputeSHA256(authority.Raw),
 		identityPath:    filepath.Join(directory, IdentityFile),
 		roots:           x509.NewCertPool(),
 		revocations:     revocationState{peerCertificates: map[weak.Pointer[tls.Conn]]*x509.Certificate{}},

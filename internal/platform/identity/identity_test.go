@@ -24,7 +24,7 @@ func issueTestCredentials(t *testing.T, authority *Authority, role Role, hosts .
 	t.Helper()
 	directory := t.TempDir()
 	require.NoError(t, authority.IssueCredentials(directory, Subject{Name: string(role), Role: role, Hosts: hosts, Lifetime: time.Hour}))
-	credentials, err := Load(directory)
+	credentials, err := LoadCredentials(directory)
 	require.NoError(t, err)
 	return credentials
 }
@@ -112,7 +112,7 @@ func TestMemberAcceptsOnlyCoordinatorsOfItsCluster(t *testing.T) {
 func TestExpiredCertificateHasNoRole(t *testing.T) {
 	authority, directory := createTestAuthority(t), t.TempDir()
 	require.NoError(t, authority.IssueCredentials(directory, Subject{Role: RoleOperator, Lifetime: -time.Minute}))
-	_, err := Load(directory)
+	_, err := LoadCredentials(directory)
 	require.ErrorContains(t, err, "sparsemerge cluster renew")
 
 	leaf, err := readPEM[*x509.Certificate](filepath.Join(directory, IdentityFile), x509.ParseCertificate)

@@ -48,7 +48,7 @@ func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.C
 
 func verifyCoordinator(state tls.ConnectionState, authorityDigest digest.Digest) error {
 	index := slices.IndexFunc(state.PeerCertificates, func(certificate *x509.Certificate) bool {
-		return digest.Compute(certificate.Raw) == authorityDigest
+		return digest.ComputeSHA256(certificate.Raw) == authorityDigest
 	})
 	if index < 0 {
 		return ErrWrongAuthority

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Sleep reports whether duration passed before ctx ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
+// SleepForDuration reports whether duration passed before ctx ended.
+func SleepForDuration(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return true
@@ -24,8 +24,8 @@ type Broadcaster struct {
 	channel chan struct{}
 }
 
-// Subscribe returns a channel that the next Notify closes. Call it before reading what may change.
-func (b *Broadcaster) Subscribe() <-chan struct{} {
+// GetChannel returns a channel that the next NotifySubscribers closes. Call it before reading what may change.
+func (b *Broadcaster) GetChannel() <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.channel == nil {
@@ -34,8 +34,8 @@ func (b *Broadcaster) Subscribe() <-chan struct{} {
 	return b.channel
 }
 
-// Notify wakes the current subscribers.
-func (b *Broadcaster) Notify() {
+// NotifySubscribers wakes the current subscribers.
+func (b *Broadcaster) NotifySubscribers() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.channel != nil {

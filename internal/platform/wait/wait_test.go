@@ -21,18 +21,18 @@ func isClosed(channel <-chan struct{}) bool {
 
 func TestSleepEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	require.True(t, wait.Sleep(ctx, time.Millisecond))
+	require.True(t, wait.SleepForDuration(ctx, time.Millisecond))
 	cancel()
-	require.False(t, wait.Sleep(ctx, time.Hour))
+	require.False(t, wait.SleepForDuration(ctx, time.Hour))
 }
 
 func TestNotifyWakesOnlyEarlierSubscribers(t *testing.T) {
 	var changes wait.Broadcaster
-	changes.Notify()
-	first, second := changes.Subscribe(), changes.Subscribe()
+	changes.NotifySubscribers()
+	first, second := changes.GetChannel(), changes.GetChannel()
 	require.False(t, isClosed(first))
-	changes.Notify()
+	changes.NotifySubscribers()
 	require.True(t, isClosed(first))
 	require.True(t, isClosed(second))
-	require.False(t, isClosed(changes.Subscribe()))
+	require.False(t, isClosed(changes.GetChannel()))
 }

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// BenchmarkPutDuringCheckpoint reports the slowest Put of a payload while a 640 MB checkpoint is committed.
+// BenchmarkPutDuringCheckpoint reports the slowest PutBlob of a payload while a 640 MB checkpoint is committed.
 func BenchmarkPutDuringCheckpoint(b *testing.B) {
 	var slowest, commitTime time.Duration
 	for b.Loop() {
-		store, err := Open(b.TempDir())
+		store, err := OpenStore(b.TempDir())
 		require.NoError(b, err)
 		content := make([]byte, 500_000)
 		checkpoint, err := store.stageStream(0, func(writer io.Writer) (err error) {
@@ -29,7 +29,7 @@ func BenchmarkPutDuringCheckpoint(b *testing.B) {
 			time.Sleep(20 * time.Millisecond)
 			binary.LittleEndian.PutUint64(content, sequence)
 			start := time.Now()
-			_, err := store.Put(content)
+			_, err := store.PutBlob(content)
 			require.NoError(b, err)
 			slowest = max(slowest, time.Since(start))
 		}

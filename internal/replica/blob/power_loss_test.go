@@ -18,21 +18,21 @@ import (
 func TestStoredBlobsSurvivePowerLoss(t *testing.T) {
 	const blobCount = 4 * subdirectoryCount
 	disk := durabletest.NewDisk(t)
-	store, err := Open(filepath.Join(disk.Directory, "blobs"))
+	store, err := OpenStore(filepath.Join(disk.Directory, "blobs"))
 	require.NoError(t, err)
 	var writes errgroup.Group
 	for index := range byte(blobCount) {
 		writes.Go(func() error {
-			_, err := store.Put([]byte{index})
+			_, err := store.PutBlob([]byte{index})
 			return err
 		})
 	}
 	require.NoError(t, writes.Wait())
 
-	store, err = Open(filepath.Join(disk.CopySyncedState(), "blobs"))
+	store, err = OpenStore(filepath.Join(disk.CopySyncedState(), "blobs"))
 	require.NoError(t, err)
 	for index := range byte(blobCount) {
-		content, err := store.Read(digest.Compute([]byte{index}))
+		content, err := store.ReadBlob(digest.ComputeSHA256([]byte{index}))
 		require.NoError(t, err)
 		require.Equal(t, []byte{index}, content)
 	}
@@ -41,14 +41,14 @@ func TestStoredBlobsSurvivePowerLoss(t *testing.T) {
 // A process that is killed between the rename and the directory fsync leaves a blob that its successor reports.
 func TestOpenSyncsTheNamesThatItReports(t *testing.T) {
 	disk, content := durabletest.NewDisk(t), []byte("content")
-	store, err := Open(disk.Directory)
+	store, err := OpenStore(disk.Directory)
 	require.NoError(t, err)
-	name := digest.Compute(content)
+	name := digest.ComputeSHA256(content)
 	require.NoError(t, errors.Join(os.WriteFile(store.getPath(name), content, 0o600), durable.SyncFile(store.getPath(name))))
-	_, err = Open(disk.Directory)
+	_, err = OpenStore(disk.Directory)
 	require.NoError(t, err)
 
-	store, err = Open(disk.CopySyncedState())
+	store, err = OpenStore(disk.CopySyncedState())
 	require.NoError(t, err)
-	require.True(t, store.Has(name))
+	require.True(t, store.HasBlob(name))
 }

@@ -25,15 +25,15 @@ var (
 	errDigestMismatch = errors.New("content does not match the digest")
 )
 
-// Read returns the verified content of a blob.
-func (s *Store) Read(name digest.Digest) ([]byte, error) {
-	defer s.Pin(name)()
+// ReadBlob returns the verified content of a blob.
+func (s *Store) ReadBlob(name digest.Digest) ([]byte, error) {
+	defer s.PinBlobs(name)()
 	found := s.findRecord(name)
 	if found == nil {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, name)
 	}
 	content, err := os.ReadFile(s.getPath(name))
-	if err == nil && digest.Compute(content) != name {
+	if err == nil && digest.ComputeSHA256(content) != name {
 		err = errDigestMismatch
 	}
 	if err != nil {
@@ -44,7 +44,7 @@ func (s *Store) Read(name digest.Digest) ([]byte, error) {
 
 // OpenFile returns the verified file of a blob at offset 0. The file stays readable after CollectGarbage.
 func (s *Store) OpenFile(name digest.Digest) (*os.File, error) {
-	defer s.Pin(name)()
+	defer s.PinBlobs(name)()
 	found := s.findRecord(name)
 	if found == nil {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, name)

@@ -49,8 +49,8 @@ type record struct {
 	modifiedAt   time.Time // the file's modification time at verifiedAt
 }
 
-// Open opens the store in directory, creating it if needed. No blob is pinned.
-func Open(directory string) (*Store, error) {
+// OpenStore opens the store in directory, creating it if needed. No blob is pinned.
+func OpenStore(directory string) (*Store, error) {
 	store := &Store{directory: directory, records: make(map[digest.Digest]*record), pinCounts: make(map[digest.Digest]int)}
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (s *Store) loadSubdirectory(path string) error {
 		return err
 	}
 	for _, file := range files {
-		name, err := digest.Parse(file.Name())
+		name, err := digest.ParseHex(file.Name())
 		if err != nil {
 			continue // not a blob
 		}
@@ -95,8 +95,8 @@ func (s *Store) loadSubdirectory(path string) error {
 	return nil
 }
 
-// Has reports whether the blob is durable and not known to be corrupt.
-func (s *Store) Has(name digest.Digest) bool {
+// HasBlob reports whether the blob is durable and not known to be corrupt.
+func (s *Store) HasBlob(name digest.Digest) bool {
 	return s.findRecord(name) != nil
 }
 
@@ -118,9 +118,9 @@ func (s *Store) GetUsage() (blobCount int, byteCount int64) {
 	return len(s.records), byteCount
 }
 
-// Pin protects the blobs from CollectGarbage until release is called. They need not be present yet.
+// PinBlobs protects the blobs from CollectGarbage until release is called. They need not be present yet.
 // Further calls of release do nothing. The caller must not modify names.
-func (s *Store) Pin(names ...digest.Digest) (release func()) {
+func (s *Store) PinBlobs(names ...digest.Digest) (release func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, name := range names {

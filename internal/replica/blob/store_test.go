@@ -18,26 +18,26 @@ import (
 var testContent = []byte("content")
 
 func openTestStore(t *testing.T) (*Store, digest.Digest) {
-	store, err := Open(t.TempDir())
+	store, err := OpenStore(t.TempDir())
 	require.NoError(t, err)
-	name, err := store.Put(testContent)
+	name, err := store.PutBlob(testContent)
 	require.NoError(t, err)
-	require.Equal(t, digest.Compute(testContent), name)
+	require.Equal(t, digest.ComputeSHA256(testContent), name)
 	return store, name
 }
 
 func TestReopenKeepsOnlyCommittedBlobs(t *testing.T) {
 	store, name := openTestStore(t)
-	uncommitted := digest.Compute([]byte("uncommitted"))
+	uncommitted := digest.ComputeSHA256([]byte("uncommitted"))
 	_, err := store.StageBlob(uncommitted, strings.NewReader("uncommitted"))
 	require.NoError(t, err)
-	require.False(t, store.Has(uncommitted))
+	require.False(t, store.HasBlob(uncommitted))
 	_, err = store.StageBlob(uncommitted, strings.NewReader("truncated"))
 	require.ErrorContains(t, err, "have the digest")
 
-	store, err = Open(store.directory)
+	store, err = OpenStore(store.directory)
 	require.NoError(t, err)
-	content, err := store.Read(name)
+	content, err := store.ReadBlob(name)
 	require.NoError(t, err)
 	require.Equal(t, testContent, content)
 	files, err := filepath.Glob(filepath.Join(store.directory, "*", "*"))
@@ -47,7 +47,7 @@ func TestReopenKeepsOnlyCommittedBlobs(t *testing.T) {
 
 func TestCorruptBlobIsAbsentUntilStoredAgain(t *testing.T) {
 	readers := map[string]func(*Store, digest.Digest) error{
-		"Read":     func(store *Store, name digest.Digest) error { _, err := store.Read(name); return err },
+		"Read":     func(store *Store, name digest.Digest) error { _, err := store.ReadBlob(name); return err },
 		"OpenFile": func(store *Store, name digest.Digest) error { _, err := store.OpenFile(name); return err },
 	}
 	for readerName, read := range readers {
@@ -56,9 +56,9 @@ func TestCorruptBlobIsAbsentUntilStoredAgain(t *testing.T) {
 			require.NoError(t, os.WriteFile(store.getPath(name), []byte("CONTENT"), 0o600))
 			require.NoError(t, os.Chtimes(store.getPath(name), time.Time{}, time.Now().Add(time.Second)))
 			require.ErrorIs(t, read(store, name), ErrCorrupt)
-			require.False(t, store.Has(name))
+			require.False(t, store.HasBlob(name))
 			require.ErrorIs(t, read(store, name), ErrNotFound)
-			_, err := store.Put(testContent)
+			_, err := store.PutBlob(testContent)
 			require.NoError(t, err)
 			require.NoError(t, read(store, name))
 		})
@@ -67,16 +67,16 @@ func TestCorruptBlobIsAbsentUntilStoredAgain(t *testing.T) {
 
 func TestCollectRespectsPinsAndGracePeriod(t *testing.T) {
 	store, name := openTestStore(t)
-	releaseFirst, releaseSecond := store.Pin(name), store.Pin(name)
+	releaseFirst, releaseSecond := store.PinBlobs(name), store.PinBlobs(name)
 	releaseFirst()
 	releaseFirst()
 	require.NoError(t, store.CollectGarbage(0))
-	require.True(t, store.Has(name))
+	require.True(t, store.HasBlob(name))
 	releaseSecond()
 	require.NoError(t, store.CollectGarbage(time.Hour))
-	require.True(t, store.Has(name))
+	require.True(t, store.HasBlob(name))
 	require.NoError(t, store.CollectGarbage(0))
-	require.False(t, store.Has(name))
+	require.False(t, store.HasBlob(name))
 	require.NoFileExists(t, store.getPath(name))
 }
 
@@ -93,9 +93,9 @@ func TestPinnedBlobSurvivesConcurrentCollection(t *testing.T) {
 	for range 2 {
 		writers.Go(func() (err error) {
 			for iteration := 0; iteration < 100 && err == nil; iteration++ {
-				release := store.Pin(name)
-				if _, err = store.Put(testContent); err == nil {
-					_, err = store.Read(name)
+				release := store.PinBlobs(name)
+				if _, err = store.PutBlob(testContent); err == nil {
+					_, err = store.ReadBlob(name)
 				}
 				release()
 				time.Sleep(time.Duration(iteration) * time.Microsecond)

@@ -26,8 +26,8 @@ type Staged struct {
 	file  *durable.Temporary
 }
 
-// Put durably stores content. To keep the blob beyond the grace period of CollectGarbage, pin it.
-func (s *Store) Put(content []byte) (digest.Digest, error) {
+// PutBlob durably stores content. To keep the blob beyond the grace period of CollectGarbage, pin it.
+func (s *Store) PutBlob(content []byte) (digest.Digest, error) {
 	name, _, release, err := s.PutStream(func(writer io.Writer) error {
 		_, err := writer.Write(content)
 		return err
@@ -44,7 +44,7 @@ func (s *Store) PutStream(write func(io.Writer) error) (name digest.Digest, size
 	if err != nil {
 		return digest.Digest{}, 0, nil, err
 	}
-	release = s.Pin(staged.name)
+	release = s.PinBlobs(staged.name)
 	if err := staged.CommitBlob(); err != nil {
 		release()
 		return digest.Digest{}, 0, nil, err
@@ -60,7 +60,7 @@ func (s *Store) StageBlob(name digest.Digest, source io.Reader) (*Staged, error)
 		return err
 	})
 	if err == nil && staged.name != name {
-		staged.file.Discard()
+		staged.file.DiscardFile()
 		return nil, fmt.Errorf("%d bytes for blob %s have the digest %s", staged.size, name, staged.name)
 	}
 	return staged, err
@@ -80,7 +80,7 @@ func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) 
 		err = buffer.Flush()
 	}
 	if err != nil {
-		file.Discard()
+		file.DiscardFile()
 		return nil, err
 	}
 	staged.name = digest.Digest(hash.Sum(nil))
@@ -101,9 +101,9 @@ func (w stagedWriter) Write(content []byte) (int, error) {
 // CommitBlob makes the blob durable and present. It replaces a corrupt copy.
 func (b *Staged) CommitBlob() error {
 	store := b.store
-	defer b.file.Discard()
-	defer store.Pin(b.name)()
-	if store.Has(b.name) {
+	defer b.file.DiscardFile()
+	defer store.PinBlobs(b.name)()
+	if store.HasBlob(b.name) {
 		return nil
 	}
 	info, err := b.file.Stat()
@@ -115,7 +115,7 @@ func (b *Staged) CommitBlob() error {
 	}
 	if err == nil {
 		store.nameLocks[b.name[0]].Lock()
-		err = b.file.Rename(store.getPath(b.name))
+		err = b.file.RenameFile(store.getPath(b.name))
 		store.nameLocks[b.name[0]].Unlock()
 	}
 	if err == nil {

@@ -10,12 +10,12 @@ import (
 
 // StateMachine is the replicated application state. Its methods are called from one goroutine.
 type StateMachine interface {
-	// Apply executes a committed command. It must be deterministic.
-	Apply(command []byte) (result []byte)
+	// ApplyCommand executes a committed command. It must be deterministic.
+	ApplyCommand(command []byte) (result []byte)
 	// TakeSnapshot returns the state and every blob that it refers to.
 	TakeSnapshot() (data []byte, blobs []digest.Digest, err error)
-	// Restore replaces the state by that of a snapshot.
-	Restore(data []byte) error
+	// RestoreSnapshot replaces the state by that of a snapshot.
+	RestoreSnapshot(data []byte) error
 }
 
 // Task is work for the state machine: apply entries, restore a snapshot or take one.
@@ -39,14 +39,14 @@ func (t *Task) RunTask(machine StateMachine) (err error) {
 			return fmt.Errorf("take a snapshot: %w", err)
 		}
 	case t.restore != nil && t.restore.Index > bootstrapIndex:
-		if err := machine.Restore(t.state); err != nil {
+		if err := machine.RestoreSnapshot(t.state); err != nil {
 			return fmt.Errorf("restore the snapshot at index %d: %w", t.restore.Index, err)
 		}
 	}
 	t.values = make([][]byte, len(t.entries))
 	for index, entry := range t.entries {
 		if proposal := decodeCommandEntry(entry); proposal != nil {
-			t.values[index] = machine.Apply(proposal.Command)
+			t.values[index] = machine.ApplyCommand(proposal.Command)
 		}
 	}
 	return nil

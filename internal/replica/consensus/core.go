@@ -32,9 +32,9 @@ const (
 
 // BlobStore is the in-memory index of the local durable blobs.
 type BlobStore interface {
-	Has(name digest.Digest) bool
+	HasBlob(name digest.Digest) bool
 	GetSize(name digest.Digest) int64
-	Pin(names ...digest.Digest) (release func())
+	PinBlobs(names ...digest.Digest) (release func())
 }
 
 // Config describes a replica at start-up.
@@ -95,8 +95,8 @@ type Core struct {
 	recovery *recoveryState // nil once the replica has caught up
 }
 
-// New returns the Core of a starting replica. The driver must call FlushOutput before anything else.
-func New(config Config) (*Core, error) {
+// NewCore returns the Core of a starting replica. The driver must call FlushOutput before anything else.
+func NewCore(config Config) (*Core, error) {
 	c := &Core{config: config, addresses: make(map[uint64]string)}
 	c.holding.fetching = make(map[digest.Digest]bool)
 	c.holding.transfers = make(map[uint64]*snapshotTransfer)

@@ -57,13 +57,13 @@ func (c *Core) newHold(fetches []Fetch) hold {
 	for index, fetch := range fetches {
 		names[index] = fetch.Digest
 	}
-	release := c.config.Blobs.Pin(names...) // before Has, so that the collector cannot intervene
+	release := c.config.Blobs.PinBlobs(names...) // before Has, so that the collector cannot intervene
 	return hold{release: release, missing: slices.DeleteFunc(fetches, func(fetch Fetch) bool { return !c.requestBlob(fetch) })}
 }
 
 // requestBlob makes sure that a missing blob is being fetched, and reports whether it is missing.
 func (c *Core) requestBlob(fetch Fetch) (missing bool) {
-	if c.config.Blobs.Has(fetch.Digest) {
+	if c.config.Blobs.HasBlob(fetch.Digest) {
 		return false
 	}
 	if !c.holding.fetching[fetch.Digest] {
@@ -177,7 +177,7 @@ func (c *Core) isHoldingSnapshot() bool {
 }
 
 func (c *Core) startSnapshotTransfer(message *raftpb.Message) {
-	release := c.config.Blobs.Pin(c.storage.snapshotBlobs...)
+	release := c.config.Blobs.PinBlobs(c.storage.snapshotBlobs...)
 	if previous := c.holding.transfers[message.GetTo()]; previous != nil {
 		previous.release()
 	}

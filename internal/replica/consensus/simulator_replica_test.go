@@ -31,7 +31,7 @@ type historyMachine struct {
 	commands []uint64
 }
 
-func (m *historyMachine) Apply(command []byte) []byte {
+func (m *historyMachine) ApplyCommand(command []byte) []byte {
 	position := len(m.commands)
 	m.commands = append(m.commands, decodeNumber(command))
 	m.replica.simulator.observeApply(m.replica.id, position, m.commands[position])
@@ -46,10 +46,10 @@ func (m *historyMachine) TakeSnapshot() (data []byte, blobs []digest.Digest, err
 	return data, blobs, err
 }
 
-func (m *historyMachine) Restore(data []byte) error {
+func (m *historyMachine) RestoreSnapshot(data []byte) error {
 	m.commands = nil
 	for command := range slices.Chunk(data, 8) {
-		m.Apply(command)
+		m.ApplyCommand(command)
 	}
 	return nil
 }
@@ -115,10 +115,10 @@ func (s *simulator) addReplica() *simulatedReplica {
 	return replica
 }
 
-func (r *simulatedReplica) Has(name digest.Digest) bool { return r.disk.blobs[name] }
-func (r *simulatedReplica) GetSize(digest.Digest) int64 { return 1 }
+func (r *simulatedReplica) HasBlob(name digest.Digest) bool { return r.disk.blobs[name] }
+func (r *simulatedReplica) GetSize(digest.Digest) int64     { return 1 }
 
-func (r *simulatedReplica) Pin(names ...digest.Digest) func() {
+func (r *simulatedReplica) PinBlobs(names ...digest.Digest) func() {
 	for _, name := range names {
 		r.pinCounts[name]++
 	}
@@ -140,7 +140,7 @@ func (r *simulatedReplica) startProcess() {
 	}
 	r.machine, r.pinCounts, r.callbacks = &historyMachine{replica: r}, map[digest.Digest]int{}, map[uint64]func(Result){}
 	r.bufferedBlobs = map[digest.Digest]bool{}
-	core, err := New(Config{
+	core, err := NewCore(Config{
 		ID: r.id, Peers: s.peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
 		SnapshotEntryCount: simulatedSnapshotEntryCount, SnapshotBlobBytes: 1 << 30,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
@@ -263,7 +263,7 @@ func (r *simulatedReplica) checkBlobs(write *Write, action string) {
 		names = append(names, content.Blobs...)
 	}
 	for _, name := range names {
-		if !r.Has(name) && !r.simulator.corruptBlobs[name] {
+		if !r.HasBlob(name) && !r.simulator.corruptBlobs[name] {
 			r.simulator.reportViolation(false, "replica %d %s a reference to the missing blob %d", r.id, action, decodeNumber(name[:]))
 		}
 	}
@@ -291,14 +291,14 @@ func (r *simulatedReplica) storeBlob(name digest.Digest, onResult func(error)) {
 
 func (r *simulatedReplica) fetchBlob(name digest.Digest) {
 	s, core := r.simulator, r.core
-	if r.Has(name) {
+	if r.HasBlob(name) {
 		core.CompleteFetch(name, nil)
 		return
 	}
 	for _, source := range s.replicas {
 		switch {
 		case source.core == nil || s.blockedLinks[link{source.id, r.id}] || s.blockedLinks[link{r.id, source.id}]:
-		case source.Has(name) || source.bufferedBlobs[name]:
+		case source.HasBlob(name) || source.bufferedBlobs[name]:
 			r.scheduleWhileRunning(2*s.latency, func() { r.storeBlob(name, func(err error) { core.CompleteFetch(name, err) }) })
 			return
 		case source != r:

@@ -217,7 +217,7 @@ func (s *simulator) submitCommand(origin *simulatedReplica, onResult func(error)
 				receiver.scheduleWhileRunning(s.drawLinkDelay(route), func() { receiver.storeBlob(name, func(error) {}) })
 			}
 		}
-		release := origin.Pin(name)
+		release := origin.PinBlobs(name)
 		origin.callbacks[command] = func(result Result) {
 			defer release()
 			if result.Err == nil {

@@ -121,7 +121,7 @@ func (c *Core) acceptEntries(entries []*raftpb.Entry) {
 	}
 	c.storage.lastIndex = entries[len(entries)-1].GetIndex()
 	if names := listEntryBlobs(entries); len(names) > 0 {
-		c.storage.entryReferences = append(c.storage.entryReferences, reference{c.storage.lastIndex, c.config.Blobs.Pin(names...)})
+		c.storage.entryReferences = append(c.storage.entryReferences, reference{c.storage.lastIndex, c.config.Blobs.PinBlobs(names...)})
 	}
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
@@ -140,7 +140,7 @@ func (c *Core) acceptSnapshot(snapshot *raftpb.Snapshot, content snapshotContent
 }
 
 func (c *Core) pinSnapshot(index uint64, names []digest.Digest) {
-	c.storage.snapshotReferences = append(c.storage.snapshotReferences, reference{index, c.config.Blobs.Pin(names...)})
+	c.storage.snapshotReferences = append(c.storage.snapshotReferences, reference{index, c.config.Blobs.PinBlobs(names...)})
 }
 
 // installSnapshot restores the state machine from a snapshot that is durable.

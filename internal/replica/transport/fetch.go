@@ -112,7 +112,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, name dig
 		return err
 	}
 	defer t.downloadSlots.Release(1)
-	if t.config.Store.Has(name) {
+	if t.config.Store.HasBlob(name) {
 		return nil
 	}
 	ctx, watchdog, stop := startWatchdog(session, transferStallTimeout)
@@ -135,7 +135,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, name dig
 
 // serveBlob replies 202 instead of sending a blob that is in the requester's push queue.
 func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request, from uint64) error {
-	name, err := digest.Parse(request.PathValue("digest"))
+	name, err := digest.ParseHex(request.PathValue("digest"))
 	if err != nil {
 		return err
 	}

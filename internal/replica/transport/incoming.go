@@ -25,7 +25,7 @@ type incomingBlob struct {
 
 // joinIncomingBlob pins the blob and returns its shared state. The caller must call leave.
 func (t *Transport) joinIncomingBlob(name digest.Digest) (joined *incomingBlob, leave func()) {
-	release := t.config.Store.Pin(name)
+	release := t.config.Store.PinBlobs(name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if joined = t.incomingBlobs[name]; joined == nil {
@@ -64,13 +64,13 @@ func (t *Transport) claimBlob(name digest.Digest, content []byte) (release func(
 		return nil
 	}
 	release = func() {
-		if t.config.Store.Has(name) {
+		if t.config.Store.HasBlob(name) {
 			joined.markDone()
 		}
 		<-joined.writer
 		leave()
 	}
-	if t.config.Store.Has(name) {
+	if t.config.Store.HasBlob(name) {
 		release()
 		return nil
 	}
@@ -84,7 +84,7 @@ func (t *Transport) claimBlob(name digest.Digest, content []byte) (release func(
 func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout time.Duration) (isPresent bool) {
 	joined, leave := t.joinIncomingBlob(name)
 	defer leave()
-	if t.config.Store.Has(name) {
+	if t.config.Store.HasBlob(name) {
 		return true
 	}
 	select {
@@ -95,11 +95,11 @@ func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout
 	for len(joined.writer) > 0 && ctx.Err() == nil {
 		select {
 		case <-joined.done:
-			return t.config.Store.Has(name)
+			return t.config.Store.HasBlob(name)
 		case <-time.After(pushWait):
 		}
 	}
-	return t.config.Store.Has(name)
+	return t.config.Store.HasBlob(name)
 }
 
 func (t *Transport) storeBlob(name digest.Digest, source io.Reader) error {

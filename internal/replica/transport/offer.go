@@ -22,7 +22,7 @@ func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error
 		return nil
 	}
 	for _, name := range names {
-		if !t.config.Store.Has(name) {
+		if !t.config.Store.HasBlob(name) {
 			return fmt.Errorf("%w: %s has no content and is not in the local store", blob.ErrNotFound, name)
 		}
 	}
@@ -62,7 +62,7 @@ func (t *Transport) offerToPeer(target *peer, names []digest.Digest) {
 }
 
 func (t *Transport) serveOffer(_ http.ResponseWriter, request *http.Request, from uint64) error {
-	name, err := digest.Parse(request.PathValue("digest"))
+	name, err := digest.ParseHex(request.PathValue("digest"))
 	if err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 
 // runMonitor counts intervals instead of reading the clock, so that a pause of this process does not count.
 func (t *Transport) runMonitor(target *peer) {
-	for wait.Sleep(target.lifetime, monitorInterval) {
+	for wait.SleepForDuration(target.lifetime, monitorInterval) {
 		target.mutex.Lock()
 		target.silentIntervalCount++
 		silentIntervalCount := target.silentIntervalCount

@@ -124,7 +124,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 			t.markUnreachable(source, err)
 			t.config.Receiver.ReportDisconnect(source.id)
 		}
-		if !wait.Sleep(source.lifetime, reconnectInterval) {
+		if !wait.SleepForDuration(source.lifetime, reconnectInterval) {
 			return
 		}
 	}

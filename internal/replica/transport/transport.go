@@ -68,8 +68,8 @@ type Transport struct {
 	incomingBlobs map[digest.Digest]*incomingBlob
 }
 
-// New returns a transport without peers.
-func New(config Config) *Transport {
+// NewTransport returns a transport without peers.
+func NewTransport(config Config) *Transport {
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config: config, lifetime: lifetime, cancel: cancel,

@@ -41,11 +41,11 @@ type State struct {
 	Marker *consensus.WriteID
 }
 
-// Open reads the log of replica id. The caller must hold the lock of dataDirectory.
+// OpenLog reads the log of replica id. The caller must hold the lock of dataDirectory.
 //
 // A damaged record ends the log. That is normal for the last write before a power loss. Damage to an earlier
 // record leaves an old disk, which the marker exposes and the recovery protocol repairs.
-func Open(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Logger) (*Log, State, error) {
+func OpenLog(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Logger) (*Log, State, error) {
 	log := &Log{path: filepath.Join(dataDirectory, "raft.log"), id: id}
 	state := State{Disk: consensus.NewDisk()}
 	if err := durable.RemoveTemporaries(dataDirectory); err != nil {

@@ -23,7 +23,7 @@ func newDirectories(t *testing.T) directories {
 func (d directories) getLogPath() string { return filepath.Join(d.data, "raft.log") }
 
 func (d directories) openLog(t *testing.T) (*Log, State) {
-	log, state, err := Open(1, d.data, d.runtime, slog.New(slog.DiscardHandler))
+	log, state, err := OpenLog(1, d.data, d.runtime, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	return log, state
@@ -116,7 +116,7 @@ func TestOpenRefusesUnreadableLog(t *testing.T) {
 		"first record is damaged":       intact[:len(versionLine)+10],
 	} {
 		require.NoError(t, os.WriteFile(d.getLogPath(), content, 0o600))
-		_, _, err := Open(1, d.data, d.runtime, slog.New(slog.DiscardHandler))
+		_, _, err := OpenLog(1, d.data, d.runtime, slog.New(slog.DiscardHandler))
 		require.ErrorContains(t, err, expected)
 		unchanged, err := os.ReadFile(d.getLogPath())
 		require.NoError(t, err)

@@ -57,14 +57,14 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 		}
 	}()
 	if options.ClusterDirectory != "" {
-		s.Operator, err = operator.Open(options.ClusterDirectory)
+		s.Operator, err = operator.OpenDirectory(options.ClusterDirectory)
 	} else {
 		err = s.startCluster(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if s.Workload, err = loadgen.Enrol(ctx, s.Operator, s.options.Config); err != nil {
+	if s.Workload, err = loadgen.EnrolMembers(ctx, s.Operator, s.options.Config); err != nil {
 		return nil, err
 	}
 	if options.Injector != nil {
@@ -93,7 +93,7 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 
 func (s *Session) startCluster(ctx context.Context) (err error) {
 	options := &s.options
-	s.Cluster, err = localcluster.Create(filepath.Join(options.Directory, "cluster"), localcluster.Options{
+	s.Cluster, err = localcluster.CreateCluster(filepath.Join(options.Directory, "cluster"), localcluster.Options{
 		CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, Binary: options.Binary,
 	})
 	if err != nil {
@@ -113,7 +113,7 @@ func (s *Session) startCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return s.Cluster.Start(ctx)
+	return s.Cluster.StartNodes(ctx)
 }
 
 // startAgent enrols and starts an agent process. Its trainer can start once the run exists.
@@ -129,7 +129,7 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 			return nil, err
 		}
 	}
-	identity, err := member.Join(ctx, dataDirectory, invitation, proxy)
+	identity, err := member.JoinCluster(ctx, dataDirectory, invitation, proxy)
 	if err != nil {
 		return nil, fmt.Errorf("enrol %s: %w", name, err)
 	}
@@ -137,7 +137,7 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	s.agents = append(s.agents, process)
 	return func() {
 		s.Trainers = append(s.Trainers, s.Workload.StartTrainer(dataDirectory, identity.Member))
-	}, process.Start()
+	}, process.StartProcess()
 }
 
 // Close ends every process that the session started and releases its disks.
@@ -149,7 +149,7 @@ func (s *Session) Close() (err error) {
 		trainer.Stop()
 	}
 	for _, agent := range s.agents {
-		agent.Kill()
+		agent.KillProcess()
 	}
 	if s.Cluster != nil {
 		err = s.Cluster.Close()

@@ -26,7 +26,7 @@ const frameLengthSize = 4
 // ServeWrongSums kills an aggregator and, with its address and credentials, serves one that omits an update from each
 // batch. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process.
 func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal func() error, err error) {
-	credentials, err := identity.Load(target.Node.Directory)
+	credentials, err := identity.LoadCredentials(target.Node.Directory)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -47,7 +47,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var group errgroup.Group
-	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
 		return httpserver.ServeNode(ctx, target.Node.Address, credentials, handler, logger)
 	})

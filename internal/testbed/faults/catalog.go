@@ -53,16 +53,16 @@ var catalog = []kind{
 		return KillTargets(i.target), nil
 	}},
 	{name: "stop", roles: replicaRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
-		return i.target.Start, i.target.Stop()
+		return i.target.StartProcess, i.target.StopProcess()
 	}},
 	{name: "pause", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return PauseTarget(i.target)
 	}},
 	{name: "crash", roles: []Role{RoleTrainer}, inject: func(_ context.Context, i injection) (func() error, error) {
-		return wrapInfallibleUndo(i.target.Trainer.Crash())
+		return wrapInfallibleUndo(i.target.Trainer.SimulateCrash())
 	}},
 	{name: "pause", roles: []Role{RoleTrainer}, inject: func(_ context.Context, i injection) (func() error, error) {
-		return wrapInfallibleUndo(i.target.Trainer.Pause())
+		return wrapInfallibleUndo(i.target.Trainer.PauseTraining())
 	}},
 	{name: "partition", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return wrapInfallibleUndo(i.Network.IsolateNode(i.target.Name))

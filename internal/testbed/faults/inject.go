@@ -25,14 +25,14 @@ const (
 // KillTargets ends the targets at once with SIGKILL. The returned function starts them again.
 func KillTargets(targets ...*Target) (restart func() error) {
 	for _, target := range targets {
-		_ = target.Signal(syscall.SIGKILL) // The only failure is that the process has exited.
+		_ = target.SendSignal(syscall.SIGKILL) // The only failure is that the process has exited.
 	}
 	for _, target := range targets {
-		target.Kill()
+		target.KillProcess()
 	}
 	return func() (err error) {
 		for _, target := range targets {
-			err = errors.Join(err, target.Start())
+			err = errors.Join(err, target.StartProcess())
 		}
 		return err
 	}
@@ -53,7 +53,7 @@ func killWithTrainers(targets ...*Target) (restart func() error) {
 	var restarts []func()
 	for _, target := range targets {
 		if target.Trainer != nil {
-			restarts = append(restarts, target.Trainer.Crash())
+			restarts = append(restarts, target.Trainer.SimulateCrash())
 		}
 	}
 	return func() error {
@@ -66,7 +66,7 @@ func killWithTrainers(targets ...*Target) (restart func() error) {
 
 // PauseTarget stops target with SIGSTOP until the returned function is called.
 func PauseTarget(target *Target) (resume func() error, err error) {
-	return func() error { return target.Signal(syscall.SIGCONT) }, target.Signal(syscall.SIGSTOP)
+	return func() error { return target.SendSignal(syscall.SIGCONT) }, target.SendSignal(syscall.SIGSTOP)
 }
 
 // FillDisk makes every write of target that needs a new block fail. A process may exit when it cannot write, so the
@@ -82,7 +82,7 @@ func (b *Testbed) FillDisk(target *Target) (heal func() error, err error) {
 		}
 		select {
 		case <-target.GetExitChannel():
-			return target.Start()
+			return target.StartProcess()
 		case <-time.After(exitGracePeriod):
 			return nil
 		}
@@ -137,7 +137,7 @@ func (b *Testbed) CorruptBlobs(target *Target, random *rand.Rand) error {
 	}
 	var blobs []blobFile
 	err := filepath.WalkDir(target.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if _, parseError := digest.Parse(filepath.Base(path)); err == nil && parseError == nil && !b.corruptedBlobs[entry.Name()] {
+		if _, parseError := digest.ParseHex(filepath.Base(path)); err == nil && parseError == nil && !b.corruptedBlobs[entry.Name()] {
 			if info, err := entry.Info(); err == nil && info.Size() > 0 { // The replica may have deleted the file.
 				blobs = append(blobs, blobFile{path, info})
 			}

@@ -63,7 +63,7 @@ func (n *Network) AddRules(rules ...Rule) (remove func()) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.rules = slices.DeleteFunc(n.rules, func(rule *Rule) bool { return slices.Contains(added, rule) })
-		n.changed.Notify()
+		n.changed.NotifySubscribers()
 	}
 }
 
@@ -78,7 +78,7 @@ func (n *Network) hasEffect(link Rule, effect Effect) (bool, <-chan struct{}) {
 	defer n.mutex.RUnlock()
 	return slices.ContainsFunc(n.rules, func(rule *Rule) bool {
 		return rule.Effect == effect && (rule.Source == "" || rule.Source == link.Source) && (rule.Destination == "" || rule.Destination == link.Destination)
-	}), n.changed.Subscribe()
+	}), n.changed.GetChannel()
 }
 
 // waitForLink reports whether the link carries traffic before canceled closes.

@@ -36,10 +36,10 @@ type Target struct {
 
 // Trainer is the simulated trainer of an agent.
 type Trainer interface {
-	// Crash abandons the trainer's current step and its memory. It starts again when the returned function is called.
-	Crash() (restart func())
-	// Pause stops the trainer before its next step until the returned function is called.
-	Pause() (resume func())
+	// SimulateCrash abandons the trainer's current step and its memory. It starts again when the returned function is called.
+	SimulateCrash() (restart func())
+	// PauseTraining stops the trainer before its next step until the returned function is called.
+	PauseTraining() (resume func())
 	// ExpectStateLoss announces that the stopped agent's disk is about to be emptied or rolled back.
 	ExpectStateLoss()
 }
@@ -146,7 +146,7 @@ func (b *Testbed) ListInboundRules(target *Target) (rules []Rule) {
 func (b *Testbed) Close() error {
 	err := b.Network.closeProxies()
 	for _, target := range b.ListTargets() {
-		target.Kill()
+		target.KillProcess()
 		if target.disk != nil {
 			err = errors.Join(err, target.disk.unmountImage())
 		}
@@ -172,7 +172,7 @@ func (b *Testbed) WaitForRecovery(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return b.Cluster.Start(ctx)
+	return b.Cluster.StartNodes(ctx)
 }
 
 // CutPower kills the targets without closing their connections, and discards their unsynced writes and their runtime

@@ -132,7 +132,7 @@ func (h *testHistory) buildVersion(listed, merged []testUpdate) Version {
 	}
 	encoded, err := json.Marshal(manifest)
 	require.NoError(h.t, err)
-	return Version{Manifest: manifest, ManifestDigest: digest.Compute(encoded), Values: values}
+	return Version{Manifest: manifest, ManifestDigest: digest.ComputeSHA256(encoded), Values: values}
 }
 
 func (h *testHistory) publishVersion(version Version) {
@@ -159,7 +159,7 @@ func TestCheckerAcceptsCorrectHistory(t *testing.T) {
 	unacknowledged := h.sendUpdate(3)
 	saved := append(h.saveUpdates(1, 2), unacknowledged)
 	late := h.recordOutcome(h.sendUpdate(4), protocol.OutcomeStale)
-	h.RecordRefusal(h.sendLevel(5, 1000, protocol.CodeEntryBound).Submission, protocol.Refuse(protocol.CodeEntryBound, ""))
+	h.RecordRefusal(h.sendLevel(5, 1000, protocol.CodeEntryBound).Submission, protocol.NewRefusal(protocol.CodeEntryBound, ""))
 	h.publishUpdates(saved...)
 	for _, members := range [][]uint32{{4}, {}} {
 		saved := h.saveUpdates(members...)
@@ -267,7 +267,7 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 			h.RecordReceipt(update.Submission, protocol.Receipt{Run: h.config.Run, Member: 1, Round: 2, Update: update.digest, Outcome: protocol.OutcomeSaved})
 		}},
 		{"resend refused", StableReceipts, func(h *testHistory) {
-			h.RecordRefusal(h.saveUpdates(1)[0].Submission, protocol.Refuse(protocol.CodeReplay, ""))
+			h.RecordRefusal(h.saveUpdates(1)[0].Submission, protocol.NewRefusal(protocol.CodeReplay, ""))
 		}},
 		{"version regresses", VersionOrder, func(h *testHistory) {
 			previous := h.version
@@ -372,7 +372,7 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 			h.publishUpdates(h.saveUpdates(1, 2, 5)...)
 		}},
 		{"refusal not logged", AuditLog, func(h *testHistory) {
-			h.RecordRefusal(h.sendLevel(1, 1000, protocol.CodeEntryBound).Submission, protocol.Refuse(protocol.CodeEntryBound, ""))
+			h.RecordRefusal(h.sendLevel(1, 1000, protocol.CodeEntryBound).Submission, protocol.NewRefusal(protocol.CodeEntryBound, ""))
 			h.checkAuditRecords()
 		}},
 		{"audit log has a gap", AuditLog, func(h *testHistory) { h.checkAuditRecords(protocol.AuditRecord{Sequence: 1}) }},

@@ -47,7 +47,7 @@ func ComputeFingerprint(entries codec.Entries) uint64 {
 
 // NewSubmission hashes update. It is separate from BeginSubmission so that a benchmark can call it before it starts timing.
 func NewSubmission(update Update) *Submission {
-	return &Submission{update: update, digest: digest.Compute(update.Content)}
+	return &Submission{update: update, digest: digest.ComputeSHA256(update.Content)}
 }
 
 // BeginSubmission must be called before the bytes of submission are sent.

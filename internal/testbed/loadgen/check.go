@@ -41,7 +41,7 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 		if err != nil {
 			return err
 		}
-		if _, err := weights.Apply(w.partitioning, w.values, w.values, bytes.NewReader(delta), manifest.GetFactor()); err != nil {
+		if _, err := weights.ApplyDelta(w.partitioning, w.values, w.values, bytes.NewReader(delta), manifest.GetFactor()); err != nil {
 			return err
 		}
 	}

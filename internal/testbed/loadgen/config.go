@@ -50,8 +50,8 @@ type Config struct {
 	DialContext DialFunc
 }
 
-// Validate names the first setting that is out of range.
-func (c Config) Validate() error {
+// ValidateFields names the first setting that is out of range.
+func (c Config) ValidateFields() error {
 	// The honest simulated members alone must be able to reach the quorum.
 	spareCount := c.MemberCount - (c.MemberCount*protocol.GetDefaultRunSettings().QuorumPercent+99)/100
 	for _, check := range []struct {
@@ -76,7 +76,7 @@ func (c Config) Validate() error {
 	if c.Compression < 1 {
 		return fmt.Errorf("compression is %g, expected at least 1", c.Compression)
 	}
-	return c.getRunSettings().Validate()
+	return c.getRunSettings().ValidateFields()
 }
 
 func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.HostileCount }

@@ -108,7 +108,7 @@ func (d draft) signLevels(level int32, count int) (content []byte, err error) {
 
 // sendInvalidInput sends every defect in turn, slow uploads, and two different updates for one round.
 func (m *member) sendInvalidInput(ctx context.Context) error {
-	for iteration := 0; wait.Sleep(ctx, invalidInputInterval); iteration++ {
+	for iteration := 0; wait.SleepForDuration(ctx, invalidInputInterval); iteration++ {
 		view, err := m.workload.waitForView(ctx, m.client, canContribute)
 		if err != nil {
 			return err
@@ -174,7 +174,7 @@ func (m *member) sendSlowUpload(ctx context.Context, d draft) error {
 	defer cancel()
 	remainder := content[protocol.UpdateOverhead : len(content)-1]
 	body := io.MultiReader(bytes.NewReader(content[:protocol.UpdateOverhead]), readerFunc(func(buffer []byte) (int, error) {
-		if len(remainder) == 0 || !wait.Sleep(uploadContext, slowUploadInterval) {
+		if len(remainder) == 0 || !wait.SleepForDuration(uploadContext, slowUploadInterval) {
 			return 0, io.ErrUnexpectedEOF
 		}
 		count := copy(buffer, remainder[:1])

@@ -74,7 +74,7 @@ func (m *member) isOffline(version uint32) bool {
 func (m *member) watchViews(ctx context.Context, views chan timedView) error {
 	for tag := ""; ctx.Err() == nil; {
 		if m.isInCohort && m.isOffline(m.workload.GetProgress().Version) {
-			wait.Sleep(ctx, checkPollPeriod)
+			wait.SleepForDuration(ctx, checkPollPeriod)
 			continue
 		}
 		view, err := m.workload.readView(ctx, m.client, tag, protocol.ReadinessReady)
@@ -107,7 +107,7 @@ func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err err
 		case view.Version > m.version:
 			err = m.downloadVersion(ctx, view.Version)
 		case view.Version > m.workload.checkedVersion.Load()+maximumCheckLag:
-			wait.Sleep(ctx, checkPollPeriod)
+			wait.SleepForDuration(ctx, checkPollPeriod)
 			err = ctx.Err()
 		case canContribute(view.View) && view.Round.Round > attemptedRound:
 			if attemptedRound = view.Round.Round; !m.isDelaying || attemptedRound%delayingUploadPeriod == 1 {

@@ -75,6 +75,6 @@ func addIdentityMap(specification *protocol.Specification) []byte {
 	content := slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), weights.ViewBytes(slices.Repeat([]float32{1}, width)))
 	first.Name += protocol.MappedTensorSuffix
 	specification.FormatVersion = protocol.MappedSpecificationFormatVersion
-	specification.CoordinateMap = protocol.BlobReference{Digest: digest.Compute(content), Size: int64(len(content))}
+	specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
 	return content
 }

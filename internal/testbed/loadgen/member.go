@@ -175,7 +175,7 @@ func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 	startTime := time.Now()
 	err := m.workload.retryDownload(ctx, version, func() error {
 		if m.model != nil {
-			return m.model.Synchronize(ctx, recordingSource{m.client, m.id, m.workload.Checker}, version)
+			return m.model.SynchronizeVersion(ctx, recordingSource{m.client, m.id, m.workload.Checker}, version)
 		}
 		return m.discardVersions(ctx, version)
 	})
@@ -199,11 +199,11 @@ func (w *Workload) retryDownload(ctx context.Context, version uint32, download f
 		if attemptCount == maximumDownloadAttempts {
 			return fmt.Errorf("download version %d, attempt %d: %w", version, attemptCount, err)
 		}
-		wait.Sleep(ctx, downloadRetryInterval)
+		wait.SleepForDuration(ctx, downloadRetryInterval)
 	}
 }
 
-// discardVersions makes the requests of model.Synchronize and verifies the digests, but keeps no bytes.
+// discardVersions makes the requests of model.SynchronizeVersion and verifies the digests, but keeps no bytes.
 func (m *member) discardVersions(ctx context.Context, version uint32) error {
 	run := m.workload.Run
 	if version > m.version+1 {

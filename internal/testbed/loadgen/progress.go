@@ -42,7 +42,7 @@ func (w *Workload) GetRoundCount() int {
 // WaitForProgress reports whether condition held before ctx ended.
 func (w *Workload) WaitForProgress(ctx context.Context, condition func(Progress) bool) bool {
 	for !condition(w.GetProgress()) {
-		if !wait.Sleep(ctx, progressPollPeriod) {
+		if !wait.SleepForDuration(ctx, progressPollPeriod) {
 			return false
 		}
 	}

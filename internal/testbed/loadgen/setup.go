@@ -36,9 +36,9 @@ const (
 	setupConcurrency   = 64
 )
 
-// Enrol registers config.MemberCount members with the cluster, which must have no other active run or member.
+// EnrolMembers registers config.MemberCount members with the cluster, which must have no other active run or member.
 // The caller then enrols the agents, if any, and calls CreateRun.
-func Enrol(ctx context.Context, cluster *operator.Operator, config Config) (*Workload, error) {
+func EnrolMembers(ctx context.Context, cluster *operator.Operator, config Config) (*Workload, error) {
 	partitioning, err := codec.NewPartitioning(config.ParameterCount)
 	if err != nil {
 		return nil, err
@@ -154,11 +154,11 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	}
 	options := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
 	m.http = client.NewHTTPClient(tlsConfig, options)
-	m.client = client.New(client.Config{
+	m.client = client.NewClient(client.Config{
 		HTTP: m.http, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,
 		OnFailure: func(string, error) { w.recorder.addCount(countRetries) },
 	})
-	enrolment, err := m.client.Enrol(ctx, invitation.Token)
+	enrolment, err := m.client.EnrolMember(ctx, invitation.Token)
 	if err != nil {
 		return nil, fmt.Errorf("enrol member %d: %w", index, err)
 	}
@@ -211,10 +211,10 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 		if m.index%((len(w.members)+applierCount-1)/applierCount) != 0 {
 			return nil
 		}
-		if m.model, err = model.New(w.Run, w.config.ParameterCount); err != nil {
+		if m.model, err = model.NewModel(w.Run, w.config.ParameterCount); err != nil {
 			return err
 		}
-		return m.model.Synchronize(ctx, m.client, 0)
+		return m.model.SynchronizeVersion(ctx, m.client, 0)
 	})
 }
 

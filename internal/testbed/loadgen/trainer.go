@@ -83,20 +83,20 @@ func (t *Trainer) startTasks() {
 			var err error
 			if previousID, err = t.runTask(ctx, previousID); err != nil {
 				slog.Debug("trainer step failed", "member", t.member, "error", err)
-				wait.Sleep(ctx, trainerRetryInterval)
+				wait.SleepForDuration(ctx, trainerRetryInterval)
 			}
 		}
 	})
 }
 
-// Crash abandons the request in flight and forgets the current task.
-func (t *Trainer) Crash() (restart func()) {
+// SimulateCrash abandons the request in flight and forgets the current task.
+func (t *Trainer) SimulateCrash() (restart func()) {
 	t.Stop()
 	return t.startTasks
 }
 
-// Pause holds the next delta back, so that it misses its round.
-func (t *Trainer) Pause() (resume func()) {
+// PauseTraining holds the next delta back, so that it misses its round.
+func (t *Trainer) PauseTraining() (resume func()) {
 	t.pauseMutex.Lock()
 	return t.pauseMutex.Unlock
 }
@@ -126,7 +126,7 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 	if config := t.workload.config; config.ScheduledPercent < 100 {
 		trainingSeconds = min(trainingSeconds, config.TrainingSeconds/computeSpread)
 	}
-	wait.Sleep(ctx, protocol.ConvertSeconds(trainingSeconds))
+	wait.SleepForDuration(ctx, protocol.ConvertSeconds(trainingSeconds))
 	content, err := binary.Append(nil, binary.LittleEndian, t.generateDelta(task))
 	t.pauseMutex.Lock()
 	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.
@@ -172,7 +172,7 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 		}
 	}
 	for w.checkedVersion.Load() < task.Version {
-		if !wait.Sleep(ctx, checkPollPeriod) {
+		if !wait.SleepForDuration(ctx, checkPollPeriod) {
 			return ctx.Err()
 		}
 	}

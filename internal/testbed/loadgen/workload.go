@@ -119,7 +119,7 @@ func (w *Workload) runObserved(ctx context.Context, foreground func(context.Cont
 
 // probeReplica records the views that one replica returns. A replica may refuse to answer, but must not answer wrongly.
 func (w *Workload) probeReplica(ctx context.Context, address string) error {
-	for replica := w.operator.Client.SelectReplica(address, 1); wait.Sleep(ctx, probePeriod); {
+	for replica := w.operator.Client.SelectReplica(address, 1); wait.SleepForDuration(ctx, probePeriod); {
 		read := w.Checker.BeginRead()
 		if view, err := replica.GetView(ctx, ""); err == nil {
 			w.Checker.RecordView(read, view.View, view.Round)
@@ -149,7 +149,7 @@ func runWithBackground(ctx context.Context, foreground func(context.Context) err
 }
 
 func (w *Workload) detectStall(ctx context.Context) error {
-	for wait.Sleep(ctx, time.Second) {
+	for wait.SleepForDuration(ctx, time.Second) {
 		timeout := max(stallTimeout, 2*w.recorder.getLongestTarget()) // An early upload is answered after the round's target time.
 		if w.recorder.hasUploadBefore(time.Now().Add(-timeout)) {
 			return fmt.Errorf("an upload has had no reply for %s", timeout)

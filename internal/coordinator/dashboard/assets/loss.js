@@ -19,10 +19,15 @@ function createScale(ticks, start, end) {
   return (value) => start + ((end - start) * (value - ticks[0])) / (ticks.at(-1) - ticks[0]);
 }
 
+export function getLossLabel(run) {
+  return run?.settings.privacy?.epsilon ? "Public-text loss" : "Held-out loss";
+}
+
 export function renderLoss(run) {
+  document.getElementById("loss-label").textContent = getLossLabel(run);
   const points = run?.losses ?? [];
   if (points.length === 0) {
-    updateContent("loss", createPlaceholder(run?.settings.privacy?.epsilon ? "Private members report no loss." : "No member has reported a loss yet."));
+    updateContent("loss", createPlaceholder("No member has reported a loss yet."));
     return;
   }
   const { width, height } = document.getElementById("loss").getBoundingClientRect();
@@ -55,5 +60,5 @@ export function renderLoss(run) {
     return [marker, createShape("text", { class: "best", ...position }, `best: version ${point.version}`)];
   });
   const curve = [createShape("polygon", { class: "area", points: area }), createShape("polyline", { class: "curve", points: line })];
-  updateContent("loss", createShape("svg", { role: "img", "aria-label": "Held-out loss by version" }, axes, curve, markers));
+  updateContent("loss", createShape("svg", { role: "img", "aria-label": `${getLossLabel(run)} by version` }, axes, curve, markers));
 }

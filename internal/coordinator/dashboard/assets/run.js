@@ -4,6 +4,7 @@ import {
   createBadge, createBar, createElement, createHeading, createMeter, createPlaceholder,
   formatBytes, formatCount, formatPercent, formatSeconds, updateContent,
 } from "./elements.js";
+import { getLossLabel } from "./loss.js";
 
 const runTones = { running: "good", waiting: "warning", paused: "warning" };
 const maximumCellCount = 2000;
@@ -15,9 +16,9 @@ function createTile(label, value, detail) {
 
 function createLossTile(run) {
   const current = run?.current_loss;
-  if (!current) return createTile("Held-out loss", "–", "no reports yet");
+  if (!current) return createTile(getLossLabel(run), "–", "no reports yet");
   const [first] = run.losses;
-  return createTile(`Held-out loss at version ${current.version}`, current.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}`);
+  return createTile(`${getLossLabel(run)} at version ${current.version}`, current.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}`);
 }
 
 function createPrivacyBadge({ privacy }) {

@@ -63,7 +63,7 @@ func GetBinary(t testing.TB) string {
 func CreateCluster(t testing.TB, coordinatorCount, aggregatorCount int) *localcluster.Cluster {
 	t.Helper()
 	options := localcluster.Options{CoordinatorCount: coordinatorCount, AggregatorCount: aggregatorCount, Binary: GetBinary(t)}
-	cluster, err := localcluster.Create(filepath.Join(t.TempDir(), "cluster"), options)
+	cluster, err := localcluster.CreateCluster(filepath.Join(t.TempDir(), "cluster"), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, cluster.Close())
@@ -89,7 +89,7 @@ func StartNodes(t testing.TB, cluster *localcluster.Cluster) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	require.NoError(t, cluster.Start(ctx))
+	require.NoError(t, cluster.StartNodes(ctx))
 }
 
 // SkipIfUnavailable skips the test if err, the result of acquiring a privilege or a tool, is not nil. If the environment
