@@ -85,7 +85,7 @@ def create_column(results: Results, workload: str) -> dict[str, str]:
         "Against whitened dense averaging": format_ratio(sparse, whitened),
         "Speedup to DiLoCo's loss": f"{shortest[1]:.2f} ({shortest[0]} rounds)" if shortest else "",
         "Slowest quarter, against dense": format_ratio(sparse, dense, "slowest_quarter_loss"),
-        "`compression = 1000`, against dense": format_ratio(get_sparse_rows("set=compression=1000"), dense),
+        "`compression = 1000`, against dense": format_ratio(get_sparse_rows("set=learning.compression=1000"), dense),
         **{
             f"10% `{name}`, against none": format_ratio(get_sparse_rows(f"hostile=0.1 attack={name}"), sparse)
             for name in ATTACK_NAMES
