@@ -1,6 +1,7 @@
 """Takes one model through the rounds of a run: start points, the schedule, hand-overs and evaluations."""
 
 import contextlib
+import functools
 import itertools
 import logging
 import math
@@ -162,9 +163,9 @@ class RoundLoop:
                     self._layout.store_values(self._reference)
                     self._start_step_control()
                 number = self.task.round + self._is_overlapping
-                current_round = Round(number, self._controller.learning_rate, self._finish_step)
+                current_round = Round(number, self._controller.learning_rate, functools.partial(self._finish_step, bar))
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
-                bar.refresh()
+                bar.set_postfix_str("")
                 self._is_round_discarded, self._token_count = False, 0
                 self._round_start_time = self._step_start_time = time.monotonic()
                 yield current_round
@@ -173,10 +174,12 @@ class RoundLoop:
                 if not self._is_round_discarded:
                     self._finish_round(current_round)
             bar.n = self.task.version
+            bar.set_postfix_str("")
         self._evaluate_version()
 
-    def _finish_step(self, current_round: Round) -> bool:
+    def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
         """Returns whether the round takes another step."""
+        bar.set_postfix(steps=str(current_round.step_count))
         step_seconds = time.monotonic() - self._step_start_time
         if self._is_overlapping and run_on_main(self._schedule.is_overlap_finished):
             self._finish_overlap(current_round)
