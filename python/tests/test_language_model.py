@@ -10,7 +10,7 @@ from peft import LoraConfig, get_peft_model
 from tiny_models import SIZES, create_model
 
 from sparsemerge import SparsemergeError
-from sparsemerge.training import memory, precision
+from sparsemerge.training import kernels, memory, precision
 from sparsemerge.training.calibration import calibrate_coordinates
 from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import choose_device
@@ -43,16 +43,18 @@ def check_gradients(trainer, reference, tolerance=1e-4):
         assert (parameter.grad.cpu() - expected.grad).norm() < tolerance * expected.grad.norm()
 
 
-@pytest.mark.parametrize("batch_size", [1, 4])
+@pytest.mark.parametrize(("batch_size", "is_packed"), [(1, False), (4, False), (2, True)])
 @pytest.mark.parametrize("options", [{}, {"use_dora": True}, {"bias": "lora_only"}, {"modules_to_save": ["lm_head"]}])
 @pytest.mark.parametrize("architecture", ["gpt2", "llama"])
-def test_fused_layers_have_the_stock_gradients(base_directory, architecture, options, batch_size):
+def test_fused_layers_have_the_stock_gradients(base_directory, architecture, options, batch_size, is_packed):
     is_llama = architecture == "llama"
     reference = (
         create_llama(**options) if is_llama else create_model(base_directory, init_lora_weights=False, **options)
     )
     model = copy.deepcopy(reference)
-    prepare_model(model, DEVICE, torch.float32)
+    prepare_model(model, CPU if is_packed else DEVICE, torch.float32)
+    if is_packed:
+        kernels.pack_frozen_layers(model, torch.float32, 256)
     check_gradients(LanguageModelTrainer(model, batch_size), reference)
 
 
@@ -85,6 +87,26 @@ def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkey
         monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
         assert memory.fit_passes(model, TOKENS[:1], 4) == expected_batch_size
         assert memory.measure_activations(model, TOKENS[:1]) / sequence_bytes == pytest.approx(expected_share, abs=0.1)
+
+
+@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
+def test_weights_are_packed_only_with_spare_memory_and_keep_the_results(monkeypatch, dtype, tolerance):
+    reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
+    prepare_model(model, CPU, dtype)
+    if not (layers := kernels.list_packable_layers(model, dtype)):
+        pytest.skip(f"oneDNN cannot compute in {dtype} here")
+    divergence = precision.measure_divergence(model, TOKENS, CPU)
+    required_bytes = memory.ADAPTER_COPY_COUNT * 4 * model.num_parameters(only_trainable=True)
+    required_bytes += 4 * memory.ACTIVATION_OVERHEAD * memory.measure_activations(model, TOKENS[:1])
+    for byte_count, is_packed in [(required_bytes, False), (2**40, True)]:
+        monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
+        assert memory.fit_passes(model, TOKENS[:1], 4) == 4
+        assert {hasattr(layer, "packed_weights") for layer in layers} == {is_packed}
+    check_gradients(LanguageModelTrainer(model), reference, tolerance)
+    assert precision.measure_divergence(model, TOKENS, CPU) == pytest.approx(divergence, rel=0.5)
+    empty_inputs = torch.zeros(0, layers[0].in_features, dtype=dtype, requires_grad=True)
+    layers[0](empty_inputs).sum().backward()
+    assert empty_inputs.grad.shape == empty_inputs.shape
 
 
 def test_4_bit_model_passes_gradients_after_an_evaluation(base_directory):

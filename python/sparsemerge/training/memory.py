@@ -11,8 +11,10 @@ from pathlib import Path
 import psutil
 import torch
 import torch.utils.checkpoint
+from peft import PeftModel
 
 from sparsemerge.training.hardware import release_memory
+from sparsemerge.training.kernels import list_packable_layers, pack_frozen_layers
 from sparsemerge.training.models import list_blocks
 from sparsemerge.training.processes import count_processes
 
@@ -23,11 +25,16 @@ logger = logging.getLogger(__name__)
 ADAPTER_COPY_COUNT = 9
 # Resident bytes per byte of stored activations, with the logits and the fragmentation of glibc's heap.
 ACTIVATION_OVERHEAD = 2
+# Packed weights are optional, so they leave most of the remaining memory to other programs.
+PACKED_MEMORY_SHARE = 0.25
 CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
-def fit_passes(model: torch.nn.Module, tokens: torch.Tensor, batch_size: int) -> int:
-    """Returns how many sequences like `tokens` fit in a CPU pass, up to `batch_size`. If none, it checkpoints."""
+def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
+    """Returns how many sequences like `tokens` fit in a CPU pass, up to `batch_size`.
+
+    If none fits, it checkpoints. If memory remains after `batch_size` sequences, it packs the frozen layers.
+    """
     sequence_bytes = ACTIVATION_OVERHEAD * measure_activations(model, tokens)
     adapter_bytes = sum(parameter.nbytes for parameter in model.parameters() if parameter.requires_grad)
     sequence_count = (count_available_bytes() / count_processes() - ADAPTER_COPY_COUNT * adapter_bytes) / sequence_bytes
@@ -36,6 +43,10 @@ def fit_passes(model: torch.nn.Module, tokens: torch.Tensor, batch_size: int) ->
         selected = blocks[: math.ceil((1 - sequence_count) * len(blocks))]
         enable_checkpointing(selected)
         logger.info("memory is short, so %d of %d layers recompute their activations", len(selected), len(blocks))
+    dtype = model.get_input_embeddings().weight.dtype
+    packed_bytes = 2 * dtype.itemsize * sum(layer.weight.numel() for layer in list_packable_layers(model, dtype))
+    if packed_bytes <= PACKED_MEMORY_SHARE * (sequence_count - batch_size) * sequence_bytes:
+        pack_frozen_layers(model, dtype, batch_size * tokens.numel())
     return max(1, min(batch_size, int(sequence_count)))
 
 
