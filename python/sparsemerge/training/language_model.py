@@ -108,8 +108,6 @@ class LanguageModelTrainer:
             total = sum(self._sum_losses(*tensors).item() for tensors in self._iterate_passes(examples))
         return processes.sum_number(total) / processes.sum_number(sum(item.count_targets() for item in examples))
 
-    evaluate = compute_mean_loss
-
     def _iterate_passes(self, examples: Sequence[Example]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Yields the inputs and targets of each forward pass. Examples of similar length share one."""
         remaining = sorted(examples, key=lambda example: -len(example.input_ids))
