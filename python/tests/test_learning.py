@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import types
 
 import pytest
 import torch
@@ -36,21 +37,29 @@ def simulate_run(tmp_path_factory, contracts_directory):
             f"--base-model={directory}",
         ]
         report = json.loads(subprocess.check_output(command))
-        divergence = max(point["version_divergence"] for point in report["sparse"]["curve"])
-        return report["initial"]["loss"] - report["sparse"]["loss"], divergence
+        curve = report["sparse"]["curve"]
+        return types.SimpleNamespace(
+            improvement=report["initial"]["loss"] - report["sparse"]["loss"],
+            divergence=max(point["version_divergence"] for point in curve),
+            relative_rate=curve[-1]["learning_rate"] / curve[0]["learning_rate"],
+        )
 
     return simulate_run
 
 
-def test_defaults_learn_and_no_version_moves_far(simulate_run):
-    improvement, divergence = simulate_run()
-    assert improvement > MINIMUM_IMPROVEMENT
-    assert divergence < MAXIMUM_VERSION_DIVERGENCE
+def test_defaults_learn_at_a_rate_that_suits_many_steps(simulate_run):
+    result = simulate_run()
+    assert result.improvement > MINIMUM_IMPROVEMENT
+    assert result.divergence < MAXIMUM_VERSION_DIVERGENCE
+    assert result.relative_rate < 0.5
 
 
-def test_the_improvement_needs_whitening(simulate_run):
-    assert simulate_run("--no-calibration")[0] < MINIMUM_IMPROVEMENT
+def test_without_whitening_step_size_control_protects_the_model_but_little_is_learned(simulate_run):
+    result = simulate_run("--no-calibration")
+    assert 0 < result.improvement < MINIMUM_IMPROVEMENT
+    assert result.divergence < MAXIMUM_VERSION_DIVERGENCE
 
 
-def test_the_small_steps_need_step_size_control(simulate_run):
-    assert simulate_run("--set=learning.learning_rate=0.0015")[1] > MAXIMUM_VERSION_DIVERGENCE
+def test_without_either_a_version_moves_too_far(simulate_run):
+    result = simulate_run("--no-calibration", "--set=learning.learning_rate=0.004")  # The initial rate.
+    assert result.divergence > MAXIMUM_VERSION_DIVERGENCE
