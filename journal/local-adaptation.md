@@ -44,3 +44,9 @@ contracts each, only the first firm's lead over training alone is outside its 95
 | 2 | 4.088 | 3.649 | 3.632 | 3.601 |
 | 3 | 4.098 | 3.624 | 3.560 | 3.524 |
 | 4 | 4.015 | 3.640 | 3.604 | 3.570 |
+
+## With 20 members
+
+On the `steps` workload, the adapted version beat training alone for 20, 19 and 20 of 20 members in three seeds. Nearly all
+of that lead is the consortium's: the mean losses were 3.278 alone, 3.002 for its version, and 2.999 adapted. In seed 1
+adapting was 0.002 worse than not adapting. Members there have 20 contracts on average, which the run has already seen.
