@@ -28,7 +28,7 @@ from sparsemerge.errors import SparsemergeError
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: a corpus of an earlier version is rebuilt from the files.
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 PASSAGE_LENGTH = 4000
 # About 1 GB of text, or 200 million tokens.
 DEFAULT_PASSAGE_LIMIT = 250_000

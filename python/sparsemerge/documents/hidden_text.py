@@ -26,8 +26,14 @@ RTF_TOKEN = re.compile(
     rb"|\\[\\{}]|[{}]"
 )
 RTF_HIDING_WORDS = (b"v", b"deleted", b"mvf", b"strike", b"striked", b"footnote")
-# In the terms of [MS-DOC]: sprmCFVanish, or sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel.
-BINARY_HIDING_PROPERTY = re.compile(rb"\x3c\x08[\x01\x81]|\x00\x08[\x01\x81].{0,250}\x63\x48", re.DOTALL)
+# The names are those of [MS-DOC].
+BINARY_HIDING_PROPERTY = re.compile(
+    rb"\x3c\x08[\x01\x81]"  # sprmCFVanish
+    rb"|\x00\x08[\x01\x81].{0,250}\x63\x48"  # sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel
+    rb"|\x70\x68\xff\xff\xff\x00|\x42\x2a\x08"  # sprmCCv or sprmCIco with the value white
+    rb"|\x0c\x2a\x01",  # sprmCHighlight with the value black
+    re.DOTALL,
+)
 
 # Maps a style's name to its parent's name and to whether it hides text (None: as the parent does).
 Styles = dict[str | None, tuple[str | None, bool | None]]

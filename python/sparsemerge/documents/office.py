@@ -23,7 +23,7 @@ def extract_office_text(content: bytes) -> Extraction:
         content = strike_hidden_rtf_text(content)
     elif anydoc.format_from_bytes(content) == "doc" and may_have_hidden_binary_text(content):
         return Extraction(
-            "", {"unsupported": "this .doc file may have hidden text or tracked deletions; save it as .docx"}
+            "", {"unsupported": "this .doc file may have hidden or white text or tracked deletions; save it as .docx"}
         )
     document = anydoc.to_document(content)
     renderer = _TextRenderer()
