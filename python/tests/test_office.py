@@ -142,6 +142,9 @@ def test_rtf_text_that_is_not_displayed_is_skipped():
 def test_binary_word_properties_that_hide_text_are_detected():
     assert may_have_hidden_binary_text(bytes.fromhex("3c0881"))
     assert may_have_hidden_binary_text(bytes.fromhex("000801 350801 63480100"))
+    for white_or_blacked_out in ("7068ffffff00", "422a08", "0c2a01"):
+        assert may_have_hidden_binary_text(bytes.fromhex(white_or_blacked_out))
+    assert not may_have_hidden_binary_text(bytes.fromhex("7068ff000000 422a06 0c2a07"))
     assert not may_have_hidden_binary_text(bytes.fromhex("3c0800 350801"))
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
 from sparsemerge.documents.contracts import EXTRACTORS
+from sparsemerge.errors import SparsemergeError
 
 
 @pytest.fixture
@@ -60,9 +61,20 @@ def test_exclusion_as_people_type_it(scan_files, pattern, tmp_path):
     assert scan_files(names, "--print-text", "--exclude", pattern.format(tmp_path)) == ["a.txt"]
 
 
-def test_exclusion_that_matches_nothing_is_reported(scan_files, caplog):
-    scan_files(["a.txt"], "--exclude", "acne")
-    assert "--exclude 'acne' matches nothing" in caplog.text
+def test_exclusion_that_matches_nothing_is_refused_and_not_stored(tmp_path):
+    (tmp_path / "member").mkdir()
+    (tmp_path / "acme.txt").write_text("withheld")
+    arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=["acne*"], scan_only=False)
+    with pytest.raises(SparsemergeError, match=r"--exclude 'acne\*' matches nothing"), open_corpus(arguments):
+        pass
+    assert not (tmp_path / "member" / "exclusions.txt").exists()
+    (tmp_path / "member" / "exclusions.txt").write_text("acne*\n")
+    with open_corpus(arguments) as corpus:  # The files of a stored pattern may have been deleted.
+        assert corpus.count_contracts() == 1
+
+
+def test_exclusion_inside_an_excluded_directory_is_accepted(scan_files):
+    assert scan_files(["a.txt", "acme/b.txt"], "--print-text", "--exclude", "acme", "b.txt") == ["a.txt"]
 
 
 def test_exclusion_survives_a_restart_without_the_flag(tmp_path):

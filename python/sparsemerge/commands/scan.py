@@ -17,6 +17,7 @@ import filelock
 from sparsemerge.documents.contracts import Contract
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.listing import check_exclusions
 from sparsemerge.documents.parallel_reading import list_files_with_progress, read_files
 from sparsemerge.errors import SparsemergeError
 
@@ -62,7 +63,7 @@ def run_scan(arguments: argparse.Namespace) -> None:
             tempfile.TemporaryDirectory() as directory,
             contextlib.closing(Corpus(Path(directory, "corpus"))) as corpus,
         ):
-            _scan_contracts(corpus, arguments, problems_path=None)
+            _scan_contracts(corpus, arguments.data, _list_exclusions(arguments), problems_path=None)
 
 
 @contextlib.contextmanager
@@ -74,22 +75,28 @@ def open_corpus(arguments: argparse.Namespace) -> Iterator[Corpus]:
     except filelock.Timeout:
         raise SparsemergeError(f"another trainer is using {directory}; stop it first") from None
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
+        exclusions = _list_exclusions(arguments)
         if not arguments.scan_only and arguments.exclude:
-            (directory / EXCLUSIONS_FILE_NAME).write_bytes(os.fsencode("\n".join(_list_exclusions(arguments)) + "\n"))
-        _scan_contracts(corpus, arguments, directory / "data-problems.log")
+            (directory / EXCLUSIONS_FILE_NAME).write_bytes(os.fsencode("\n".join(exclusions) + "\n"))
+        _scan_contracts(corpus, arguments.data, exclusions, directory / "data-problems.log")
         yield corpus
 
 
 def _list_exclusions(arguments: argparse.Namespace) -> list[str]:
-    """Adds the patterns of earlier training, so that a restart without --exclude reads nothing that was withheld."""
+    """Adds the patterns of earlier training, so that a restart without --exclude reads nothing that was withheld.
+
+    Raises SparsemergeError if a new pattern matches nothing. The files of a stored pattern may have been deleted.
+    """
     path = arguments.directory / EXCLUSIONS_FILE_NAME
     stored_patterns = os.fsdecode(path.read_bytes()).splitlines() if path.exists() else []
+    new_patterns = [pattern for pattern in arguments.exclude if pattern not in stored_patterns]
+    check_exclusions(arguments.data, new_patterns, arguments.directory)
     return list(dict.fromkeys(filter(None, stored_patterns + arguments.exclude)))
 
 
-def _scan_contracts(corpus: Corpus, arguments: argparse.Namespace, problems_path: Path | None) -> None:
+def _scan_contracts(corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None) -> None:
     """Updates `corpus` and logs the counts. Every problem is written to `problems_path`, or else logged."""
-    summary = corpus.scan_files(arguments.data, _list_exclusions(arguments))
+    summary = corpus.scan_files(data_path, exclusions)
     for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT if problems_path else None):
         logger.warning("%s", message)
     counts = ", ".join(f"{count} {kind}" for kind, count in summary.problem_counts.items())
@@ -102,7 +109,7 @@ def _scan_contracts(corpus: Corpus, arguments: argparse.Namespace, problems_path
     if summary.duplicate_count or summary.near_duplicate_count:
         message = "%d duplicates are removed, and %d near-duplicates are grouped with a similar contract"
         logger.info(message, summary.duplicate_count, summary.near_duplicate_count)
-    _check_contract_count(summary.contract_count, arguments.data)
+    _check_contract_count(summary.contract_count, data_path)
 
 
 def _check_contract_count(contract_count: int, data_path: Path) -> None:
@@ -111,7 +118,7 @@ def _check_contract_count(contract_count: int, data_path: Path) -> None:
 
 
 def _get_record(contract: Contract) -> dict[str, Any]:
-    return contract.record
+    return contract.training_record
 
 
 def _print_contracts(arguments: argparse.Namespace) -> None:

@@ -64,7 +64,7 @@ class Contract:
     group: str | None = None
 
     @property
-    def record(self) -> dict[str, Any]:
+    def training_record(self) -> dict[str, Any]:
         """The fields that are trained on."""
         return decode_record(self.objective, self.text)
 

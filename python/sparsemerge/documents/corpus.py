@@ -293,8 +293,10 @@ def _index_contract(contract: Contract) -> _IndexedContract:
 def _get_compared_text(contract: Contract) -> str:
     """Omits system messages, which unrelated conversations share."""
     if contract.objective == "chat":
-        return " ".join(message["content"] for message in contract.record["messages"] if message["role"] != "system")
-    return " ".join(contract.record.values())
+        return " ".join(
+            message["content"] for message in contract.training_record["messages"] if message["role"] != "system"
+        )
+    return " ".join(contract.training_record.values())
 
 
 def _get_signature(path: Path) -> str:

@@ -45,9 +45,31 @@ def list_files(
     Each of `exclusions` is a shell pattern that matches, in any letter case, the end of a path from a component on.
     Links are followed, but never into a directory that is skipped. `own_directory` is skipped without a report.
     """
+    path_filter = _PathFilter(root, exclusions)
+    yield from _walk_files(root, path_filter, own_directory)
+    for pattern in path_filter.unmatched:
+        logger.warning("--exclude %r matches nothing that would be read below %s", pattern, root)
+
+
+def check_exclusions(root: Path, exclusions: Sequence[str], own_directory: Path) -> None:
+    """Raises SparsemergeError unless each of `exclusions` would, on its own, match a path below `root`."""
+    unmatched = set(exclusions)
+    while unmatched:  # A pattern may match only inside a directory that another pattern excludes.
+        path_filter = _PathFilter(root, sorted(unmatched))
+        for _ in _walk_files(root, path_filter, own_directory):
+            if not path_filter.unmatched:
+                return
+        if path_filter.unmatched == unmatched:
+            raise SparsemergeError(
+                f"--exclude {', '.join(map(repr, sorted(unmatched)))} matches nothing that would be read below {root}; "
+                "correct or remove the pattern"
+            )
+        unmatched = path_filter.unmatched
+
+
+def _walk_files(root: Path, path_filter: "_PathFilter", own_directory: Path | None) -> Iterator[Path | Problem]:
     if not root.exists():
         raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
-    path_filter = _PathFilter(root, exclusions)
     if not root.is_dir():
         yield path_filter.check_path(root) or root
         return
@@ -70,8 +92,6 @@ def list_files(
             else:
                 directory_names.append(name)
     yield from (Problem(error.filename, "unreadable", str(error.strerror)) for error in errors)
-    for pattern in path_filter.unmatched:
-        logger.warning("--exclude %r matches nothing that would be read below %s", pattern, root)
 
 
 class _PathFilter:

@@ -26,7 +26,7 @@ class Fragment(NamedTuple):
     top: float
 
     @property
-    def height(self) -> float:
+    def height_points(self) -> float:
         return self.top - self.bottom
 
     def shares_column(self, other: "Fragment") -> bool:
@@ -113,7 +113,9 @@ def _group_rows(fragments: list[Fragment]) -> list[list[Fragment]]:
 
 def _is_separated(first: Fragment, second: Fragment) -> bool:
     """Reports whether the vertical gap exceeds that between the lines of a paragraph."""
-    return max(first.bottom - second.top, second.bottom - first.top) > 0.7 * min(first.height, second.height)
+    return max(first.bottom - second.top, second.bottom - first.top) > 0.7 * min(
+        first.height_points, second.height_points
+    )
 
 
 def _get_margin_rows(page: Page, rows: list[list[Fragment]]) -> list[list[Fragment]]:
@@ -121,7 +123,7 @@ def _get_margin_rows(page: Page, rows: list[list[Fragment]]) -> list[list[Fragme
     count = 0
     for index, (fragment, *_) in enumerate(rows[:MAXIMUM_RUNNING_ROWS]):
         distance = min(page.bounds.top - fragment.top, fragment.bottom - page.bounds.bottom)
-        if distance > MARGIN_FRACTION * page.bounds.height:
+        if distance > MARGIN_FRACTION * page.bounds.height_points:
             break
         if index + 1 < len(rows) and _is_separated(fragment, rows[index + 1][0]):
             count = index + 1
@@ -151,7 +153,7 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
         elif BARE_PAGE_NUMBER.fullmatch(fragment.text):
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
             offset = (fragment.left + fragment.right - page.bounds.left - page.bounds.right) / 2
-            is_centered = abs(offset) < 2 * fragment.height
+            is_centered = abs(offset) < 2 * fragment.height_points
             is_detached = offset > 0 or all(_is_separated(fragment, row[0]) for row in neighbors)
             if is_centered or (is_outermost and is_detached):
                 yield fragment
@@ -163,9 +165,9 @@ def _separate_columns(fragments: list[Fragment]) -> list[Fragment]:
     finished, index = 0, 1
     while index < len(fragments):
         first, second = fragments[index - 1], fragments[index]
-        is_pair = first.right < second.left and abs(first.top - second.top) < 2 * first.height
+        is_pair = first.right < second.left and abs(first.top - second.top) < 2 * first.height_points
         if is_pair and _is_prose_line(first) and _is_prose_line(second):
-            gutter = second.left - min(second.left - first.right, 6 * second.height) / 2
+            gutter = second.left - min(second.left - first.right, 6 * second.height_points) / 2
             start, end = index - 1, index + 1
             while start > finished and _continues_columns(fragments[start], fragments[start - 1], gutter, -1):
                 start -= 1
@@ -183,8 +185,8 @@ def _separate_columns(fragments: list[Fragment]) -> list[Fragment]:
 
 
 def _continues_columns(previous: Fragment, fragment: Fragment, gutter: float, direction: int) -> bool:
-    descent = direction * (previous.top - fragment.top) / max(fragment.height, 1)
-    is_crossing = fragment.left < gutter and fragment.right > gutter + 3 * fragment.height
+    descent = direction * (previous.top - fragment.top) / max(fragment.height_points, 1)
+    is_crossing = fragment.left < gutter and fragment.right > gutter + 3 * fragment.height_points
     return not is_crossing and -1.5 < descent < 4
 
 
@@ -203,7 +205,7 @@ def _is_prose_column(fragments: list[Fragment]) -> bool:
 def _group_blocks(lines: list[Fragment]) -> list[list[Fragment]]:
     blocks = [lines[:1]] if lines else []
     for previous, line in itertools.pairwise(lines):
-        if line.shares_column(previous) and 0 < previous.top - line.top < 1.9 * line.height:
+        if line.shares_column(previous) and 0 < previous.top - line.top < 1.9 * line.height_points:
             blocks[-1].append(line)
         else:
             blocks.append([line])

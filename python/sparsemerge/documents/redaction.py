@@ -8,6 +8,7 @@ import numpy
 import pypdfium2
 from pypdfium2 import raw
 
+from sparsemerge.documents.clipping import may_be_clipped, select_clipped_characters
 from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS
 from sparsemerge.documents.page_layout import Fragment
 
@@ -63,11 +64,12 @@ def list_redacted_areas(page: pypdfium2.PdfPage) -> list[Fragment]:
 def find_concealed_characters(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str) -> set[int]:
     """Returns indices into `text`. A page that could cover or hide text is rendered, to see which glyphs appear."""
     shapes = list(dict.fromkeys(_find_shapes(page, text_page)))
-    covers = [shape for shape in shapes if shape.height >= MINIMUM_COVER_SIZE]
+    covers = [shape for shape in shapes if shape.height_points >= MINIMUM_COVER_SIZE]
     areas = [*list_redacted_areas(page), *_find_struck_areas(page, text_page, shapes)]
     concealed = set(_find_characters(text_page, text, areas))
     if covered := _find_characters(text_page, text, covers):
         concealed.update(_select_invisible_characters(page, text_page, covered))
+        concealed.update(select_clipped_characters(page, text_page, covered))
     return concealed
 
 
@@ -101,7 +103,7 @@ def _find_struck_areas(
                 yield Fragment("", *corners.min(axis=0), *corners.max(axis=0))
             if not count:
                 yield get_annotation_box(annotation)
-    for rule in (shape for shape in shapes if shape.height < MAXIMUM_RULE_HEIGHT):
+    for rule in (shape for shape in shapes if shape.height_points < MAXIMUM_RULE_HEIGHT):
         y = (rule.bottom + rule.top) / 2
         for end in (rule.left, rule.right):
             index = raw.FPDFText_GetCharIndexAtPos(
@@ -110,7 +112,11 @@ def _find_struck_areas(
             if not raw.FPDFText_GetCharOrigin(text_page, index, x, baseline):
                 break
             line = Fragment("", *text_page.get_charbox(index, loose=True))
-            if not MINIMUM_STRIKE_HEIGHT * line.height < y - baseline.value < MAXIMUM_STRIKE_HEIGHT * line.height:
+            if (
+                not MINIMUM_STRIKE_HEIGHT * line.height_points
+                < y - baseline.value
+                < MAXIMUM_STRIKE_HEIGHT * line.height_points
+            ):
                 break
         else:
             yield line._replace(left=rule.left, right=rule.right)
@@ -146,6 +152,7 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
             or (top - bottom <= MAXIMUM_TINY_POINTS and right - left > MINIMUM_RULE_WIDTH and not is_glyph)
             or raw.FPDFTextObj_GetTextRenderMode(item) == raw.FPDF_TEXTRENDERMODE_INVISIBLE
             or _is_in_layer(item)
+            or may_be_clipped(item)
         )
 
     def visit_objects(addresses: Iterator[int], matrix: pypdfium2.PdfMatrix) -> Iterator[Fragment]:
@@ -161,6 +168,8 @@ def _find_shapes(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage) -> I
                 continue
             item = ctypes.cast(address, raw.FPDF_PAGEOBJECT)
             if kind == raw.FPDF_PAGEOBJ_FORM:
+                if may_be_clipped(item) and raw.FPDFPageObj_GetBounds(item, *bounds):
+                    yield Fragment("", *matrix.on_rect(*(bound.value for bound in bounds)))
                 raw.FPDFPageObj_GetMatrix(item, inner := raw.FS_MATRIX())
                 children = map(_get_form_object, itertools.repeat(item), range(raw.FPDFFormObj_CountObjects(item)))
                 yield from visit_objects(children, pypdfium2.PdfMatrix.from_raw(inner).multiply(matrix))
@@ -208,7 +217,7 @@ def _select_invisible_characters(
     def is_invisible(index: int) -> bool | None:
         """Returns None if only the edge of the glyph's box has contrast: it is thin, or at the edge of a cover."""
         line = Fragment("", *text_page.get_charbox(index, loose=True))
-        if 0 < max(line.height, line.right - line.left) <= 1.25 * MAXIMUM_TINY_POINTS:
+        if 0 < max(line.height_points, line.right - line.left) <= 1.25 * MAXIMUM_TINY_POINTS:
             return True
         if has_contrast(read_pixels(index, -1)):
             return False
