@@ -1,6 +1,7 @@
 """The training step, against the loss and the gradients of unmodified transformers and PEFT."""
 
 import copy
+import shutil
 
 import pytest
 import torch
@@ -120,6 +121,19 @@ def test_4_bit_model_passes_gradients_after_an_evaluation(base_directory):
         trainer.compute_gradients(EXAMPLES)
         gradients.append(torch.cat([parameter.grad.flatten() for parameter in trainer.parameters]))
     assert 0.9 < torch.cosine_similarity(*gradients, dim=0) < 0.9999
+
+
+def test_4_bit_quantization_that_changes_the_predictions_is_refused(base_directory, tmp_path):
+    directory = shutil.copytree(base_directory, tmp_path / "base")
+    model = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
+    for block in model.transformer.h:  # Layer normalization removes this offset, after the quantization has rounded.
+        block.mlp.c_proj.weight.data.normal_(mean=100)
+    model.transformer.ln_f.weight.data *= 20
+    model.save_pretrained(directory)
+    config, settings = create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24)
+    load_trainer(config, settings, ModelOptions(str(directory), precision="float32"))
+    with pytest.raises(SparsemergeError, match="omit --load-in-4bit"):
+        load_trainer(config, settings, ModelOptions(str(directory), precision="float32", load_in_4bit=True))
 
 
 def test_bfloat16_is_chosen_only_if_it_preserves_the_predictions(base_directory, monkeypatch):

@@ -19,7 +19,7 @@ from sparsemerge.training.hardware import choose_attention, choose_device, confi
 from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
-from sparsemerge.training.precision import REFUSED_DIVERGENCE, choose_dtype, predict_in_float32
+from sparsemerge.training.precision import choose_dtype, predict_in_float32
 from sparsemerge.training.predictions import compute_predictions
 from sparsemerge.training.settings import TrainerSettings
 
@@ -34,6 +34,8 @@ LOSS_ROWS_PER_THREAD = 4
 MAXIMUM_16_BIT_SUMMANDS = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
 LENGTH_MULTIPLE = 16
+# In nats. 4-bit weights change GPT-2 by 0.08 and SmolLM2-360M by 0.13, but Pythia-14M by 0.51.
+MAXIMUM_4_BIT_DIVERGENCE = 0.2
 
 
 @dataclasses.dataclass(frozen=True)
@@ -157,8 +159,12 @@ def load_trainer(
         model = load_model(base_model, config, attn_implementation=attention, **placement)
         with torch.no_grad():
             divergence = expected.compute_divergence(compute_predictions(model, tokens[:1]))
-        level = logging.WARNING if divergence > REFUSED_DIVERGENCE else logging.INFO
-        logger.log(level, "4-bit quantization changes this model's predictions by %.3f nats", divergence)
+        if not divergence <= MAXIMUM_4_BIT_DIVERGENCE:
+            raise SparsemergeError(
+                f"4-bit quantization changes this model's predictions by {divergence:.3f} nats, more than "
+                f"{MAXIMUM_4_BIT_DIVERGENCE}, so it would train another model than the export; omit --load-in-4bit"
+            )
+        logger.info("4-bit quantization changes this model's predictions by %.3f nats", divergence)
         fuse_linear_layers(model)
     else:
         prepare_model(model, device, dtype)
