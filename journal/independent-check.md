@@ -81,7 +81,7 @@ asserted, and the catch-up test allows twice the dense size when a delta takes 0
   losses. Nothing was merged twice.
 - **Three sparse updates conceal little.** After subtracting its own, a member reads 96% of another's levels exactly, though
   not which of the two others sent each.
-- Catch-up exceeds 1.25 times the dense size when deltas take most of the link; `docs/agent.md` has the figures.
+- Catch-up exceeds 1.25 times the dense size when deltas take most of the link; `docs/performance.md` has the figures.
 - A settings file from `run defaults` of 0.1.0 is refused until `minimum_members` is raised.
 - `status` printed a held-out loss that only 2 hostile members of 32 had reported.
 
