@@ -178,8 +178,8 @@ def plot_loss(report: Record, marks: list[tuple[str, str]], path: Path) -> None:
     axes.plot(*zip(*points, strict=True), marker="o", markersize=4, markevery=slice(2, None))
     for seconds, label in [(report["opening_seconds"], "round 1 opens"), *marks]:
         axes.axvline(float(seconds) / 60, color="gray", linestyle=":")
-        position = {"transform": axes.get_xaxis_transform(), "rotation": 90, "ha": "right", "va": "center"}
-        axes.text(float(seconds) / 60, 0.55, label, fontsize=9, color="dimgray", **position)
+        position = {"transform": axes.get_xaxis_transform(), "rotation": 90, "ha": "right", "va": "top"}
+        axes.text(float(seconds) / 60, 0.93, label, fontsize=9, color="dimgray", **position)
     axes.set(xlabel="Minutes since run create", ylabel="Held-out loss (nats per token)", xlim=(0, None))
     axes.set_title(f"{len(report['members'])} members on separate machines; one point per version")
     figure.savefig(path, dpi=110)
