@@ -55,3 +55,7 @@ reached 16 and 18 in the long runs, and an independent client saw 27 for real ag
 
 The cost: while the quorum is late, a member that never uploads doubles that lateness. A minority that is slower than the
 settings and than 1 s, beside a punctual quorum, is still not saved; waiting for it would break the 10% bound.
+
+Longest streak in the long runs of `docs/guarantees.md`, with and without faults: 16 and 18 before; 5 and 7 afterwards on a heavily
+overloaded machine, where 7 fault-free rounds also closed empty; and 4 and 2 on a less loaded one. The extension alone took a run of 150
+rounds from 13 to 1. A client that trains on for a whole cycle after its round has closed still missed 10 rounds in an independent check.
