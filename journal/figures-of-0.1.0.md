@@ -175,3 +175,13 @@ No honest member was suspended in any language-modeling run, and 1 of 150 in the
 rows was measured with a narrower tolerance for opposition than the release's, which can change only the result of `inflate`.
 
 `research/results/cluster.jsonl` of `5e530a3` holds the options and results of these runs.
+
+## Real trainers, against 0.2.0
+
+Five members of 2 vCPUs, one for each link and processor share, trained the model of the [full-size run](../docs/full-size-run.md) for 4 rounds with default settings
+and 500 sections each. The releases ran alternately on the same machines, with all servers on one of 2 vCPUs.
+
+| Three runs each | 0.1.0 (`5e530a3`) | `ce8bdaa` |
+| --- | --- | --- |
+| From `run create` to version 4 | 487, 485, 476 s | 349, 347, 344 s |
+| Held-out loss, from 2.653 | 2.480, 2.475, 2.483 | 2.452, 2.452, 2.448 |
