@@ -43,7 +43,7 @@ class PrivateSampling:
         return cls(boundaries, options.stand_in_contracts, options.batch_size, sample_rate, noise_multiplier)
 
     @property
-    def signal(self) -> float:
+    def signal_to_noise_ratio(self) -> float:
         """The expected number of sampled contracts over the noise multiplier."""
         contract_count = round_contract_count(self.stand_in_count or len(self.boundaries) - 1)
         return self.sample_rate * contract_count / self.noise_multiplier

@@ -147,7 +147,7 @@ class _SparseRun:
         controller = self.controllers[member.index]
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
-        learning_rate = compute_learning_rate(task, member.step_count, privacy.signal if privacy else 0)
+        learning_rate = compute_learning_rate(task, member.step_count, privacy.signal_to_noise_ratio if privacy else 0)
         controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token)
         return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
 
