@@ -1,0 +1,75 @@
+# Server mechanisms of 0.2.0
+
+Details that no operator or client needs. [Architecture](../docs/architecture.md) and [Replication](../docs/replication.md) give the overview.
+
+## Replica failures
+
+| Event | Behaviour |
+| --- | --- |
+| The leader fails | The followers [campaign](../docs/performance.md#elections) 0.25 s apart, in the order of their IDs |
+| A replica hears no majority, or the leader does not hear it, for 1 s | It fails requests at once, so that clients move on; transfers with it are aborted |
+| A disk is full | The replica acknowledges nothing, reports `DiskError`, hands over the leadership and retries |
+| The leader's disk is 4 times slower than a follower's, or a write takes 1.5 s | It hands over the leadership |
+| A log record is damaged | The log ends before it, which makes it an old disk. Damage to the first record stops the start-up |
+| The only copy of an uncommitted entry's blob is corrupt | The leader steps down, and the next one replaces the entry |
+| Many members connect at once | One TLS handshake runs per core, so heartbeats are not delayed |
+
+A replacement starts as a learner. Once it has caught up, the leader swaps it for the old voter in one joint consensus. An ID
+is never used twice.
+
+## Peer protocol
+
+All routes need a coordinator certificate and the query parameters `from` and `to`.
+
+| Route | Purpose |
+| --- | --- |
+| `GET /v1/raft/stream?lane=N` | Gob-encoded messages. Lane 0 carries heartbeats, votes and probes; lane 1 entries, snapshots and proposals |
+| `POST /v1/raft/blobs` | A push: a sequence of digest, little-endian 64-bit size and content |
+| `GET /v1/raft/blobs/DIGEST` | A fetch; `202` while a push of that blob is queued |
+| `POST /v1/raft/offers/DIGEST` | Asks the peer to fetch the blob unless it has it, as it usually has a checkpoint |
+
+## Recovery rules in simulation
+
+    go test ./internal/replica/consensus -run 'Schedules$/5_voters,_outage' -v -schedules 300 -without target
+
+This turns one [recovery rule](../docs/replication.md#old-and-empty-disks) off. Of 300 schedules, 126 then lose data without `recovery` (plain Raft), 108 without `target` (step 4),
+47 without `self-exclusion` (one answer fewer) and 19 without `log-states` (empty disks count).
+
+## Aggregator failures
+
+- An aggregator without a heartbeat for 3 s gets no partitions. A restarted one gets the updates again.
+- A range is also merged by another aggregator, and then by the leader, after a failed request, 0.6 s of silence, 1.5 s without
+  progress, or 1.5 s plus three times the fastest range's time. The first result wins.
+- An aggregator with wrong sums is excluded for an hour or until it restarts, and `status` says so.
+
+## Merge routes
+
+Only servers use these, for the [merge](../docs/architecture.md#merge).
+
+| Route | Request | Response |
+| --- | --- | --- |
+| `POST /v1/aggregation/heartbeats` (coordinator) | `{"address", "instance"}` | `{"coordinators"}` |
+| `POST /v1/merge/updates` (aggregator) | up to 64 payloads, each behind its uint32 size | empty |
+| `POST /v1/merge/sums` (aggregator) | empty | the entry count (uint64), then for each partition a uint32 size and the fields of a block from `tables` on. With the query `omit_empty`, a partition without entries has size 0. |
+
+Both merge routes take the query `session`, `parameters`, `first` and `end` (the partitions `first` to `end - 1`), and
+`updates`, the number of updates that the session must hold already. 0 starts a session; a mismatch gets status 409.
+
+## Codec stages
+
+Three runs on an idle virtual machine with 32 AMD EPYC (Zen 5) vCPUs:
+`GOMAXPROCS=N go test ./internal/format/codec ./internal/format/weights -run '^$' -bench 'Update|Delta|Version'`, at 40M
+parameters. The limit of SHA-256 is measured; the others are estimates for scalar code at about 3 GHz.
+
+| Stage | Cores | Measured | Limit | What sets the limit |
+| --- | --- | --- | --- | --- |
+| Encode an update, per entry | 1 | 33 to 38 ns | | |
+| Validate an update, per entry | 1 | 7.0 to 7.1 ns | 4 ns | 12 dependent cycles |
+| Encode a delta with a partition period of 4 | 1 | 89 to 103 ms | 40 ms | 50 instructions per sum |
+| Decode it | 1 | 49 to 52 ms | 35 ms | 45 instructions per sum |
+| Encode a delta of all partitions, with prediction at rank 32 | 1 | 0.50 to 0.54 s | 0.25 s | the same, and 8 multiplications |
+| Decode it | 1 | 0.29 to 0.32 s | 0.2 s | the same, and 4 multiplications |
+| Decode, apply and digest that delta | 4 | 131 to 142 ms | 80 ms | decoding, and 26 ms of SHA-256 |
+
+An update is at most 0.3 bits per entry above its entropy, and a delta with a partition period 0.4 to 0.7%
+(`go test ./internal/format/codec -v -run Entropy`, on synthetic data).
