@@ -43,10 +43,8 @@ func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duratio
 // executeCommand returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
 // the local state shows that it changes nothing. Any other error leaves the outcome unknown.
 func (c *coordinator) executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
-	if command.NeedsUpgrade() {
-		if err := c.upgradeState(ctx); err != nil {
-			return result, err
-		}
+	if err := c.upgradeState(ctx, command.GetRequiredFormat()); err != nil {
+		return result, err
 	}
 	var changesState bool
 	c.machine.readState(func(state *round.State) {

@@ -8,11 +8,13 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// upgradeState raises the state to round.FormatVersion, or refuses with CodeConflict while a replica may be of an
-// earlier release.
-func (c *coordinator) upgradeState(ctx context.Context) error {
+// upgradeState raises a state below requiredVersion to round.FormatVersion, or refuses with CodeConflict while a replica
+// may be of an earlier release.
+func (c *coordinator) upgradeState(ctx context.Context, requiredVersion int) error {
 	var isUpgraded, isEmpty bool
-	readState := func(state *round.State) { isUpgraded, isEmpty = state.IsUpgraded(), state.Audit.LastSequence == 0 }
+	readState := func(state *round.State) {
+		isUpgraded, isEmpty = state.FormatVersion >= requiredVersion, state.Audit.LastSequence == 0
+	}
 	if c.machine.readState(readState); isUpgraded {
 		return nil
 	}
@@ -33,7 +35,7 @@ func (c *coordinator) upgradeState(ctx context.Context) error {
 
 // upgradeWhenPossible is the leader's task that completes a rolling upgrade.
 func (c *coordinator) upgradeWhenPossible(ctx context.Context) error {
-	if err := c.upgradeState(ctx); protocol.GetCode(err) != protocol.CodeConflict {
+	if err := c.upgradeState(ctx, round.FormatVersion); protocol.GetCode(err) != protocol.CodeConflict {
 		return err
 	}
 	return nil

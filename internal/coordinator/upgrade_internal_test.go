@@ -1,27 +1,30 @@
 package coordinator
 
 import (
-	"io"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
 )
 
 func TestTheUpgradeWaitsForEveryReplicaThatMayRunAnEarlierRelease(t *testing.T) {
 	for name, peer := range map[string]struct {
-		status                            int
+		status, formatVersion             int
 		allowsWithData, allowsWithoutData bool
 	}{
-		"this release":  {http.StatusOK, true, true},
-		"release 0.1.0": {http.StatusNotFound, false, false},
-		"unavailable":   {http.StatusServiceUnavailable, false, true},
+		"this release":  {http.StatusOK, round.FormatVersion, true, true},
+		"release 0.2.0": {http.StatusOK, 2, false, false},
+		"release 0.1.0": {http.StatusNotFound, 0, false, false},
+		"unavailable":   {http.StatusServiceUnavailable, 0, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 				writer.WriteHeader(peer.status)
-				_, _ = io.WriteString(writer, `{"format_version": 2}`)
+				_, _ = fmt.Fprintf(writer, `{"format_version": %d}`, peer.formatVersion)
 			}))
 			defer server.Close()
 			_, err := (&coordinator{peerClient: server.Client()}).queryPeer(t.Context(), server.Listener.Addr().String())

@@ -41,7 +41,7 @@ type simulation struct {
 // newSimulation opens round 1 of a run with at least three honest members and any number of hostile ones.
 func newSimulation(seed uint64) *simulation {
 	s := &simulation{state: round.NewState(), random: rand.New(rand.NewPCG(seed, 0))}
-	s.state.ApplyCommand(&round.Command{Upgrade: &round.Upgrade{}})
+	s.state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
 	memberCount := 3 + s.random.IntN(30)
 	honestCount := 3 + s.random.IntN(memberCount-2)
 	for index, position := range s.random.Perm(memberCount) {

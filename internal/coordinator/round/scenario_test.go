@@ -27,7 +27,7 @@ func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		runner := &scenario{state: round.NewState(), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 		if !strings.Contains(path, "base_format") {
-			runner.state.ApplyCommand(&round.Command{Upgrade: &round.Upgrade{}})
+			runner.state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
 		}
 		datadriven.RunTest(t, path, func(t *testing.T, step *datadriven.TestData) string {
 			runner.t, runner.step = t, step
@@ -84,7 +84,7 @@ func createKey(name string) []byte {
 }
 
 func (s *scenario) applyCommand(original round.Command) string {
-	original.FormatVersion, original.Time, original.IdempotencyKey = s.state.FormatVersion, s.now, s.getText("idempotency-key", "")
+	original.FormatVersion, original.Time, original.IdempotencyKey = max(original.FormatVersion, s.state.FormatVersion), s.now, s.getText("idempotency-key", "")
 	encoded, err := json.Marshal(original)
 	require.NoError(s.t, err)
 	command := new(round.Command)
@@ -155,7 +155,7 @@ func (s *scenario) runStep() string {
 	case "create-run":
 		return s.createRun()
 	case "upgrade":
-		return s.applyCommand(round.Command{Upgrade: &round.Upgrade{}})
+		return s.applyCommand(round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
 	case "update-run":
 		update := protocol.RunUpdate{Previous: run.Settings, Settings: s.parseSettings(run.Settings)}
 		update.Previous.Rounds = int(s.getNumber("previous-rounds", uint32(run.Settings.Rounds)))

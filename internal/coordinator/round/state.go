@@ -111,7 +111,7 @@ func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
 	}
 	return newEffect(func(log auditor) {
 		if s.IsUpgraded() {
-			restored.upgradeFormat()
+			restored.upgradeFormat(s.FormatVersion)
 		}
 		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
 		*s = *restored

@@ -1,46 +1,59 @@
 package round
 
-// Format versions of snapshots and commands.
+// Format versions of snapshots and commands. While the state has an earlier release's version, every command has exactly
+// that release's effect, so that old log entries replay to the same state and replicas of both releases can share one log.
 const (
-	// BaseFormatVersion is that of release 0.1.0. While the state has it, every command has exactly that release's
-	// effect, so that old log entries replay to the same state and replicas of both releases can share one log.
+	// BaseFormatVersion is that of release 0.1.0.
 	BaseFormatVersion = 1
+	// ReservationFormatVersion is that of release 0.2.0.
+	ReservationFormatVersion = 2
 	// FormatVersion is the newest that this release applies.
-	FormatVersion = 2
+	FormatVersion = 3
 )
 
-// IsUpgraded reports whether every replica applies the commands, fields and rules of FormatVersion.
+// IsUpgraded reports whether every replica applies the commands, fields and rules of ReservationFormatVersion.
 func (s *State) IsUpgraded() bool {
+	return s.FormatVersion >= ReservationFormatVersion
+}
+
+// HasCurrentFormat reports whether every replica applies the commands, fields and rules of FormatVersion.
+func (s *State) HasCurrentFormat() bool {
 	return s.FormatVersion == FormatVersion
 }
 
-// Upgrade raises the state to FormatVersion. It is proposed once every replica supports that version.
+// Upgrade raises the state to the format version of its command. It is proposed once every replica supports that version.
 // An open round keeps the rules with which it opened.
 type Upgrade struct{}
 
-func (*Upgrade) computeDecision(s *State, _ *Command) (decision, error) {
-	if s.IsUpgraded() {
+func (*Upgrade) computeDecision(s *State, command *Command) (decision, error) {
+	if s.FormatVersion >= command.FormatVersion {
 		return decision{}, nil
 	}
-	return newEffect(func(auditor) { s.upgradeFormat() }), nil
+	return newEffect(func(auditor) { s.upgradeFormat(command.FormatVersion) }), nil
 }
 
-func (s *State) upgradeFormat() {
-	s.FormatVersion = FormatVersion
+func (s *State) upgradeFormat(version int) {
+	// Release 0.2.0 repeats this migration when it restores a backup of its own format.
+	needsMigration := !s.IsUpgraded() || version == ReservationFormatVersion
+	if s.FormatVersion = version; !needsMigration {
+		return
+	}
 	s.upgradeScreening()
 	for _, run := range s.Runs {
 		run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
 	}
 }
 
-// NeedsUpgrade reports whether the command may be proposed only to an upgraded state. That holds for every command
-// that is not listed here, because a replica of BaseFormatVersion would stop at it or drop some of its fields.
-func (c *Command) NeedsUpgrade() bool {
+// GetRequiredFormat returns the lowest format version of a state to which the command may be proposed. A replica of an
+// earlier release would stop at the command or drop some of its fields.
+func (c *Command) GetRequiredFormat() int {
 	switch c.getOperation().(type) {
 	case *Invite, *Enrol, *RotateKey, *ChangeMember, *ControlRun, *OpenRound, *Save, *Tick, *Publish, *AddCheckpoint,
 		*Evaluate, *Screen, *LogRefusal, *LogStateLoss, *CountRefusals, *ArchiveAudit:
-		return false
+		return BaseFormatVersion
+	case *RecordContacts, *RecordDeferral, *Withdraw, *RevokeCertificates:
+		return ReservationFormatVersion
 	default:
-		return true
+		return FormatVersion
 	}
 }
