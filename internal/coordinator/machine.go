@@ -47,7 +47,7 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 	if command.RevokeCertificates != nil || command.Restore != nil {
 		m.addRevocations(m.state.Revocations)
 	}
-	m.observeChange(command.ChangeMember != nil || command.Invite != nil || command.Withdraw != nil || command.UpdateRun != nil ||
+	m.observeChange(command.ChangeMember != nil || command.Invite != nil || command.Withdraw != nil || command.UpdateRun != nil || command.RevokeCertificates != nil ||
 		(command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0) || (command.Screen != nil && len(command.Screen.Suspensions) > 0))
 	m.mutex.Unlock()
 	if command.Save != nil {

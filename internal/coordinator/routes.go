@@ -47,6 +47,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteRotateKey, member, c.handleRotateKey)
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
+	handle(protocol.RouteStateMark, member, c.handleStateMark)
 	handle(protocol.RouteWithdraw, member, c.handleWithdraw)
 
 	handle(protocol.RouteView, reader, c.handleView)

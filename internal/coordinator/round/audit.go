@@ -116,18 +116,22 @@ func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	member, participant := s.GetMember(c.Member), run.Participants[c.Member]
-	if (participant.StateLossCount > 0 && participant.LastStateLoss == c.Loss) || member.Logged.StateLosses >= recordLimit {
+	loss := c.Loss
+	detail := fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", loss.LocalSavedRound, loss.ClusterSavedRound)
+	if !s.HasCurrentFormat() {
+		loss.Generation = 0
+	} else if loss.Generation > 0 {
+		detail += fmt.Sprintf("; its unsent deltas before generation %d are lost", loss.Generation)
+	}
+	if (participant.StateLossCount > 0 && participant.LastStateLoss == loss) || member.Logged.StateLosses >= recordLimit {
 		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
 		member.Logged.StateLosses++
 		participant.StateLossCount++
-		participant.LastStateLoss = c.Loss
+		participant.LastStateLoss = loss
 		run.Participants[c.Member] = participant
-		log(protocol.AuditRecord{
-			Event: protocol.EventStateLoss, Run: c.Run, Member: c.Member,
-			Detail: fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", c.Loss.LocalSavedRound, c.Loss.ClusterSavedRound),
-		})
+		log(protocol.AuditRecord{Event: protocol.EventStateLoss, Run: c.Run, Member: c.Member, Detail: detail})
 	}), nil
 }
 

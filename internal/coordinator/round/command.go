@@ -46,6 +46,7 @@ type Command struct {
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
+	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
 }
 
 // Result is the answer to a command.
@@ -106,6 +107,7 @@ func (c *Command) getOperation() operation {
 		{c.RecordContacts != nil, c.RecordContacts},
 		{c.Withdraw != nil, c.Withdraw},
 		{c.RevokeCertificates != nil, c.RevokeCertificates},
+		{c.RecordStateMark != nil, c.RecordStateMark},
 	} {
 		if candidate.isSet {
 			return candidate.operation

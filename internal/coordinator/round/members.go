@@ -29,6 +29,9 @@ type Member struct {
 	TokenDigest      digest.Digest `json:"token_digest"`
 	InvitationExpiry time.Time     `json:"invitation_expiry"`
 
+	// StateMark is the newest mark of the member's disk.
+	StateMark protocol.StateMark `json:"state_mark,omitzero"`
+
 	// Logged counts the audit records that the member has caused since the last publication.
 	Logged LoggedCounts `json:"logged,omitzero"`
 }
@@ -38,6 +41,7 @@ type LoggedCounts struct {
 	Refusals    int `json:"refusals,omitempty"`
 	Rotations   int `json:"rotations,omitempty"`
 	StateLosses int `json:"state_losses,omitempty"`
+	StateMarks  int `json:"state_marks,omitempty"`
 }
 
 // FindMemberByKey returns the member whose current key is key, or nil. The member may be revoked.

@@ -94,7 +94,7 @@ func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, e
 	}
 	if s.IsUpgraded() {
 		run.LastGain = plan.Gain
-		run.scheduleRound()
+		run.scheduleRound(s.HasCurrentFormat())
 	} else {
 		run.Round.Reservations = run.planAdvisoryOrder(roster, plan, elapsed)
 	}

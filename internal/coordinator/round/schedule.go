@@ -14,6 +14,9 @@ const (
 	// reservationDeadlinePercent leaves held members the rest of the deadline for their uploads.
 	reservationDeadlinePercent = 90
 	bytesPerMegabit            = 125_000
+	// minimumCyclePercent is the shortest cycle, in percent of its download. A delta then takes at most half of a
+	// reservation, which keeps a catch-up within 1.25 times the dense size; see journal/catch-up.md.
+	minimumCyclePercent = 180
 
 	// A member has reservationsPerWindow reservations in the 10 rounds within which it must be saved. Those after the first
 	// ordinaryReservationCount last at least minimumFinalReservation, because a shorter cycle omits the fixed costs of a round.
@@ -57,9 +60,13 @@ func (r *Run) GetPreparationTimeout() time.Duration {
 
 // scheduleRound sets the target time of the round that has just opened, and reserves one slot of its quorum for each
 // member that needs one. If there are more such members than slots, they take turns.
-func (r *Run) scheduleRound() {
+func (r *Run) scheduleRound(hasCurrentFormat bool) {
 	round := r.Round
-	duration := min(r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)*reservationPercent/100, round.getLatestExpiry()-round.Elapsed)
+	cycle := r.GetSlowestCycle(round.Descriptor.Plan.ByteLimit)
+	if hasCurrentFormat {
+		cycle = max(cycle, r.getTransferTime(r.Retained.Deltas[r.GetVersion()].Size)*minimumCyclePercent/100)
+	}
+	duration := min(cycle*reservationPercent/100, round.getLatestExpiry()-round.Elapsed)
 	round.Reservations = Reservations{
 		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true,
 		UploadTime: r.getTransferTime(int64(round.Descriptor.Plan.ByteLimit)),

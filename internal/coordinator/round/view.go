@@ -25,10 +25,14 @@ func (s *State) ComputeViewTag() string {
 // BuildView returns the view of member, or of the operator if member is nil, and the descriptor that the caller signs
 // into it. elapsed is the time that has passed in the open round.
 func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View, *protocol.Descriptor) {
-	view := protocol.View{Tag: s.ComputeViewTag(), RunState: protocol.RunNone}
+	view := protocol.View{Tag: s.ComputeViewTag(), RunState: protocol.RunNone, Revocations: s.Revocations}
+	view.Tag += s.Revocations.FormatTag()
 	if member != nil {
 		view.Tag += "." + string(member.State)
 		view.Member = protocol.MemberView{ID: member.ID, Name: member.Name, State: member.State, ContractCount: member.ContractCount}
+		if s.HasCurrentFormat() {
+			view.Member.StateMark = new(member.StateMark)
+		}
 	}
 	run := s.GetLastRun()
 	if run == nil || run.Ending == protocol.RunRestored {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/x509"
 	"maps"
+	"strconv"
 	"time"
 )
 
@@ -27,6 +28,18 @@ type Revocations map[string]time.Time
 // IsRevoked reports whether a certificate of the cluster's authority is revoked.
 func (r Revocations) IsRevoked(certificate *x509.Certificate) bool {
 	return certificate.NotBefore.Before(r[certificate.Subject.CommonName])
+}
+
+// FormatTag returns a suffix for View.Tag that changes whenever r grows.
+func (r Revocations) FormatTag() string {
+	if len(r) == 0 {
+		return ""
+	}
+	var cutoffSum int64
+	for _, cutoff := range r {
+		cutoffSum += cutoff.UnixMilli()
+	}
+	return "." + strconv.FormatInt(cutoffSum, 36)
 }
 
 // ComputeUnion returns the later cutoff of each name in r and other, and whether the result differs from r.

@@ -52,9 +52,11 @@ func (Receipt) getSigningContext() string { return "sparsemerge receipt\n" }
 
 // View is one member's linearizable view of the current run. Its fields other than Descriptor are protected by TLS only.
 type View struct {
-	// Tag changes when the run state, version, round state, the member's state or its hold changes.
+	// Tag changes when the run state, version, round state, revocations, the member's state or its hold changes.
 	Tag          string   `json:"tag"`
 	Coordinators []string `json:"coordinators"`
+	// Revocations has the certificates that the member must refuse from now on.
+	Revocations Revocations `json:"revocations,omitempty"`
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`
@@ -92,6 +94,8 @@ type MemberView struct {
 	ContractCount uint32 `json:"contract_count,omitzero"`
 	// Withdrawn is true once the member has withdrawn from the run.
 	Withdrawn bool `json:"withdrawn,omitzero"`
+	// StateMark is the mark that RouteStateMark stored last. It is nil until every coordinator has that route.
+	StateMark *StateMark `json:"state_mark,omitempty"`
 }
 
 // Readiness is the value of ParameterReadiness. A member that reports it keeps a view request open at all times.
@@ -146,4 +150,6 @@ func (e Evaluation) ValidateFields() error {
 type StateLoss struct {
 	LocalSavedRound   uint32 `json:"local_saved_round"`
 	ClusterSavedRound uint32 `json:"cluster_saved_round"`
+	// Generation is that of the StateMark after the loss. It distinguishes losses without a saved update between them.
+	Generation uint64 `json:"generation,omitzero"`
 }

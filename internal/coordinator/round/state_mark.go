@@ -1,0 +1,32 @@
+package round
+
+import "sparsemerge/internal/format/protocol"
+
+const (
+	// stateMarkLimit bounds the log entries that one member's marks add per round. An agent sends one.
+	stateMarkLimit = 32
+	// generationLimit keeps the successor of a stored generation from overflowing.
+	generationLimit = 1 << 53
+)
+
+// RecordStateMark advances Member.StateMark, unless Mark is from an older copy of the member's disk.
+type RecordStateMark struct {
+	Member uint32             `json:"member"`
+	Mark   protocol.StateMark `json:"mark"`
+}
+
+func (c *RecordStateMark) computeDecision(s *State, _ *Command) (decision, error) {
+	member := s.GetMember(c.Member)
+	switch {
+	case c.Mark.Generation > generationLimit:
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "generation is %d, above the limit of 2^53", c.Mark.Generation)
+	case c.Mark == member.StateMark || !c.Mark.IncludesMark(member.StateMark):
+		return decision{}, nil
+	case member.Logged.StateMarks >= stateMarkLimit:
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the state mark changed %d times since the last version; wait for the next", stateMarkLimit)
+	}
+	return newEffect(func(auditor) {
+		member.StateMark = c.Mark
+		member.Logged.StateMarks++
+	}), nil
+}

@@ -1,0 +1,16 @@
+package coordinator
+
+import (
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+func (c *coordinator) handleStateMark(call *apiCall) (any, error) {
+	var mark protocol.StateMark
+	if err := call.readJSON(&mark); err != nil {
+		return nil, err
+	}
+	_, err := c.executeCommand(call.request.Context(), &round.Command{RecordStateMark: &round.RecordStateMark{Member: call.member, Mark: mark}})
+	c.machine.readState(func(state *round.State) { mark = state.GetMember(call.member).StateMark })
+	return mark, err
+}

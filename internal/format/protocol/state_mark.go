@@ -1,0 +1,19 @@
+package protocol
+
+// RouteStateMark takes a StateMark, which the cluster stores if it supersedes the member's last one. It returns the stored mark.
+const RouteStateMark Route = "POST /v1/state-marks"
+
+// StateMark identifies a state of a member's disk. A copy of it outside that disk reveals a rollback.
+type StateMark struct {
+	// Generation increases with each accepted delta and each declared loss, over all runs.
+	Generation uint64 `json:"generation"`
+	// Nonce is random. It differs between two copies of a disk that reach one Generation separately.
+	Nonce uint32 `json:"nonce"`
+	// PrivacySequence is the count of hand-overs that the privacy ledger must have, or 0.
+	PrivacySequence uint64 `json:"privacy_sequence"`
+}
+
+// IncludesMark reports whether a disk with mark m has everything that a disk with mark other had.
+func (m StateMark) IncludesMark(other StateMark) bool {
+	return (m.Generation > other.Generation || (m.Generation == other.Generation && m.Nonce == other.Nonce)) && m.PrivacySequence >= other.PrivacySequence
+}
