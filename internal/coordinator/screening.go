@@ -42,6 +42,7 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
 	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
+	command.State.NoiseSums = nil
 	_, err = c.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

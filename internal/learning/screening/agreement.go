@@ -1,8 +1,8 @@
-// Package screening finds members whose updates stay inside the bounds but are persistently empty, or opposed to those
-// of most other members.
+// Package screening finds members whose updates stay inside the bounds but are empty, concentrated in a few entries,
+// opposed to those of most other members, or unrelated to them.
 //
-// It never changes a merge: its only result is a temporary suspension from later rounds. Only the leader calls it,
-// after publication, and its results are replicated. docs/learning.md lists what it does and does not stop.
+// It never changes a merge: its results are a temporary suspension and a lower weight in later rounds. Only the leader
+// scores updates, after publication, and the results are replicated. docs/learning.md lists what it does and does not stop.
 package screening
 
 import (
@@ -23,11 +23,15 @@ const (
 	referenceLimit = 64
 	// minimumDeviation is the standard error of the interquartile mean of n standard normal values, times sqrt(n).
 	minimumDeviation = 1.1
+	// The median absolute value of n standard normal values, and its standard error times sqrt(n).
+	medianAbsoluteZScore, medianAbsoluteDeviation = 0.674, 0.787
 )
 
 // Update is one saved update of a published round.
 type Update struct {
 	Member, Weight uint32
+	// IsFirst is true for the member's first saved update of the run.
+	IsFirst bool
 	// ReadPayload returns the codec payload. It is called once.
 	ReadPayload func() ([]byte, error)
 }
@@ -35,10 +39,14 @@ type Update struct {
 // Score compares one update with the other updates of its round, on a sample of the parameters.
 type Score struct {
 	Member, Weight uint32
-	// EntryCount is the number of the update's entries in the sample.
-	EntryCount int
+	IsFirst        bool
+	// EntryCount is the number of the update's entries in the sample, and LargeEntryCount that of those beyond level 1.
+	EntryCount, LargeEntryCount int
 	// Agreement is the sign agreement with the typical other update, in standard errors. Unrelated updates score about 0.
 	Agreement float64
+	// Dependence is how far the typical agreement or opposition with one other update exceeds that of random signs, in
+	// standard errors. It is high for a member that agrees with some members and opposes others.
+	Dependence float64
 }
 
 // ScoreUpdates scores each update, in random order. Members must not be able to predict random.
@@ -55,17 +63,38 @@ func ScoreUpdates(p *codec.Partitioning, random *rand.Rand, updates []Update) ([
 		if err != nil {
 			return nil, fmt.Errorf("read the update of member %d: %w", update.Member, err)
 		}
-		scores[position] = Score{Member: update.Member, Weight: update.Weight, EntryCount: len(sample.Indices)}
+		scores[position] = Score{
+			Member: update.Member, Weight: update.Weight, IsFirst: update.IsFirst,
+			EntryCount: len(sample.Indices), LargeEntryCount: countLargeLevels(sample.Levels),
+		}
 		if signs := layout.buildBitmap(sample); position < referenceLimit {
 			references = append(references, signs)
 		} else {
-			scores[position].Agreement = combineZScores(signs.computeZScores(references))
+			scores[position].setComparison(signs.computeZScores(references))
 		}
 	}
 	for position, signs := range references {
-		scores[position].Agreement = combineZScores(slices.Delete(signs.computeZScores(references), position, position+1))
+		scores[position].setComparison(slices.Delete(signs.computeZScores(references), position, position+1))
 	}
 	return scores, nil
+}
+
+func countLargeLevels(levels []int32) (count int) {
+	for _, level := range levels {
+		if level*level > 1 {
+			count++
+		}
+	}
+	return count
+}
+
+// setComparison sets Agreement and Dependence from the z-scores against the other updates, which it overwrites.
+func (s *Score) setComparison(zScores []float64) {
+	if len(zScores) < 2 {
+		return
+	}
+	s.Dependence = (computeQuantile(zScores, 0.5, math.Abs) - medianAbsoluteZScore) * math.Sqrt(float64(len(zScores))) / medianAbsoluteDeviation
+	s.Agreement = combineZScores(zScores)
 }
 
 const wordBits = 64
@@ -116,9 +145,6 @@ func (b signBitmap) computeZScores(references []signBitmap) []float64 {
 // combineZScores returns the interquartile mean of zScores over its standard error, estimated from the winsorized values.
 // Trimming keeps a cohort of up to a quarter of the updates from deciding the score of its own members or of others.
 func combineZScores(zScores []float64) float64 {
-	if len(zScores) < 2 {
-		return 0
-	}
 	slices.Sort(zScores)
 	trimmedCount, count := (len(zScores)+1)/4, float64(len(zScores))
 	middle := zScores[trimmedCount : len(zScores)-trimmedCount]

@@ -7,13 +7,13 @@ import (
 	"slices"
 )
 
-// journal/learning-screening.md has the measurements behind these constants.
+// journal/screening-by-pairwise-agreement.md and journal/screening-weight-limit.md have the measurements behind these constants.
 const (
 	// minimumUpdateCount is the smallest round whose quantiles describe the honest members.
 	minimumUpdateCount = 5
 
 	// A member is suspended when the cumulative sum of its evidence, which never falls below 0, exceeds evidenceLimit.
-	// One update adds at most maximumEvidence, so a first suspension needs at least two.
+	// One update adds at most maximumEvidence, so a suspension needs two, unless the update is the member's first.
 	evidenceLimit, maximumEvidence = 5, 3
 	// probationEvidence is the sum with which a suspended member returns: one clearly opposed update suspends it again.
 	probationEvidence = 4
@@ -26,18 +26,30 @@ const (
 	// An update is empty if it has less than emptyFraction of the entries that are typical of its weight, and those
 	// are at least minimumExpectedEntries.
 	emptyFraction, minimumExpectedEntries = 0.02, 10
-	// emptyEvidence makes the third empty update in a row suspend its member.
-	emptyEvidence = 2
+	// An update is a spike if most of its entries exceed level 1, although it has less than spikeFraction of the typical
+	// count. Selection from a trained delta loses entries only where they round to less than one level.
+	spikeFraction = 1.0 / 3
+	// shapeEvidence makes the third empty update or spike in a row suspend its member.
+	shapeEvidence = 2
+
+	// clearAgreement is an agreement that random signs reach about once in 1,000 updates.
+	clearAgreement = 3
+	// A member's first update counts firstUpdateFactor times if most of its round clearly agrees. Honest updates score
+	// low only later, when a member has overfitted its contracts or takes back part of its residual.
+	firstUpdateFactor = 2
 )
 
 // ProbationVersionCount is the number of versions from a member's last screened update to the end of its suspension.
 // It does not grow with repetition: a wrongly suspended member must still be saved once in any 10 rounds.
+// The member returns with a limited weight instead.
 const ProbationVersionCount = 7
 
 // State is the replicated state of the screening. The zero value starts a run. No function modifies a State.
 type State struct {
 	// EvidenceSums holds the members whose cumulative evidence is above 0.
 	EvidenceSums map[uint32]float64 `json:"suspicions,omitempty"`
+	// NoiseSums holds the members whose cumulative evidence of unrelated updates is above 0. Release 0.2.0 drops it.
+	NoiseSums map[uint32]float64 `json:"noise_sums,omitempty"`
 }
 
 // Suspension names a member to suspend and the reason for the audit log.
@@ -48,31 +60,42 @@ type Suspension struct {
 
 // RemoveMember returns the state without the evidence against member.
 func (s State) RemoveMember(member uint32) State {
-	s.EvidenceSums = maps.Clone(s.EvidenceSums)
+	s.EvidenceSums, s.NoiseSums = maps.Clone(s.EvidenceSums), maps.Clone(s.NoiseSums)
 	delete(s.EvidenceSums, member)
+	delete(s.NoiseSums, member)
 	return s
 }
 
 // AccumulateEvidence adds one round's scores to state and returns the members to suspend.
 //
-// An agreement near 0 is not evidence: a member that is small, private or has unusual contracts cannot be told from
-// noise. Nor is a high agreement: members with similar contracts send similar updates.
+// An agreement near 0 suspends nobody, because a private member's update cannot be told from noise; it can only limit
+// the member's weight. A high agreement is no evidence: members with similar contracts send similar updates.
 func AccumulateEvidence(state State, scores []Score) (next State, suspensions []Suspension) {
 	if len(scores) < minimumUpdateCount {
 		return state, nil
 	}
 	summary := summarizeRound(scores)
-	next.EvidenceSums = map[uint32]float64{}
+	next = State{EvidenceSums: map[uint32]float64{}, NoiseSums: map[uint32]float64{}}
 	maps.Copy(next.EvidenceSums, state.EvidenceSums)
+	maps.Copy(next.NoiseSums, state.NoiseSums)
 	for _, score := range scores {
+		factor := 1.0
+		if score.IsFirst && summary.lowAgreement >= clearAgreement {
+			factor = firstUpdateFactor
+		}
+		if sum := next.NoiseSums[score.Member] + factor*summary.computeNoiseEvidence(score); sum > 0 {
+			next.NoiseSums[score.Member] = min(sum, maximumNoiseSum)
+		} else {
+			delete(next.NoiseSums, score.Member)
+		}
 		evidence, reason := summary.computeEvidence(score)
-		switch sum := next.EvidenceSums[score.Member] + evidence; {
+		switch sum := next.EvidenceSums[score.Member] + factor*evidence; {
 		case sum <= 0:
 			delete(next.EvidenceSums, score.Member)
 		case sum <= evidenceLimit:
 			next.EvidenceSums[score.Member] = sum
 		default:
-			next.EvidenceSums[score.Member] = probationEvidence
+			next.EvidenceSums[score.Member], next.NoiseSums[score.Member] = probationEvidence, maximumNoiseSum
 			suspensions = append(suspensions, Suspension{Member: score.Member, Reason: reason})
 		}
 	}
@@ -82,17 +105,17 @@ func AccumulateEvidence(state State, scores []Score) (next State, suspensions []
 // roundSummary describes the typical update of a round.
 type roundSummary struct {
 	medianAgreement, medianEntryCount, medianWeight float64
-	// toleratedAgreement is the lowest agreement that is not evidence.
-	toleratedAgreement float64
+	// lowAgreement is the agreement at conflictQuantile.
+	lowAgreement float64
 }
 
 func summarizeRound(scores []Score) roundSummary {
 	getAgreement := func(score Score) float64 { return score.Agreement }
 	return roundSummary{
-		medianAgreement:    computeQuantile(scores, 0.5, getAgreement),
-		medianEntryCount:   computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.EntryCount) }),
-		medianWeight:       computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.Weight) }),
-		toleratedAgreement: conflictFactor*min(0, computeQuantile(scores, conflictQuantile, getAgreement)) - evidenceAllowance,
+		medianAgreement:  computeQuantile(scores, 0.5, getAgreement),
+		medianEntryCount: computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.EntryCount) }),
+		medianWeight:     computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.Weight) }),
+		lowAgreement:     computeQuantile(scores, conflictQuantile, getAgreement),
 	}
 }
 
@@ -101,19 +124,25 @@ func (r roundSummary) computeEvidence(score Score) (evidence float64, reason str
 	// Stochastic rounding thins a light member's update in proportion to its weight.
 	expectedEntries := r.medianEntryCount * min(1, float64(score.Weight)/r.medianWeight)
 	if expectedEntries >= minimumExpectedEntries && float64(score.EntryCount) < emptyFraction*expectedEntries {
-		return emptyEvidence, fmt.Sprintf("several updates were empty or nearly empty; the last had %d sampled entries, expected about %.0f",
+		return shapeEvidence, fmt.Sprintf("several updates were empty or nearly empty; the last had %d sampled entries, expected about %.0f",
 			score.EntryCount, expectedEntries)
 	}
-	return min(r.toleratedAgreement-score.Agreement, maximumEvidence), fmt.Sprintf(
-		"several updates opposed those of most other members; the last had a sign agreement of %.1f standard errors, and the round's median was %.1f",
+	isSpike := expectedEntries >= minimumExpectedEntries && float64(score.EntryCount) < spikeFraction*expectedEntries && 2*score.LargeEntryCount > score.EntryCount
+	if isSpike && math.Abs(score.Agreement) < clearAgreement {
+		return shapeEvidence, fmt.Sprintf("the updates repeatedly had only a few large entries; the last had %d sampled entries, expected about %.0f",
+			score.EntryCount, expectedEntries)
+	}
+	toleratedAgreement := conflictFactor*min(0, r.lowAgreement) - evidenceAllowance
+	return min(toleratedAgreement-score.Agreement, maximumEvidence), fmt.Sprintf(
+		"the updates opposed those of most other members; the last had a sign agreement of %.1f standard errors, and the round's median was %.1f",
 		score.Agreement, r.medianAgreement)
 }
 
 // computeQuantile interpolates linearly between the two nearest values.
-func computeQuantile(scores []Score, fraction float64, getValue func(Score) float64) float64 {
-	values := make([]float64, len(scores))
-	for index, score := range scores {
-		values[index] = getValue(score)
+func computeQuantile[T any](items []T, fraction float64, getValue func(T) float64) float64 {
+	values := make([]float64, len(items))
+	for index, item := range items {
+		values[index] = getValue(item)
 	}
 	slices.Sort(values)
 	index, remainder := math.Modf(fraction * float64(len(values)-1))

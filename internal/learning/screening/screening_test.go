@@ -20,7 +20,11 @@ const (
 )
 
 // components are independent standard normal values at one parameter: of all members, of the cohort, and of one member.
-type components struct{ common, cohort, own float64 }
+type components struct {
+	common, cohort, own float64
+	round, index        int
+	member              uint32
+}
 
 // behavior returns a member's value at one parameter. Values beyond 2 in magnitude are sent.
 type behavior func(components) float64
@@ -39,13 +43,15 @@ func createUpdate(t testing.TB, p *codec.Partitioning, member uint32, getValue f
 	return Update{Member: member, Weight: testWeight, ReadPayload: func() ([]byte, error) { return payload, nil }}
 }
 
-// runRounds lets the first cohortSize members follow cohortBehavior, and returns the first suspension of each member.
-func runRounds(t *testing.T, roundCount int, cohortSize uint32, cohortBehavior, otherBehavior behavior) map[uint32]string {
+// runRounds lets the first cohortSize members follow cohortBehavior. It returns the reason for each member's first
+// suspension, and the round in which each member's weight was first limited.
+func runRounds(t *testing.T, roundCount int, cohortSize uint32, cohortBehavior, otherBehavior behavior) (reasons map[uint32]string, limitRounds map[uint32]int) {
 	p, err := codec.NewPartitioning(testParameterCount)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 2))
-	reasons, state := map[uint32]string{}, State{}
-	for range roundCount {
+	reasons, limitRounds = map[uint32]string{}, map[uint32]int{}
+	var state State
+	for round := 1; round <= roundCount; round++ {
 		shared := make([]components, testParameterCount)
 		for index := range shared {
 			shared[index] = components{common: random.NormFloat64(), cohort: random.NormFloat64()}
@@ -57,9 +63,11 @@ func runRounds(t *testing.T, roundCount int, cohortSize uint32, cohortBehavior, 
 				getValue = cohortBehavior
 			}
 			if reasons[member] == "" {
-				updates = append(updates, createUpdate(t, p, member, func(index int) float64 {
-					return getValue(components{common: shared[index].common, cohort: shared[index].cohort, own: random.NormFloat64()})
-				}))
+				update := createUpdate(t, p, member, func(index int) float64 {
+					return getValue(components{shared[index].common, shared[index].cohort, random.NormFloat64(), round, index, member})
+				})
+				update.IsFirst = round == 1
+				updates = append(updates, update)
 			}
 		}
 		scores, err := ScoreUpdates(p, random, updates)
@@ -69,8 +77,23 @@ func runRounds(t *testing.T, roundCount int, cohortSize uint32, cohortBehavior, 
 		for _, suspension := range suspensions {
 			reasons[suspension.Member] = suspension.Reason
 		}
+		for member := range state.NoiseSums {
+			if state.IsWeightLimited(member) && limitRounds[member] == 0 {
+				limitRounds[member] = round
+			}
+		}
 	}
-	return reasons
+	return reasons, limitRounds
+}
+
+// delayAttack returns a behavior that is honest for honestRoundCount rounds.
+func delayAttack(honestRoundCount int, attack behavior) behavior {
+	return func(c components) float64 {
+		if c.round <= honestRoundCount {
+			return getHonestValue(c)
+		}
+		return attack(c)
+	}
 }
 
 func TestSixAttackersAmongSixtyAreSuspended(t *testing.T) {
@@ -84,22 +107,76 @@ func TestSixAttackersAmongSixtyAreSuspended(t *testing.T) {
 		"empty":               {func(components) float64 { return 0 }, "empty"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Empty(t, runRounds(t, 1, 6, test.attack, getHonestValue), "one update must not suspend a member")
-			reasons := runRounds(t, 12, 6, test.attack, getHonestValue)
+			t.Parallel()
+			reasons, _ := runRounds(t, 2, 6, delayAttack(1, test.attack), getHonestValue)
+			require.Empty(t, reasons, "one update must not suspend a member that has agreed before")
+			reasons, _ = runRounds(t, 12, 6, test.attack, getHonestValue)
 			require.Equal(t, []uint32{0, 1, 2, 3, 4, 5}, slices.Sorted(maps.Keys(reasons)))
 			require.Contains(t, reasons[0], test.expectedReason)
 		})
 	}
 }
 
+func TestAttackersAreSuspendedWithinFiveRoundsAfterAnHonestStart(t *testing.T) {
+	for expectedReason, attack := range map[string]behavior{
+		"opposed":  func(c components) float64 { return -getHonestValue(c) },
+		"empty":    func(c components) float64 { return float64(max(0, 10-c.index)) },
+		"repeated": func(c components) float64 { return float64(8 * max(0, 1-c.index%100)) },
+	} {
+		t.Run(expectedReason, func(t *testing.T) {
+			t.Parallel()
+			reasons, _ := runRounds(t, 21, 3, delayAttack(20, attack), getHonestValue)
+			require.Empty(t, reasons, "one round must not suspend a member")
+			reasons, limitRounds := runRounds(t, 25, 3, delayAttack(20, attack), getHonestValue)
+			require.Equal(t, []uint32{0, 1, 2}, slices.Sorted(maps.Keys(reasons)))
+			require.Equal(t, []uint32{0, 1, 2}, slices.Sorted(maps.Keys(limitRounds)))
+			require.Contains(t, reasons[0], expectedReason)
+		})
+	}
+}
+
+func TestClearlyOpposedFirstUpdateSuspendsItsMember(t *testing.T) {
+	reasons, _ := runRounds(t, 1, 6, func(c components) float64 { return -getHonestValue(c) }, getHonestValue)
+	require.Equal(t, []uint32{0, 1, 2, 3, 4, 5}, slices.Sorted(maps.Keys(reasons)))
+}
+
+func TestNoiseLimitsTheWeightButDoesNotSuspend(t *testing.T) {
+	t.Parallel()
+	for _, honestRoundCount := range []int{0, 3} {
+		reasons, limitRounds := runRounds(t, 15, 6, delayAttack(honestRoundCount, func(c components) float64 { return c.own }), getHonestValue)
+		require.Empty(t, reasons)
+		require.Equal(t, []uint32{0, 1, 2, 3, 4, 5}, slices.Sorted(maps.Keys(limitRounds)))
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(limitRounds))), honestRoundCount+3)
+	}
+}
+
+func TestUnusualHonestMembersKeepTheirWeight(t *testing.T) {
+	t.Parallel()
+	for name, behaviors := range map[string][2]behavior{
+		"agrees with half and opposes half": {
+			func(c components) float64 { return 0.4*c.cohort + c.own },
+			func(c components) float64 { return 0.5*c.common + 0.6*(float64(c.member%2)-0.5)*c.cohort + c.own },
+		},
+		"a twentieth of the entries":   {func(c components) float64 { return getHonestValue(c) * float64(max(0, 1-c.index%20)) }, getHonestValue},
+		"few large entries that agree": {func(c components) float64 { return 4 * math.Trunc(getHonestValue(c)/2.6) }, getHonestValue},
+		"no common signal":             {func(c components) float64 { return c.own }, func(c components) float64 { return c.own }},
+	} {
+		reasons, limitRounds := runRounds(t, 10, 6, behaviors[0], behaviors[1])
+		require.Empty(t, reasons, name)
+		require.Empty(t, limitRounds, name)
+	}
+}
+
 func TestHonestCohortsAreNotSuspended(t *testing.T) {
+	t.Parallel()
 	getSimilarValue := func(c components) float64 { return 0.15*c.common + c.cohort + 0.2*c.own }
 	for name, behaviors := range map[string][2]behavior{
 		"similar contracts":             {getSimilarValue, getHonestValue},
 		"updates dominated by noise":    {func(c components) float64 { return c.own }, getHonestValue},
 		"labels opposed to the others'": {getSimilarValue, func(c components) float64 { return 0.3*c.common - 0.04*c.cohort + c.own }},
 	} {
-		require.Empty(t, runRounds(t, 15, 17, behaviors[0], behaviors[1]), name)
+		reasons, _ := runRounds(t, 15, 17, behaviors[0], behaviors[1])
+		require.Empty(t, reasons, name)
 	}
 }
 
@@ -135,32 +212,43 @@ func TestRoundsWithoutEvidenceSuspendNobody(t *testing.T) {
 	}
 }
 
-func withFirstAgreement(agreement float64) func(uint32) Score {
+func setFirstAgreement(agreement float64) func(uint32) Score {
 	return func(member uint32) Score {
 		if member == 0 {
-			return Score{Weight: 1, Agreement: agreement}
+			return Score{Weight: 1, EntryCount: 5000, Agreement: agreement}
 		}
-		return Score{Weight: 1, Agreement: 4}
+		return Score{Weight: 1, EntryCount: 5000, Agreement: 4}
 	}
 }
 
 func TestHonestRoundsDoNotDelayALaterSuspension(t *testing.T) {
-	state, _ := accumulateRounds(State{}, 20, withFirstAgreement(10))
-	_, suspensions := accumulateRounds(state, 2, withFirstAgreement(-4))
+	state, _ := accumulateRounds(State{}, 20, setFirstAgreement(10))
+	_, suspensions := accumulateRounds(state, 2, setFirstAgreement(-4))
 	require.Len(t, suspensions, 1)
 }
 
 func TestReturningMemberIsSuspendedAgainOnlyIfItStillOpposes(t *testing.T) {
-	suspended, suspensions := accumulateRounds(State{}, 2, withFirstAgreement(-4))
+	suspended, suspensions := accumulateRounds(State{}, 2, setFirstAgreement(-4))
 	require.Len(t, suspensions, 1)
 
-	recovered, suspensions := accumulateRounds(suspended, 1, withFirstAgreement(4))
+	recovered, suspensions := accumulateRounds(suspended, 1, setFirstAgreement(4))
 	require.Empty(t, suspensions)
 	require.Empty(t, recovered.EvidenceSums)
 	require.Empty(t, suspended.RemoveMember(0).EvidenceSums)
 
-	_, suspensions = accumulateRounds(suspended, 1, withFirstAgreement(-4))
+	_, suspensions = accumulateRounds(suspended, 1, setFirstAgreement(-4))
 	require.Len(t, suspensions, 1, "the calls above must not have modified the state")
+}
+
+func TestReturningMemberRegainsItsWeightOnlyByAgreeing(t *testing.T) {
+	suspended, _ := accumulateRounds(State{}, 2, setFirstAgreement(-4))
+	unrelated, _ := accumulateRounds(suspended, 50, setFirstAgreement(0))
+	require.True(t, unrelated.IsWeightLimited(0))
+	require.False(t, unrelated.RemoveMember(0).IsWeightLimited(0))
+	for roundCount, expected := range []bool{true, true, false} {
+		state, _ := accumulateRounds(unrelated, roundCount, setFirstAgreement(4))
+		require.Equal(t, expected, state.IsWeightLimited(0), "after %d agreeing updates", roundCount)
+	}
 }
 
 func TestScoresDependOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {

@@ -1,0 +1,52 @@
+package screening
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// journal/screening-weight-limit.md has the measurements behind these constants.
+const (
+	// A limited member has at most the roster's median weight over weightLimitDivisor. Its updates are still saved, and
+	// have enough entries to show an agreement.
+	weightLimitDivisor = 10
+
+	// A member's weight is limited while its sum of log-likelihood ratios, of random signs against an honest update,
+	// exceeds noiseLimit. One update changes the sum by at most maximumNoiseEvidence.
+	noiseLimit, maximumNoiseSum, maximumNoiseEvidence = 6, 12, 4
+	// honestAgreementFraction of the round's median agreement is assumed for an honest update with the median entry count.
+	honestAgreementFraction = 0.7
+	// clearDependence is a dependence that random signs reach about once in 100 updates.
+	clearDependence = 2.5
+)
+
+// IsWeightLimited reports whether LimitWeights applies to member.
+func (s State) IsWeightLimited(member uint32) bool {
+	return s.NoiseSums[member] > noiseLimit
+}
+
+// LimitWeights lowers, in roster, the weight of each member that was suspended or whose updates cannot be told from
+// noise, until its updates agree with the others'.
+//
+// Every replica calls it, so a change to it, to noiseLimit or to weightLimitDivisor needs a new state format version.
+func (s State) LimitWeights(roster map[uint32]uint32) {
+	weights := slices.Sorted(maps.Values(roster))
+	for member, weight := range roster {
+		if s.IsWeightLimited(member) {
+			roster[member] = min(weight, max(1, weights[(len(weights)-1)/2]/weightLimitDivisor))
+		}
+	}
+}
+
+// computeNoiseEvidence returns what score adds to its member's entry in NoiseSums. It is near 0 where an honest update
+// would show no agreement either: in a round with little common signal, and for an update with few entries.
+func (r roundSummary) computeNoiseEvidence(score Score) float64 {
+	entryFraction := min(1, float64(score.EntryCount)/max(1, r.medianEntryCount))
+	expected := min(honestAgreementFraction*max(0, r.medianAgreement)*math.Sqrt(entryFraction), 2*clearAgreement)
+	evidence := expected * (expected/2 - score.Agreement)
+	if score.Dependence > clearDependence {
+		evidence = min(0, evidence)
+	}
+	return min(max(evidence, -maximumNoiseEvidence), maximumNoiseEvidence)
+}
