@@ -64,6 +64,9 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	} else if member.SuspensionCount > 0 {
 		notes = append(notes, fmt.Sprintf("was suspended by screening (%d)", member.SuspensionCount))
 	}
+	if member.WeightLimited && member.State == protocol.MemberActive {
+		notes = append(notes, "weight limited by screening until its updates agree with the others'")
+	}
 	if member.StateReason != "" {
 		notes = append(notes, member.StateReason)
 	}

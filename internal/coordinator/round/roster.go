@@ -31,6 +31,7 @@ func (s *State) GetNextRoster(run *Run) map[uint32]uint32 {
 	if len(roster)+suspendedCount < run.Settings.MinimumUpdates {
 		return nil
 	}
+	run.Screening.State.LimitWeights(roster)
 	if ratio := run.Settings.WeightCapRatio; ratio > 0 {
 		limit := ratio * float64(run.computeReferenceWeight(roster)) // A single product is rounded alike on every machine.
 		for member, weight := range roster {

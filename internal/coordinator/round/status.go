@@ -37,6 +37,9 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 		if run := s.GetLastRun(); run != nil && participant.LastSavedRound > run.GetVersion() {
 			memberStatus.EligibleCount++ // SavedCount already includes the unpublished round.
 		}
+		if run := s.GetLastRun(); run != nil {
+			memberStatus.WeightLimited = run.Screening.State.IsWeightLimited(member.ID)
+		}
 		if run := s.GetLastRun(); run != nil && run.Round != nil {
 			memberStatus.Weight = run.Round.Roster[member.ID]
 		}

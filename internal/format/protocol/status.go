@@ -134,6 +134,8 @@ type MemberStatus struct {
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
 	// ProbationEnd is the version whose publication ends the member's automatic suspension, or 0.
 	ProbationEnd uint32 `json:"probation_end,omitempty"`
+	// WeightLimited is true while screening lowers the member's weight in the rosters of the last run.
+	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity
 
 	// OutOfContact and Note are derived by the operator's commands; coordinators leave them empty.
@@ -245,6 +247,8 @@ const (
 	EventKeyRotated      = "member_key_rotated"
 	EventMemberChanged   = "member_changed"
 	EventScreened        = "member_suspended_by_screening"
+	EventWeightLimited   = "member_weight_limited"
+	EventWeightRestored  = "member_weight_restored"
 	EventProbationEnded  = "member_probation_ended"
 	EventRunPausedByLoss = "run_paused_by_loss_regression"
 	EventStateLoss       = "member_state_lost"
