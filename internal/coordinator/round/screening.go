@@ -21,7 +21,7 @@ func (s *Screening) clearEvidence(member uint32) {
 	s.Revision++
 }
 
-// Screen commits the screening of a published round. Suspensions apply to rosters that are formed later.
+// Screen commits the screening of a published round. Weight limits apply to rosters that are formed later.
 type Screen struct {
 	Run         protocol.RunID         `json:"run"`
 	Version     uint32                 `json:"version"`
@@ -36,15 +36,51 @@ func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
+		c.logWeightLimits(s, run, log)
 		run.Screening = Screening{State: c.State, Version: c.Version, Revision: c.Revision + 1}
 		for _, suspension := range c.Suspensions {
 			if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {
 				member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
 				s.startProbation(member, c.Version)
+				s.removeFromOpenRound(run, member.ID)
 				log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
 			}
 		}
 	}), nil
+}
+
+// logWeightLimits records the members whose weight limit the command starts or ends.
+func (c *Screen) logWeightLimits(s *State, run *Run, log auditor) {
+	for _, member := range s.Members {
+		if isLimited := c.State.IsWeightLimited(member.ID); isLimited != run.Screening.State.IsWeightLimited(member.ID) {
+			event := protocol.EventWeightRestored
+			if isLimited {
+				event = protocol.EventWeightLimited
+			}
+			log(protocol.AuditRecord{Event: event, Run: run.ID, Round: c.Version, Member: member.ID})
+		}
+	}
+}
+
+// removeFromOpenRound applies a suspension to the round that opened while the previous one was screened. It does nothing
+// if that round has already stored an update of member, or if the other members in contact cannot reach its quorum.
+func (s *State) removeFromOpenRound(run *Run, member uint32) {
+	round := run.Round
+	if !s.HasCurrentFormat() || round == nil || round.Closed {
+		return
+	}
+	presentCount := 0
+	for other := range round.Roster {
+		if other != member && !run.Participants[other].IsAbsent {
+			presentCount++
+		}
+	}
+	_, isSaved := round.Saved[member]
+	if _, isPending := round.Pending[member]; !isSaved && !isPending && presentCount >= round.Descriptor.QuorumCount {
+		run.releaseReservation(member)
+		delete(round.Reservations.Held, member)
+		delete(round.Roster, member)
+	}
 }
 
 // startProbation limits the suspension of member, whose update in the round of version was the last evidence.
