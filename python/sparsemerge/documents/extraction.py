@@ -12,6 +12,8 @@ TEXT_ENCODINGS = [
 COLOR_NAMES = {"black": "000000", "000": "000000", "white": "ffffff", "fff": "ffffff"}
 COLOR_NAMES |= dict.fromkeys(["auto", "none", "transparent"], "")
 MAXIMUM_TINY_POINTS = 2
+# Text is legible if it differs from its background by this much, of 255, in red, green or blue.
+MINIMUM_CONTRAST = 40
 ROMAN_NUMERALS = {
     **{1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"},
     **{10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"},

@@ -1,19 +1,19 @@
 """Reads the visible lines of a PDF file with PDFium. page_layout.py turns them into continuous text."""
 
-import cmath
 import contextlib
 import ctypes
 import math
-import re
 import statistics
 from collections.abc import Iterator
 
+import numpy
 import pypdfium2
 from pypdfium2 import raw
 
 from sparsemerge.documents.extraction import Extraction
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
+from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each
 from sparsemerge.documents.redaction import (
     find_concealed_characters,
     get_annotation_box,
@@ -23,8 +23,6 @@ from sparsemerge.documents.redaction import (
 
 # PDFium puts U+FFFE or U+0002 in place of a hyphen and the line break after it.
 HYPHEN_MARKS = str.maketrans("\ufffe\x02", "--")
-LINE = re.compile(r"[^\r\n\ufffe\x02]+[\ufffe\x02]?")
-WORD = re.compile(r"\S+")
 # In units of the font size. Spaces in justified text are narrower, and gaps between columns are wider.
 MINIMUM_FRAGMENT_GAP = 0.9
 MAXIMUM_SKEW_RADIANS = math.radians(15)
@@ -41,14 +39,15 @@ def extract_pdf_text(content: bytes) -> Extraction:
         for index in range(len(document)):
             with contextlib.closing(document[index]) as pdf_page:
                 text_page, direction = _load_upright_text(pdf_page)
-                text = _get_characters(text_page)
-                if _is_scanned(pdf_page, text):
+                text, objects = PageText(text_page, _get_characters(text_page)), PageObjects(pdf_page)
+                if _is_scanned(pdf_page, objects, text.text):
                     scanned_count += 1
                     continue
-                if concealed := find_concealed_characters(pdf_page, text_page, text):
+                if concealed := find_concealed_characters(pdf_page, objects, text):
                     concealed_count += len(concealed)
-                    text = "".join(" " if offset in concealed else character for offset, character in enumerate(text))
-                pages.append(_read_page(pdf_page, text_page, text, direction))
+                    characters = (" " if offset in concealed else item for offset, item in enumerate(text.text))
+                    text = PageText(text_page, "".join(characters))
+                pages.append(_read_page(pdf_page, text, direction))
     omissions = {}
     if scanned_count:
         omissions["scanned"] = f"{scanned_count} of {scanned_count + len(pages)} pages are images; run OCR on it"
@@ -58,18 +57,19 @@ def extract_pdf_text(content: bytes) -> Extraction:
     return Extraction(join_hyphenated_words("\n".join(line for page in pages for line in order_lines(page))), omissions)
 
 
-def _get_direction(text_page: pypdfium2.PdfTextPage, index: int) -> complex:
-    matrix = raw.FS_MATRIX()
-    raw.FPDFText_GetMatrix(text_page.raw, index, matrix)
-    return complex(matrix.a, matrix.b) * math.copysign(1, raw.FPDFText_GetFontSize(text_page.raw, index))
+def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> numpy.ndarray:
+    """Returns the direction of each character's baseline as a complex number."""
+    arguments = [text_page.raw] * len(indices), indices
+    matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
+    return (matrices[:, 0] + 1j * matrices[:, 1]) * numpy.copysign(1, call_for_each(raw.FPDFText_GetFontSize, *arguments))
 
 
 def _load_upright_text(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, complex]:
     """Returns the text and its direction. PDFium orders a line as it is displayed, so the page is rotated upright."""
     text_page = page.get_textpage()
     count = text_page.count_chars()
-    indices = [index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page, index)]
-    angles = [cmath.phase(_get_direction(text_page, index)) for index in indices]
+    indices = [index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page.raw, index)]
+    angles = numpy.angle(_read_directions(text_page, indices)).tolist()
     quarter_turns = statistics.mode([round(angle / (math.pi / 2)) % 4 for angle in angles] or [0])
     if page.get_rotation() != 90 * quarter_turns:
         page.set_rotation(90 * quarter_turns)
@@ -85,67 +85,44 @@ def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
     return "".join(chr(raw.FPDFText_GetUnicode(text_page, index) or ord(" ")) for index in range(count))
 
 
-def _is_scanned(page: pypdfium2.PdfPage, text: str) -> bool:
-    if len(text) > MAXIMUM_STAMP_LENGTH:
-        return False
-    image_area = 0.0
-    for item in page.get_objects([raw.FPDF_PAGEOBJ_IMAGE, raw.FPDF_PAGEOBJ_TEXT]):
-        if item.type == raw.FPDF_PAGEOBJ_IMAGE:
-            bounds = item.get_bounds()
-            while item := item.container:
-                bounds = item.get_matrix().on_rect(*bounds)
-            image_area += (bounds[2] - bounds[0]) * (bounds[3] - bounds[1])
-        elif text.strip() and raw.FPDFTextObj_GetTextRenderMode(item) == raw.FPDF_TEXTRENDERMODE_INVISIBLE:
-            return False  # The text is the result of OCR.
-    return image_area > (math.prod(page.get_size()) / 2 if text.strip() else 0)
+def _is_scanned(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
+    if len(text) > MAXIMUM_STAMP_LENGTH or (text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes):
+        return False  # That mode marks the result of OCR.
+    boxes = objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
+    return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (math.prod(page.get_size()) / 2 if text.strip() else 0)
 
 
-def _read_page(page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, text: str, direction: complex) -> Page:
-    def create_fragment(content: str, left: float, bottom: float, right: float, top: float) -> Fragment:
-        first, second = complex(left, bottom) / direction, complex(right, top) / direction
-        (left, right), (bottom, top) = sorted((first.real, second.real)), sorted((first.imag, second.imag))
-        return Fragment(content, left, bottom, right, top)
+def _rotate_boxes(boxes: numpy.ndarray, direction: complex) -> numpy.ndarray:
+    """Returns the boxes in coordinates in which `direction` points to the right."""
+    return boxes if direction == 1 else _rotate_boxes(boxes[..., [1, 2, 3, 0]] * [1, -1, 1, -1], direction / 1j)
 
-    bounds = create_fragment("", *page.get_bbox())
-    fragments = [create_fragment(*fields) for fields in _split_fragments(text_page, text, direction)]
-    result = Page(bounds, [item for item in fragments if item.shares_column(bounds) and item.shares_row(bounds)])
-    for fields in _read_form_fields(page) if page.formenv else ():
-        result.insert_fragment(create_fragment(*fields))
+
+def _read_page(page: pypdfium2.PdfPage, text: PageText, direction: complex) -> Page:
+    bounds = Fragment("", *_rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
+    fragments = _split_fragments(text, direction) if len(text.starts) else ()
+    result = Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
+    for value, *box in _read_form_fields(page) if page.formenv else ():
+        result.insert_fragment(Fragment(value, *_rotate_boxes(numpy.array(box), direction).tolist()))
     return result
 
 
-def _split_fragments(text_page: pypdfium2.PdfTextPage, text: str, direction: complex) -> Iterator[Fragment]:
+def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
     """Splits lines at wide gaps. Lines in another direction are watermarks or stamps in the margin, and are skipped."""
-    handle, load_box, box = text_page.raw, raw.FPDFText_GetLooseCharBox, raw.FS_RECTF()
-
-    def describe_range(start: int, end: int) -> Fragment:
-        load_box(handle, start, box)
-        left, bottom, right, top = box.left, box.bottom, box.right, box.top
-        load_box(handle, end - 1, box)
-        content = " ".join(text[start:end].split())
-        encoded = (content[:-1] + content[-1].translate(HYPHEN_MARKS)).encode("utf-16", "surrogatepass")
-        corners = min(left, box.left), min(bottom, box.bottom), max(right, box.right), max(top, box.top)
-        return Fragment(encoded.decode("utf-16", "ignore"), *corners)
-
-    start_edge, end_edge = {1: ("left", "right"), 1j: ("bottom", "top"), -1: ("right", "left"), -1j: ("top", "bottom")}[
-        direction
-    ]
-    for line in LINE.finditer(text):
-        words = [word.span() for word in WORD.finditer(text, *line.span())]
-        if not words or abs(cmath.phase(_get_direction(text_page, words[0][0]) / direction)) > MAXIMUM_SKEW_RADIANS:
-            continue
-        start, end = words[0]
-        load_box(handle, start, box)
-        gap_limit = MINIMUM_FRAGMENT_GAP * (box.top - box.bottom if direction.real else box.right - box.left)
-        for word_start, word_end in words[1:]:
-            load_box(handle, end - 1, box)
-            position = getattr(box, end_edge)
-            load_box(handle, word_start, box)
-            if abs(getattr(box, start_edge) - position) > gap_limit:
-                yield describe_range(start, end)
-                start = word_start
-            end = word_end
-        yield describe_range(start, end)
+    start_boxes, end_boxes = _rotate_boxes(text.start_boxes, direction), _rotate_boxes(text.end_boxes, direction)
+    lines = text.line_indices[text.starts]
+    is_boundary = numpy.ones(len(lines) + 1, bool)
+    is_boundary[1:-1] = lines[1:] != lines[:-1]
+    first_words, lines = is_boundary[:-1].nonzero()[0], is_boundary[:-1].cumsum() - 1
+    skews = abs(numpy.angle(_read_directions(text.text_page, text.starts[first_words].tolist()) / direction))
+    gap_limits = MINIMUM_FRAGMENT_GAP * (start_boxes[first_words, 3] - start_boxes[first_words, 1])
+    is_boundary[1:-1] |= abs(start_boxes[1:, 0] - end_boxes[:-1, 2]) > gap_limits[lines[1:]]
+    is_upright = skews[lines] <= MAXIMUM_SKEW_RADIANS
+    is_first, is_last = is_boundary[:-1] & is_upright, is_boundary[1:] & is_upright
+    first, last = start_boxes[is_first], end_boxes[is_last]
+    boxes = numpy.hstack([numpy.minimum(first, last)[:, :2], numpy.maximum(first, last)[:, 2:]]).tolist()
+    for start, end, box in zip(text.starts[is_first].tolist(), text.ends[is_last].tolist(), boxes, strict=True):
+        content = " ".join((text.text[start:end] + text.text[end].translate(HYPHEN_MARKS)).split())
+        yield Fragment(content.encode("utf-16", "surrogatepass").decode("utf-16", "replace"), *box)
 
 
 def _read_form_fields(page: pypdfium2.PdfPage) -> Iterator[Fragment]:

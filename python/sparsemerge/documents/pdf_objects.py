@@ -1,0 +1,176 @@
+"""Reads the objects and characters of a PDF page into arrays. A page can have one object per glyph.
+
+A box is a row of left, bottom, right and top, in points.
+"""
+
+import ctypes
+import functools
+import itertools
+from collections.abc import Iterable
+from typing import Any
+
+import numpy
+import pypdfium2
+from numpy import ndarray
+from pypdfium2 import raw
+
+BUFFER_ROW_COUNT = 4096
+# In points. A table cell often clips the edge of a glyph.
+MAXIMUM_CLIPPED_MARGIN = 1
+OUTWARD = numpy.array([-1, -1, 1, 1])
+IS_SPACE = numpy.array([chr(code).isspace() for code in range(0x3002)])
+
+
+def call_for_each(function: Any, *columns: Iterable[Any]) -> list[Any]:
+    """Maps a PDFium function without checking its arguments, which must be integers or results of create_handles."""
+    return list(map(_get_unchecked_function(function.__name__), *columns))
+
+
+@functools.cache
+def _get_unchecked_function(name: str) -> Any:
+    function = getattr(raw, name)
+    result_type = function.restype if function.restype in (ctypes.c_int, ctypes.c_double) else ctypes.c_size_t
+    return ctypes.cast(function, ctypes.PYFUNCTYPE(result_type))
+
+
+def create_handles(addresses: Iterable[int]) -> list[Any]:
+    """Converts the pointers that call_for_each returns to arguments."""
+    return list(map(ctypes.c_void_p.from_param, addresses))
+
+
+@functools.cache
+def _get_buffer(dtype: str, width: int) -> tuple[ndarray, list[list[Any]]]:
+    buffer = numpy.zeros((BUFFER_ROW_COUNT, width), dtype)
+    pointers = create_handles(range(buffer.ctypes.data, buffer.ctypes.data + buffer.nbytes, buffer.itemsize))
+    return buffer, [pointers[column::width] for column in range(width)]
+
+
+def read_for_each(function: Any, dtype: str, width: int, *columns: list[Any]) -> ndarray:
+    """Returns, for each row of `columns`, the `width` values that `function` writes to its remaining parameters."""
+    buffer, pointers = _get_buffer(dtype, width)
+    result = numpy.empty((len(columns[0]), width))
+    for start in range(0, len(result), BUFFER_ROW_COUNT):
+        inputs = [column[start : start + BUFFER_ROW_COUNT] for column in columns]
+        buffer[: len(inputs[0])] = 0
+        call_for_each(function, *inputs, *pointers[: len(function.argtypes) - len(columns)])
+        result[start : start + BUFFER_ROW_COUNT] = buffer[: len(inputs[0])]
+    return result
+
+
+def has_overlap(boxes: ndarray, box: Iterable[float]) -> ndarray:
+    """Reports which of `boxes`, or of points, touch `box`."""
+    left, bottom, right, top = box
+    return (boxes[:, 0] <= right) & (boxes[:, 1] <= top) & (boxes[:, -2] >= left) & (boxes[:, -1] >= bottom)
+
+
+class PageText:
+    """The characters of a page, indexed as in PDFium, and the indices and boxes of each word's first and last one."""
+
+    def __init__(self, text_page: pypdfium2.PdfTextPage, text: str) -> None:
+        self.text_page, self.text = text_page, text
+        codes = numpy.frombuffer(text.encode("utf-32-le", "surrogatepass"), "<u4")
+        is_hyphen = (codes == 0xFFFE) | (codes == 2)  # These stand for a hyphen and the line break after it.
+        self.line_indices = numpy.cumsum((codes == ord("\r")) | (codes == ord("\n")) | is_hyphen) - is_hyphen
+        (self.glyph_indices,) = (~IS_SPACE.take(codes, mode="clip")).nonzero()
+        positions = self.glyph_indices + self.line_indices[self.glyph_indices]
+        self.is_boundary = numpy.ones(len(positions) + 1, bool)
+        self.is_boundary[1:-1] = positions[1:] - positions[:-1] > 1
+        self.starts, self.ends = self.glyph_indices[self.is_boundary[:-1]], self.glyph_indices[self.is_boundary[1:]]
+        self.start_boxes, self.end_boxes = self.read_line_boxes(self.starts), self.read_line_boxes(self.ends)
+
+    def create_arguments(self, indices: ndarray) -> tuple[list[Any], list[int]]:
+        """Returns the columns for a function of a text page and a character index."""
+        return [ctypes.byref(self.text_page.raw.contents)] * len(indices), indices.tolist()
+
+    def read_line_boxes(self, indices: ndarray) -> ndarray:
+        """Returns boxes that have the height of the font."""
+        boxes = read_for_each(raw.FPDFText_GetLooseCharBox, "f4", 4, *self.create_arguments(indices))
+        return boxes[:, [0, 3, 2, 1]]
+
+    @functools.cached_property
+    def glyph_boxes(self) -> ndarray:
+        """The tight box of each of `glyph_indices`."""
+        boxes = read_for_each(raw.FPDFText_GetCharBox, "f8", 4, *self.create_arguments(self.glyph_indices))
+        return boxes[:, [0, 2, 1, 3]]
+
+    def select_glyphs(self, areas: Iterable[Iterable[float]]) -> ndarray:
+        """Reports which of `glyph_indices` have their center in one of `areas`."""
+        is_inside = numpy.zeros(len(self.glyph_indices), bool)
+        for area in areas:
+            is_inside |= has_overlap((self.glyph_boxes[:, :2] + self.glyph_boxes[:, 2:]) / 2, area)
+        return is_inside
+
+
+class PageObjects:
+    """The objects of a page in drawing order, with each form replaced by its content."""
+
+    def __init__(self, page: pypdfium2.PdfPage) -> None:
+        self.addresses: list[int] = []
+        self.handles: list[Any] = []
+        self._modes: list[ndarray] = []
+        self._forms: list[tuple[slice, ndarray]] = []
+        self._add_objects(ctypes.byref(page.raw.contents), raw.FPDFPage_CountObjects, raw.FPDFPage_GetObject)
+        self.render_modes = numpy.concatenate(self._modes)
+        self.is_text = self.render_modes != raw.FPDF_TEXTRENDERMODE_UNKNOWN
+        self.kinds = numpy.full(len(self.handles), raw.FPDF_PAGEOBJ_TEXT)
+        self.kinds[~self.is_text] = call_for_each(raw.FPDFPageObj_GetType, self.select_handles(~self.is_text))
+        self.is_in_form = numpy.zeros(len(self.handles), bool)
+        for span, _ in self._forms:
+            self.is_in_form[span] = True
+
+    def select_handles(self, mask: ndarray) -> list[Any]:
+        """Returns the handles at which `mask` is true."""
+        return [self.handles[index] for index in mask.nonzero()[0].tolist()]
+
+    @functools.cached_property
+    def boxes(self) -> ndarray:
+        """The box of each object on the page."""
+        boxes = read_for_each(raw.FPDFPageObj_GetBounds, "f4", 4, self.handles)
+        for span, matrix in self._forms:  # An inner form precedes the outer one.
+            corners = boxes[span, [[0, 1], [0, 3], [2, 1], [2, 3]]] @ matrix[:2] + matrix[2]
+            boxes[span] = numpy.hstack([corners.min(axis=1), corners.max(axis=1)])
+        return boxes
+
+    def read_boxes(self, mask: ndarray) -> ndarray:
+        """Returns `boxes[mask]`, if possible without reading the others."""
+        if self.is_in_form[mask].any():
+            return self.boxes[mask]
+        return read_for_each(raw.FPDFPageObj_GetBounds, "f4", 4, self.select_handles(mask))
+
+    def select_clipped(self) -> ndarray:
+        """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""
+        clips = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, self.handles))
+        counts = call_for_each(raw.FPDFClipPath_CountPaths, clips)
+        is_clipped = numpy.zeros(len(clips), bool)
+        for path_index in range(max(counts, default=0)):
+            get_segments = functools.partial(call_for_each, raw.FPDFClipPath_GetPathSegment)
+            path = itertools.repeat(path_index)
+            # Objects that share a path have the same address for its first segment, which is 0 without a path.
+            addresses = numpy.array(get_segments(clips, path, itertools.repeat(0)))
+            _, indices, inverse = numpy.unique(addresses, return_index=True, return_inverse=True)
+            distinct = [clips[index] for index in indices]
+            segments = (create_handles(get_segments(distinct, path, itertools.repeat(index))) for index in range(4))
+            points = numpy.stack([read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, items) for items in segments])
+            is_rectangle = numpy.array(call_for_each(raw.FPDFClipPath_CountPathSegments, distinct, path)) <= 5
+            is_rectangle &= (points == points[[1, 2, 3, 0]]).any(axis=2).all(axis=0)
+            margins = (self.boxes - numpy.hstack([points.min(axis=0), points.max(axis=0)])[inverse]) * OUTWARD
+            is_outside = ~is_rectangle[inverse] | (margins > MAXIMUM_CLIPPED_MARGIN).any(axis=1)
+            is_clipped |= (numpy.array(counts) > path_index) & is_outside
+        return is_clipped
+
+    def _add_objects(self, container: Any, count_objects: Any, get_object: Any) -> None:
+        (count,) = call_for_each(count_objects, [container])
+        addresses = call_for_each(get_object, itertools.repeat(container), range(count))
+        handles = create_handles(addresses)
+        modes = numpy.fromiter(call_for_each(raw.FPDFTextObj_GetTextRenderMode, handles), int, count)
+        others = (modes < 0).nonzero()[0].tolist()
+        kinds = call_for_each(raw.FPDFPageObj_GetType, map(handles.__getitem__, others))
+        forms = [index for index, kind in zip(others, kinds, strict=True) if kind == raw.FPDF_PAGEOBJ_FORM]
+        for previous, index in itertools.pairwise([-1, *forms, count]):
+            self.addresses += addresses[previous + 1 : index]
+            self.handles += handles[previous + 1 : index]
+            self._modes.append(modes[previous + 1 : index])
+            if index < count:
+                start, matrix = len(self.handles), read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, [handles[index]])
+                self._add_objects(handles[index], raw.FPDFFormObj_CountObjects, raw.FPDFFormObj_GetObject)
+                self._forms.append((slice(start, len(self.handles)), matrix.reshape(3, 2)))

@@ -1,0 +1,146 @@
+"""Finds the glyphs that leave no mark on a PDF page, by rendering the page with and without them."""
+
+import collections
+import ctypes
+import itertools
+import math
+
+import numpy
+import pypdfium2
+from numpy import ndarray
+from pypdfium2 import raw
+from scipy.spatial import KDTree
+
+from sparsemerge.documents.extraction import MINIMUM_CONTRAST
+from sparsemerge.documents.pdf_objects import OUTWARD, PageObjects, PageText, call_for_each, has_overlap, read_for_each
+
+# In points. Thinner shapes are rules and underlines.
+MINIMUM_COVER_SIZE = 3
+MAXIMUM_OVERLAP_DISTANCE = 10
+RENDERED_SIZE_PIXELS = 1600
+# The sampled positions along each side of a glyph's box.
+SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
+MAXIMUM_DARK_LEVEL = 80
+# Text that overlaps more text objects than this counts as invisible.
+MAXIMUM_GROUP_COUNT = 8
+
+
+def select_invisible_glyphs(
+    page: pypdfium2.PdfPage, objects: PageObjects, text: PageText, annotation_boxes: ndarray
+) -> ndarray:
+    """Reports which of `text.glyph_indices` are covered, clipped, not drawn, or have the color of their background."""
+    is_invisible = numpy.zeros(len(text.glyph_indices), bool)
+    is_cover = _select_covers(objects)
+    if not len(is_invisible) or not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
+        return is_invisible
+    indices = dict(zip(objects.addresses, itertools.count()))
+    addresses = call_for_each(raw.FPDFText_GetTextObject, *text.create_arguments(text.glyph_indices))
+    owners = numpy.array([indices.get(address, -1) for address in addresses])
+    is_tested = (owners >= 0) & is_candidate[owners]
+
+    # The result of OCR is not drawn, or is drawn before the page's image. The image then shows whether it is legible.
+    is_image = objects.kinds == raw.FPDF_PAGEOBJ_IMAGE
+    is_scan = is_image & ((objects.boxes[:, 2:] - objects.boxes[:, :2]).prod(axis=1) > math.prod(page.get_size()) / 2)
+    is_undrawn = objects.render_modes[owners] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
+    scan_index = is_scan.nonzero()[0].max(initial=-1)
+    is_recognized = is_tested & (is_undrawn | (owners < scan_index)) & text.select_glyphs(objects.boxes[is_image])
+    is_tested &= ~is_recognized
+
+    def render_glyphs(is_drawn: ndarray, glyph_mask: ndarray) -> ndarray:
+        call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
+        return _sample_pixels(page, text.glyph_boxes[glyph_mask])
+
+    def average_over_word(values: ndarray) -> ndarray:
+        words = text.is_boundary[:-1].cumsum()
+        return numpy.bincount(words, values)[words] / numpy.bincount(words)[words]
+
+    is_sampled = is_tested | is_recognized
+    background = render_glyphs(~objects.is_text, is_sampled)
+    groups = _separate_overlapping_objects(text.glyph_boxes[is_tested], owners[is_tested], len(is_candidate))
+    extents = numpy.where(is_tested, 0.0, 1.0)
+    for group in numpy.unique(groups[owners[is_tested]])[:MAXIMUM_GROUP_COUNT]:
+        is_member = is_tested & (groups[owners] == group)
+        is_drawn = ~objects.is_text
+        is_drawn[owners[is_member]] = True
+        changes = abs(render_glyphs(is_drawn, is_member) - background[:, is_member[is_sampled]])
+        is_marked = changes.max(axis=0) >= MINIMUM_CONTRAST
+        extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
+    # A glyph that only protrudes from a cover is hidden with the rest of its word.
+    is_alphanumeric = numpy.array([text.text[index].isalnum() for index in text.glyph_indices.tolist()])
+    is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & is_alphanumeric) > 0))
+    if is_recognized.any():
+        levels = background[:, is_recognized[is_sampled]].min(axis=0)
+        is_cover[: max(scan_index, is_image.argmax()) + 1] = False
+        is_covered = text.select_glyphs([*objects.boxes[is_cover], *annotation_boxes]) | ~is_undrawn
+        is_blank, brightest = is_recognized.copy(), levels.max(axis=(1, 2))
+        is_blank[is_recognized] = brightest - levels.min(axis=(1, 2)) < MINIMUM_CONTRAST
+        is_blank[is_recognized] &= (brightest <= MAXIMUM_DARK_LEVEL) | is_covered[is_recognized]
+        is_invisible |= is_recognized & (average_over_word(is_blank) >= 0.5)
+    return is_invisible
+
+
+def _select_covers(objects: PageObjects) -> ndarray:
+    """Reports which objects paint an area."""
+    is_cover = ~objects.is_text
+    handles, boxes = objects.select_handles(is_cover), objects.read_boxes(is_cover)
+    is_filled, is_stroked = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, handles).T != 0
+    is_thick = read_for_each(raw.FPDFPageObj_GetStrokeWidth, "f4", 1, handles)[:, 0] >= MINIMUM_COVER_SIZE
+    is_painted = is_filled | (is_stroked & is_thick) | (objects.kinds[is_cover] != raw.FPDF_PAGEOBJ_PATH)
+    is_cover[~objects.is_text] = is_painted & ((boxes[:, 2:] - boxes[:, :2]).min(axis=1) >= MINIMUM_COVER_SIZE)
+    return is_cover
+
+
+def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes: ndarray) -> ndarray:
+    """Reports which text objects may be invisible. Rendering a page takes several times as long as reading it."""
+    colors = read_for_each(raw.FPDFPageObj_GetFillColor, "u4", 4, objects.handles).T.copy()
+    is_candidate = (colors[:3].min(axis=0) > 255 - MINIMUM_CONTRAST) | (colors[3] < 255)
+    is_candidate |= objects.is_in_form | objects.select_clipped()
+    modes = objects.render_modes
+    is_candidate |= (modes != raw.FPDF_TEXTRENDERMODE_FILL) & (modes != raw.FPDF_TEXTRENDERMODE_FILL_STROKE)
+    if any(mark_counts := call_for_each(raw.FPDFPageObj_CountMarks, objects.handles)):
+        is_candidate |= list(map(_is_in_layer, objects.addresses, mark_counts))
+    fill_modes = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, objects.select_handles(is_cover))[:, 0]
+    for index, is_filled in zip(is_cover.nonzero()[0], fill_modes, strict=True):
+        is_affected = objects.is_text.copy()
+        if is_filled and colors[3, index] == 255:
+            is_affected[index:] &= abs(colors[:3, index:] - colors[:3, index, None]).max(axis=0) < MINIMUM_CONTRAST
+        if is_affected.any():
+            is_candidate |= is_affected & has_overlap(objects.boxes, objects.boxes[index] - OUTWARD)
+    for box in annotation_boxes:
+        is_candidate |= has_overlap(objects.boxes, box)
+    return is_candidate & objects.is_text
+
+
+def _is_in_layer(address: int, mark_count: int) -> bool:
+    item, name = ctypes.cast(address, raw.FPDF_PAGEOBJECT), (ctypes.c_ushort * 3)()
+    for index in range(mark_count):
+        raw.FPDFPageObjMark_GetName(raw.FPDFPageObj_GetMark(item, index), name, ctypes.sizeof(name), ctypes.c_ulong())
+        if bytes(name) == b"O\0C\0\0\0":
+            return True
+    return False
+
+
+def _separate_overlapping_objects(boxes: ndarray, owners: ndarray, object_count: int) -> ndarray:
+    """Returns a group for each object, so that text is never rendered with a replacement that is typed over it."""
+    tree = KDTree((boxes[:, :2] + boxes[:, 2:]) / 2)
+    pairs = tree.query_pairs(MAXIMUM_OVERLAP_DISTANCE, output_type="ndarray")
+    pairs = pairs[owners[pairs[:, 0]] != owners[pairs[:, 1]]]
+    overlaps = boxes[pairs, 2:].min(axis=1) - boxes[pairs, :2].max(axis=1)
+    earlier_objects = collections.defaultdict(set)
+    for earlier, later in numpy.sort(owners[pairs[(overlaps > 0.75).all(axis=1)]]).tolist():
+        earlier_objects[later].add(earlier)
+    groups = numpy.zeros(object_count, int)
+    for index, others in sorted(earlier_objects.items()):
+        groups[index] = min(set(range(len(others) + 1)) - {groups[other] for other in others})
+    return groups
+
+
+def _sample_pixels(page: pypdfium2.PdfPage, boxes: ndarray) -> ndarray:
+    """Renders the page, and returns the levels [channel, box, row, column] of a grid in each box."""
+    bitmap = page.render(scale=RENDERED_SIZE_PIXELS / max(page.get_size()))
+    pixels, page_box = numpy.rot90(bitmap.to_numpy(), page.get_rotation() // 90)[::-1], numpy.array(page.get_bbox())
+    size = numpy.array(pixels.shape[1::-1])
+    points = boxes[:, None, :2] + (boxes[:, None, 2:] - boxes[:, None, :2]) * SAMPLE_POSITIONS[:, None]
+    points = ((points - page_box[:2]) / (page_box[2:] - page_box[:2]) * size).clip(0, size - 1).astype(int)
+    rows, columns = points[:, :, None, 1], points[:, None, :, 0]
+    return numpy.array([pixels[rows, columns, channel] for channel in range(3)], numpy.int16)
