@@ -83,6 +83,48 @@ def test_16_bit_and_quantized_copies_of_a_base_model_match_each_other_and_no_oth
             check_model(other_model, None, "text", specification)
 
 
+def test_base_model_that_its_checkpoint_does_not_reproduce_is_refused_at_creation(base_directory, tmp_path):
+    def create_classifier(**options):
+        model = transformers.AutoModelForSequenceClassification.from_pretrained(tmp_path / "bert", num_labels=3)
+        return get_peft_model(model, LoraConfig(task_type="SEQ_CLS", **options))
+
+    transformers.BertForMaskedLM(transformers.BertConfig(**SIZES)).save_pretrained(tmp_path / "bert")
+    changed = create_model(base_directory)
+    changed.transformer.ln_f.weight.data += 1
+    for model, expected in [(create_classifier(), r"lacks bert\.pooler"), (changed, r"ln_f\.weight differs")]:
+        with pytest.raises(SparsemergeError, match=expected):
+            create_specification(model, base_directory, tmp_path / "initial")
+        assert not (tmp_path / "initial").exists()
+    specification = create_specification(
+        create_classifier(modules_to_save=["pooler"]), base_directory, tmp_path / "initial"
+    )
+    check_model(create_classifier(modules_to_save=["pooler"]), None, "text", specification)
+
+
+def test_quantized_model_with_other_predictions_is_refused(base_directory, tmp_path):
+    base_model = AutoModelForCausalLM.from_pretrained(base_directory)
+    for (
+        block
+    ) in base_model.transformer.h:  # Layer normalization removes this offset, after the quantization has rounded.
+        block.mlp.c_proj.weight.data.normal_(mean=100)
+    base_model.transformer.ln_f.weight.data *= 20
+    base_model.save_pretrained(tmp_path / "base")
+    config, quantization = (
+        create_lora_config(4, "CAUSAL_LM"),
+        transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4"),
+    )
+    specification = create_specification(load_model(tmp_path / "base", config), base_directory, tmp_path / "initial")
+    AutoModelForCausalLM.from_pretrained(tmp_path / "base", quantization_config=quantization).save_pretrained(
+        tmp_path / "copy"
+    )
+    for model in (
+        load_model(tmp_path / "base", config, quantization_config=quantization),
+        load_model(tmp_path / "copy", config),
+    ):
+        with pytest.raises(SparsemergeError, match=r"quantization changes.*more than 0\.2"):
+            check_model(model, None, "text", specification)
+
+
 def test_running_statistics_must_be_frozen_or_shared():
     def create_normalized_model(**options):
         layers = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4))
@@ -123,11 +165,15 @@ def test_text_objective_admits_left_padding_but_no_masked_prompt(base_directory)
             vision_config={**SIZES, "image_size": 28, "patch_size": 14},
             mm_tokens_per_image=4,
         ),
+        transformers.LlavaConfig(text_config={**SIZES}, vision_config={**SIZES, "image_size": 28, "patch_size": 14}),
+        transformers.Mistral3Config(text_config={**SIZES, "head_dim": 16}, vision_config={**SIZES, "head_dim": 16}),
     ],
     ids=lambda config: config.model_type,
 )
 def test_text_trains_every_tensor_of_the_default_adapter(config, base_directory, tmp_path):
-    AutoModelForCausalLM.from_config(config).save_pretrained(tmp_path)
+    has_vision = hasattr(config, "vision_config")
+    auto_class = transformers.AutoModelForImageTextToText if has_vision else AutoModelForCausalLM
+    auto_class.from_config(config).save_pretrained(tmp_path)
     initial_model = load_model(str(tmp_path), create_lora_config(4, "CAUSAL_LM"))
     specification = create_specification(initial_model, base_directory, tmp_path / "initial")
     model = load_model(

@@ -20,7 +20,7 @@ from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable
 from sparsemerge.training.predictions import accepts_text
 from sparsemerge.training.probes import PROBE_LENGTH, select_probe_tokens
-from sparsemerge.training.revisions import find_commit
+from sparsemerge.training.revisions import check_checkpoint, find_commit
 from sparsemerge.training.settings import TrainerSettings
 from sparsemerge.training.validation import check_initialization
 
@@ -82,6 +82,7 @@ def write_adapter(
 ) -> None:
     """Writes the active adapter with its base model's commit. `calibration` supplies the map and the values."""
     model.active_peft_config.revision = find_commit(model, settings.base_model_samples)
+    check_checkpoint(model, model.active_peft_config.revision, settings.base_model_samples)
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
         # PEFT saves an adapter that is not named "default" in a subdirectory.

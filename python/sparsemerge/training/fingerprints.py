@@ -44,18 +44,24 @@ def sample_base_model(model: PeftModel) -> dict[str, list[float]]:
     }
 
 
+def find_changed_tensor(model: Any, expected_samples: dict[str, list[float]]) -> str | None:
+    """Returns the name of the first base tensor that differs from its samples by more than rounding to 16 bits."""
+    quantized = list_quantized_modules(model)
+    for name, tensor in _get_base_tensors(model, remove_duplicate=False).items():
+        is_compared = name in expected_samples and not name.startswith(quantized) and not tensor.is_meta
+        if is_compared and not _has_samples(tensor, torch.tensor(expected_samples[name])):
+            return name
+    return None
+
+
 def check_base_model(model: PeftModel, expected_samples: dict[str, list[float]], expected_name: str) -> None:
-    """Raises SparsemergeError unless the base tensors equal the samples, up to rounding to a 16-bit dtype."""
+    """Raises SparsemergeError unless the base model has the sampled tensors, with their values."""
     tensors, quantized = _get_base_tensors(model, remove_duplicate=False), list_quantized_modules(model)
-    for name, values in expected_samples.items():
-        if name.startswith(quantized):
-            continue
-        if name not in tensors:
-            problem = "is absent"
-        elif tensors[name].is_meta or _has_samples(tensors[name], torch.tensor(values)):  # Offloaded tensors are meta.
-            continue
-        else:
-            problem = "has other values"
+    absent_name = next(
+        (name for name in expected_samples if name not in tensors and not name.startswith(quantized)), None
+    )
+    if name := absent_name or find_changed_tensor(model, expected_samples):
+        problem = "is absent" if absent_name else "has other values"
         raise SparsemergeError(
             f"the base model differs from the run's: tensor {name} {problem}. "
             f"Use the same revision of {expected_name!r} as the operator. If that checkpoint lacks the tensor, it is "

@@ -40,7 +40,12 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     """
     _import_bitsandbytes_offline()
     auto_class = getattr(transformers, MODEL_CLASS_NAMES[config.task_type])
-    model = _load_pretrained(auto_class, base_model, **{"revision": config.revision, **options})
+    options = {"revision": config.revision, **options}
+    location = {key: options[key] for key in ("revision", "cache_dir", "local_files_only") if key in options}
+    base_config = _load_pretrained(transformers.AutoConfig, base_model, **location)
+    if config.task_type == "CAUSAL_LM" and _is_only_multimodal(base_config):
+        auto_class = transformers.AutoModelForImageTextToText
+    model = _load_pretrained(auto_class, base_model, **options)
     model.config.use_cache = model.config.get_text_config().use_cache = False
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
     keep_quantized_layers_differentiable(model)
@@ -50,6 +55,20 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", message="fan_in_fan_out")
         return get_peft_model(model, config).eval()
+
+
+def load_checkpoint(model: PeftModel, name: str, revision: str | None, **options: Any) -> tuple[Any, set[str]]:
+    """Loads `name` as the export's users will, in the class of `model`. Also returns its random tensors' names."""
+    verbosity = transformers.logging.get_verbosity()
+    transformers.logging.set_verbosity_error()
+    try:
+        with torch.random.fork_rng(devices=[]):
+            checkpoint, report = _load_pretrained(
+                model.get_base_model(), name, revision=revision, dtype="auto", output_loading_info=True, **options
+            )
+    finally:
+        transformers.logging.set_verbosity(verbosity)
+    return checkpoint, set(report["missing_keys"])
 
 
 def check_sequence_length(model: PeftModel, sequence_length: int) -> None:
@@ -75,6 +94,12 @@ def list_blocks(model: torch.nn.Module) -> list[torch.nn.Module]:
     return [block for child in model.children() for block in list_blocks(child)]
 
 
+def _is_only_multimodal(config: Any) -> bool:
+    """Reports whether a decoder with a vision tower, such as LLaVA, has no class for text alone."""
+    is_multimodal = type(config) in transformers.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING and not config.is_encoder_decoder
+    return is_multimodal and type(config) not in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
+
+
 def _select_target_modules(model: transformers.PreTrainedModel) -> str:
     """Returns "all-linear", or a regular expression if text does not train all linear layers."""
     # One pattern covers all blocks and experts, because a short input is not routed to every expert.
@@ -85,8 +110,11 @@ def _select_target_modules(model: transformers.PreTrainedModel) -> str:
     }
     selected: set[str] = set()
     hooks = [module.register_forward_pre_hook(lambda layer, _: selected.add(patterns[layer])) for module in patterns]
-    with torch.no_grad():
-        model(input_ids=torch.ones(1, 2, dtype=torch.long, device=model.device))
+    try:
+        with torch.no_grad():
+            model(input_ids=torch.ones(1, 2, dtype=torch.long, device=model.device))
+    except (TypeError, ValueError) as error:
+        raise SparsemergeError(f"{type(model).__name__} cannot run on text alone: {error}") from error
     for hook in hooks:
         hook.remove()
     for mixer in (module for module in model.modules() if hasattr(module, "A_log") and hasattr(module, "D")):

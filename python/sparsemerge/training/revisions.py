@@ -1,4 +1,4 @@
-"""Finds the commit from which a base model was loaded, which transformers does not record."""
+"""Finds the commit from which a base model was loaded, which transformers does not record, and compares them."""
 
 import contextlib
 import logging
@@ -9,7 +9,8 @@ from huggingface_hub.file_download import repo_folder_name
 from peft import PeftModel
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.fingerprints import check_base_model
+from sparsemerge.training.fingerprints import find_changed_tensor
+from sparsemerge.training.models import load_checkpoint
 
 logger = logging.getLogger(__name__)
 
@@ -34,11 +35,32 @@ def find_commit(model: PeftModel, samples: dict[str, list[float]]) -> str | None
     return revision
 
 
+def check_checkpoint(model: PeftModel, commit: str | None, samples: dict[str, list[float]]) -> None:
+    """Refuses a base model that members cannot obtain by loading its checkpoint, if that is on this machine."""
+    name = model.active_peft_config.base_model_name_or_path
+    if not name or not hasattr(model.get_base_model(), "from_pretrained"):
+        return
+    try:
+        checkpoint, random_names = load_checkpoint(model, name, commit, local_files_only=True)
+    except SparsemergeError:
+        logger.warning("%s is not in the default cache, so its checkpoint is not compared with the model", name)
+        return
+    if names := sorted(random_names & samples.keys()):
+        raise SparsemergeError(
+            f"the checkpoint {name!r} lacks {names[0]}, so it is random at each load and would differ between the "
+            "members and the export; add its module to modules_to_save, or load the model without it"
+        )
+    if tensor_name := find_changed_tensor(checkpoint, samples):
+        raise SparsemergeError(
+            f"tensor {tensor_name} differs from the checkpoint {name!r}, which the members and the export load; "
+            "save the changed base model with save_pretrained, and create the adapter on that copy"
+        )
+
+
 def _has_samples(model: PeftModel, commit: str, samples: dict[str, list[float]]) -> bool:
     name = model.active_peft_config.base_model_name_or_path
     try:
-        candidate = model.get_base_model().from_pretrained(name, revision=commit, local_files_only=True, dtype="auto")
-        check_base_model(candidate, samples, name)
-    except (OSError, SparsemergeError):
+        checkpoint, random_names = load_checkpoint(model, name, commit, local_files_only=True)
+    except SparsemergeError:
         return False
-    return True
+    return not find_changed_tensor(checkpoint, {key: samples[key] for key in samples.keys() - random_names})

@@ -14,6 +14,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.examples import IGNORED_LABEL
 from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.quantization_check import check_quantization
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
 
 # These values of init_lora_weights subtract the initial adapter from the base weights.
@@ -55,6 +56,8 @@ def check_model(
         value, expected = json.loads(json.dumps(config.get(name))), expected_config.get(name)
         if (value or expected) and value != expected:
             raise SparsemergeError(f"the adapter's {name} is {value}; set it to the run's {expected}")
+    tokens = torch.tensor(settings.probe_tokens)
+    check_quantization(model, tokens, base_model, expected_config.get("revision"), "load it with more bits")
     return layout
 
 

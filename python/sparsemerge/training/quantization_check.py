@@ -1,0 +1,71 @@
+"""Compares a quantized model with the checkpoint that the export uses. Its packed weights have no fingerprints."""
+
+import dataclasses
+import logging
+import weakref
+from typing import Any
+
+import torch
+from transformers import PretrainedConfig
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.fingerprints import list_quantized_modules
+from sparsemerge.training.models import keep_quantized_layers_differentiable, load_checkpoint
+from sparsemerge.training.precision import predict_in_float32
+from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
+
+logger = logging.getLogger(__name__)
+
+# In nats. 4-bit weights change GPT-2 by 0.08 and SmolLM2-360M by 0.13, but Pythia-14M by 0.51.
+MAXIMUM_DIVERGENCE = 0.2
+
+_accepted_models: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revision: str | None, advice: str) -> None:
+    """Refuses a quantized `model` whose predictions on `tokens` are far from those of `base_model`."""
+    if not len(tokens) or model in _accepted_models or not list_quantized_modules(model):
+        return
+    try:
+        actual = _predict_without_adapter(model, tokens)
+    except torch.OutOfMemoryError:
+        raise
+    except RuntimeError as error:
+        logger.warning("the quantized model is not compared with %s, because it cannot run: %s", base_model, error)
+        return
+    source = model.name_or_path if _has_unquantized_copy(model.name_or_path, revision) else base_model
+    checkpoint, _ = load_checkpoint(model, source, revision)
+    with torch.no_grad():
+        if list_quantized_modules(checkpoint):
+            expected = compute_predictions(checkpoint, tokens)
+        else:
+            expected = predict_in_float32(checkpoint, tokens, model.device)
+    if expected.features is not None:  # A new head is random in each of the two.
+        expected = dataclasses.replace(expected, logits=None)
+    divergence = expected.compute_divergence(actual)
+    if not divergence <= MAXIMUM_DIVERGENCE:
+        raise SparsemergeError(
+            f"quantization changes this model's predictions by {divergence:.3f} nats, more than {MAXIMUM_DIVERGENCE}, "
+            f"so it would train another model than the export; {advice}"
+        )
+    logger.info("quantization changes this model's predictions by %.3f nats", divergence)
+    _accepted_models.add(model)
+
+
+def _predict_without_adapter(model: Any, tokens: torch.Tensor) -> Predictions:
+    keep_quantized_layers_differentiable(model)
+    frozen = [parameter for parameter in model.parameters() if not parameter.requires_grad]
+    try:
+        with torch.no_grad(), disable_dropout(model), model.disable_adapter():
+            return compute_predictions(model, tokens)
+    finally:
+        for parameter in frozen:  # PEFT unfreezes the whole adapter when it enables it.
+            parameter.requires_grad_(False)
+
+
+def _has_unquantized_copy(name: str, revision: str | None) -> bool:
+    try:
+        config, _ = PretrainedConfig.get_config_dict(name, revision=revision, local_files_only=True)
+    except OSError:
+        return False
+    return bool(config) and "quantization_config" not in config
