@@ -130,6 +130,24 @@ def test_format_version_1_is_rebuilt_from_the_files(tmp_path, database_path):
     assert b"hidden note" not in database_path.read_bytes()
 
 
+def test_format_version_3_is_rebuilt_from_the_files(tmp_path, database_path):
+    (tmp_path / "a.txt").write_text("current text")
+    Corpus(database_path).scan_files(tmp_path)
+    sqlite3.connect(database_path).executescript("PRAGMA user_version = 3; UPDATE samples SET text = 'hidden note';")
+    corpus = Corpus(database_path)
+    corpus.scan_files(tmp_path)
+    assert list_texts(corpus) == {"current text"}
+
+
+def test_page_is_read_again_when_its_style_sheet_changes(tmp_path, database_path):
+    (tmp_path / "a.html").write_text("<link rel=stylesheet href=a.css>current text<i>note</i>")
+    corpus = Corpus(database_path)
+    corpus.scan_files(tmp_path)
+    (tmp_path / "a.css").write_text("i {display: none}")
+    corpus.scan_files(tmp_path)
+    assert list_texts(corpus) == {"current text"}
+
+
 def test_damaged_database_names_the_fix(database_path):
     database_path.write_bytes(b"not a database" * 100)
     with pytest.raises(SparsemergeError, match="delete it"):

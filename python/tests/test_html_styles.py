@@ -17,9 +17,64 @@ from sparsemerge.documents.html import extract_html_text
         (".a{color:white!important}", "<p class=a style='color:red'>secret<p>kept"),
         ("table{color:white} th{background:black}", "<table><tr><th>kept<td>secret</table>"),
         ("p::before,.a{display:none}", "<p class=a>secret<p>kept"),
+        *(
+            (sheet, "<div><p class=a>secret</p></div><p>kept")
+            for sheet in [
+                ":root{--x:none} .a{display:var(--y,var(--x))}",
+                "div{color:red; .a{display:none}}",
+                "p{&.a{@media (min-width:600px){display:none}}}",
+                ".a{display:none} @media (max-width:600px){.a{display:block}}",
+                ".a{display:none} @layer base{div .a{display:block}}",
+                ".a{font:700 1px/20px Arial}",
+                ".a{font:0/0 a}",
+                ".a{position:absolute;left:-9999px}",
+                ".a{text-indent:-100em}",
+                ".a{clip-path:inset(50%)}",
+                "div{max-height:0;overflow:hidden}",
+                "div{transform:scale(0)}",
+                "div{opacity:.3} .a{opacity:30%}",
+                ".a{color:#fafafa}",
+                "div{background:#101010}",
+            ]
+        ),
+        ("", "<strike><p>secret</p></strike>kept"),
+        ("tbody .a{display:none}", "<table><tr><td class=a>secret<td>kept</table>"),
+        ("", "<script>function msoCommentShow(c){c.style.top=0}</script>kept<div class=msocomtxt>secret</div>"),
+        ("", "<details><summary>kept</summary>sec<p>ret</details>"),
+        ("p{position:relative} i{position:absolute;inset:0;background:#000}", "<p>secret<i></i><p>kept"),
+        ("@import url(https://example.invalid/a.css);", "<p class=a>secret<p>kept"),
     ],
 )
 def test_hidden_text_is_skipped_and_reported(sheet, body):
     extraction = extract_html_text(f"<style>{sheet}</style>{body}")
     assert extraction.text == "kept"
     assert extraction.omissions["partly hidden"].startswith("6 characters")
+
+
+@pytest.mark.parametrize(
+    "style",
+    [
+        "font:400 12pt/1.2 Arial",
+        "margin-left:.5in;text-indent:-.5in;position:relative;top:-3pt",
+        "margin:0 calc((100% - 600px) / 2)",
+        "height:0",
+        "color:#fff;background:linear-gradient(navy,blue)",
+    ],
+)
+def test_displayed_text_is_kept(style):
+    assert extract_html_text(f"<p style='{style}'>kept").text == "kept"
+
+
+def test_complete_page_is_read_with_its_style_sheets(tmp_path):
+    (directory := tmp_path / "My lease_files").mkdir()
+    (directory / "main.css").write_text('@import "notes.css"; @import "main.css";')
+    (directory / "notes.css").write_text(".a{display:none}")
+    markup = """<link rel=stylesheet href="My%20lease_files/main.css?v=2"><link rel=stylesheet href=missing.css>
+        <script>menu.style.display = "none"</script><p class=a>secret<p class=b>kept"""
+    assert extract_html_text(markup, tmp_path / "My lease.html").text == "kept"
+
+
+def test_page_is_refused_only_if_a_script_can_change_what_is_displayed():
+    extraction = extract_html_text("<p id=a>secret</p><script>a.hidden = true</script>")
+    assert (extraction.text, list(extraction.omissions)) == ("", ["unsupported"])
+    assert extract_html_text("<p id=a>kept</p><script>window.print()</script>").text == "kept"

@@ -1,7 +1,7 @@
 import pytest
 from document_files import create_open_document, create_word_file, format_paragraph
 
-from sparsemerge.documents.hidden_text import may_have_hidden_binary_text
+from sparsemerge.documents.binary_word import find_unsupported_property
 from sparsemerge.documents.html import extract_html_text
 from sparsemerge.documents.office import extract_office_text
 
@@ -84,6 +84,35 @@ def test_illegible_text_is_skipped():
     assert extract_html_text('<b style="color:#fff">secret</b>Rent<i style="background: black">secret').text == "Rent"
 
 
+def test_text_near_the_color_of_its_cell_is_skipped():
+    def format_cell(text, color, fill):
+        paragraph = format_paragraph((text, f'<w:color w:val="{color}"/>'))
+        return f'<w:tc><w:tcPr><w:shd w:fill="{fill}"/></w:tcPr>{paragraph}</w:tc>'
+
+    styles = '<w:style w:styleId="T"><w:tblStylePr w:type="firstRow">'
+    styles += '<w:tcPr><w:shd w:fill="000080"/></w:tcPr></w:tblStylePr></w:style>'
+    first_row = format_cell("Rent", "FFFFFF", "auto") + format_cell("secret", "D0D0D0", "D9D9D9")
+    rows = f"<w:tr>{first_row}</w:tr><w:tr>{format_cell('secret', 'FAFAFA', 'auto')}</w:tr>"
+    word = create_word_file(f'<w:tbl><w:tblPr><w:tblStyle w:val="T"/></w:tblPr>{rows}</w:tbl>', styles=styles)
+    rtf = rb"{\rtf1{\colortbl;\red250\green250\blue250;\red0\green0\blue128;}\trowd\clcbpat2\cellx900\cellx1800"
+    rtf += rb"\pard\intbl\cf1 Rent\cell secret\cell\row}"
+    assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
+
+
+def test_symbol_fonts_are_decoded():
+    symbols = '<w:r><w:sym w:font="Wingdings" w:char="F0FE"/><w:sym w:font="Symbol" w:char="F0B3"/></w:r>'
+    word = create_word_file(format_paragraph(symbols, "5 ", ("m", '<w:rFonts w:ascii="Symbol"/>'), "g"))
+    rtf = rb"{\rtf1{\fonttbl{\f0 Arial;}{\f1\fcharset2{\*\panose 05}Symbol;}{\f2 Wingdings;}}{\f2\u-3842\'3f}"
+    rtf += rb'{\field{\*\fldinst{\f0 SYMBOL 179 \\f "Symbol" \\s 12}}{\fldrslt\f1\fs24}}5 {\f1 m}g\par}'
+    assert extract_office_text(word).text == extract_office_text(rtf).text == "☑≥5 μg"
+
+
+def test_rtf_numbers_are_the_saved_labels():
+    content = rb"{\rtf1{\listtext 1.3\tab}\pard\ls1 Rent\par"
+    content += rb"\trowd\cellx900{\listtext (a)\tab}\pard\intbl\ls1 Tax\cell\row}"
+    assert extract_office_text(content).text == "1.3 Rent\n(a) Tax"
+
+
 def test_legibility_follows_styles():
     white = '<w:rPr><w:color w:val="FFFFFF"/></w:rPr>'
     styles = f'<w:style w:styleId="White">{white}</w:style>'
@@ -140,12 +169,19 @@ def test_rtf_text_that_is_not_displayed_is_skipped():
 
 
 def test_binary_word_properties_that_hide_text_are_detected():
-    assert may_have_hidden_binary_text(bytes.fromhex("3c0881"))
-    assert may_have_hidden_binary_text(bytes.fromhex("000801 350801 63480100"))
-    for white_or_blacked_out in ("7068ffffff00", "422a08", "0c2a01"):
-        assert may_have_hidden_binary_text(bytes.fromhex(white_or_blacked_out))
-    assert not may_have_hidden_binary_text(bytes.fromhex("7068ff000000 422a06 0c2a07"))
-    assert not may_have_hidden_binary_text(bytes.fromhex("3c0800 350801"))
+    assert find_unsupported_property(bytes.fromhex("3c0881"))
+    assert find_unsupported_property(bytes.fromhex("000801 350801 63480100"))
+    for illegible in (
+        "7068ffffff00",
+        "422a08",
+        "0c2a01",
+        "434a0200",
+        "7068fafafa00",
+        "7068ffff0000 71ca0a000000ffffff00000000",
+    ):
+        assert find_unsupported_property(bytes.fromhex(illegible))
+    assert not find_unsupported_property(bytes.fromhex("7068ff000000 422a06 0c2a07"))
+    assert not find_unsupported_property(bytes.fromhex("3c0800 350801"))
 
 
 def test_html_text_that_is_not_displayed_is_skipped():

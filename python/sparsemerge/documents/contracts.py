@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from sparsemerge.documents.extraction import Extraction, Problem, describe_hidden_text, detect_encoding
+from sparsemerge.documents.extraction import Extraction, Problem, decode_text, describe_hidden_text, detect_encoding
 from sparsemerge.documents.html import extract_html_text
 from sparsemerge.documents.listing import list_files
 from sparsemerge.documents.office import extract_office_text
@@ -26,26 +26,27 @@ JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
     ".jsonl.gz": gzip.open,
     ".jsonl.xz": lzma.open,
 }
-HIDDEN_MARKDOWN = re.compile(r"<!--.*?(-->|$)|(?<!~)~~[^~\s][^~]*(?<=\S)~~(?!~)", re.DOTALL)
+HIDDEN_MARKDOWN = re.compile(
+    r"<!--.*?(?:-->|$)|(?<!~)~~[^~\s][^~]*(?<=\S)~~(?!~)|(?m:^\[[^]\n]*\]: *(?:#|<>) +[^\n]*)"
+    r"|<(del|s|strike|\w+(?=[^<>]*(?:[ :]hidden\b|display: *none|line-through)))\b[^<>]*>.*?</\1>",
+    re.DOTALL,
+)
 RECORD_FORMS = 'a JSON object with the string "text", the strings "prompt" and "completion", or the list "messages"'
 
 
-def _decode_text(content: bytes) -> str:
-    return content.decode(detect_encoding(content))
-
-
 def _extract_markdown(content: bytes) -> Extraction:
-    text = _decode_text(content)
+    text = decode_text(content)
     visible_text = HIDDEN_MARKDOWN.sub("", text)
     return Extraction(visible_text, describe_hidden_text(len(text) - len(visible_text)))
 
 
-EXTRACTORS: dict[str, Callable[[bytes], Extraction]] = {
-    ".txt": lambda content: Extraction(_decode_text(content)),
-    ".md": _extract_markdown,
-    **dict.fromkeys([".html", ".htm", ".xhtml"], lambda content: extract_html_text(_decode_text(content))),
-    **dict.fromkeys([".docx", ".docm", ".dotx", ".dotm", ".doc", ".odt", ".ott", ".rtf"], extract_office_text),
-    ".pdf": extract_pdf_text,
+OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".odt", ".ott", ".rtf"]
+EXTRACTORS: dict[str, Callable[[bytes, Path], Extraction]] = {
+    ".txt": lambda content, _: Extraction(decode_text(content)),
+    ".md": lambda content, _: _extract_markdown(content),
+    **dict.fromkeys([".html", ".htm", ".xhtml"], lambda content, path: extract_html_text(decode_text(content), path)),
+    **dict.fromkeys(OFFICE_SUFFIXES, lambda content, _: extract_office_text(content)),
+    ".pdf": lambda content, _: extract_pdf_text(content),
 }
 
 
@@ -62,6 +63,7 @@ class Contract:
     label: str | None = None
     objective: str = "text"
     group: str | None = None
+    has_linked_files: bool = False
 
     @property
     def training_record(self) -> dict[str, Any]:
@@ -93,11 +95,12 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
         elif size > MAXIMUM_CONTRACT_BYTES:
             yield Problem(str(path), "unreadable", f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; split it")
         else:
-            extraction = EXTRACTORS[path.suffix.lower()](path.read_bytes())
+            extraction = EXTRACTORS[path.suffix.lower()](path.read_bytes(), path)
             yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
             if extraction.text or not extraction.omissions:
                 text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", ""))
-                yield _check_contract(str(path), Contract(text, str(path), path.parent.name))
+                contract = Contract(text, str(path), path.parent.name, has_linked_files=extraction.has_linked_files)
+                yield _check_contract(str(path), contract)
     except UnicodeDecodeError as error:
         yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")
     except Exception as error:  # The parsers raise many types, and one damaged file must not end the scan.

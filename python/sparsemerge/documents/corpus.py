@@ -28,7 +28,7 @@ from sparsemerge.errors import SparsemergeError
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: a corpus of an earlier version is rebuilt from the files.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 PASSAGE_LENGTH = 4000
 # About 1 GB of text, or 200 million tokens.
 DEFAULT_PASSAGE_LIMIT = 250_000
@@ -201,18 +201,20 @@ class Corpus:
         self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
     ) -> None:
         self._database.execute("DELETE FROM files WHERE path = ?", [os.fsencode(path)])
-        query = "INSERT INTO files VALUES (NULL, ?, ?, 0, ?)"
-        file_id = self._database.execute(query, [os.fsencode(path), signature, scan]).lastrowid
+        query = "INSERT INTO files VALUES (NULL, ?, NULL, 0, ?)"
+        file_id = self._database.execute(query, [os.fsencode(path), scan]).lastrowid
         contract_count = 0
         for result in results:
             if isinstance(result, Problem):
                 self._database.execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, result.kind, str(result)])
             else:
                 contract_count += 1
+                signature = None if result.contract.has_linked_files else signature  # Each scan reads it again.
                 self._database.execute(
                     "INSERT OR IGNORE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)]
                 )
-        self._database.execute("UPDATE files SET contract_count = ? WHERE id = ?", [contract_count, file_id])
+        query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
+        self._database.execute(query, [contract_count, signature, file_id])
 
     def _add_contract(self, indexed: _IndexedContract) -> int:
         contract, passages = indexed.contract, indexed.passages
@@ -278,7 +280,8 @@ def _open_database(path: Path) -> sqlite3.Connection:
     if 0 < format_version < FORMAT_VERSION:
         logger.info("rebuilding %s, because format version %d can hold hidden or deleted text", path, format_version)
     if format_version < FORMAT_VERSION:
-        database.executescript("".join(f"DROP TABLE IF EXISTS {name};" for name in ("passages", "problems", "files")))
+        query = "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') ORDER BY rowid DESC"
+        database.executescript("".join(f"DROP {kind} {name};" for kind, name in database.execute(query)))
         database.executescript(SCHEMA)
     return database
 

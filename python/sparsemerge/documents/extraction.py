@@ -1,16 +1,17 @@
 """What the readers of all formats share."""
 
 import dataclasses
+import functools
 
 import chardet
+from lxml import etree
+from tinycss2.color3 import RGBA, parse_color
 
 # DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
 TEXT_ENCODINGS = [
     *("ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"),
     *("cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"),
 ]
-COLOR_NAMES = {"black": "000000", "000": "000000", "white": "ffffff", "fff": "ffffff"}
-COLOR_NAMES |= dict.fromkeys(["auto", "none", "transparent"], "")
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
 MINIMUM_CONTRAST = 40
@@ -38,6 +39,7 @@ class Extraction:
 
     text: str
     omissions: dict[str, str] = dataclasses.field(default_factory=dict)
+    has_linked_files: bool = False
 
 
 def describe_hidden_text(character_count: int) -> dict[str, str]:
@@ -46,21 +48,42 @@ def describe_hidden_text(character_count: int) -> dict[str, str]:
     return {"partly hidden": detail} if character_count else {}
 
 
-def is_illegible(color: str | None, background: str | None, size_points: float | None, is_in_table: bool) -> bool:
-    """Reports whether text is tiny, or has the color of its background. None stands for the default value.
+@functools.lru_cache(maxsize=1024)
+def is_illegible(color: str | None, highlight: str | None, shading: str | None, size_points: float | None) -> bool:
+    """Reports whether a word processor's text is tiny or lacks contrast. A color is hexadecimal, a name, or automatic.
 
-    A table or text box can have a background that the caller does not know.
+    The automatic text color is white on dark shading, but black under any highlight.
     """
-    color, background = ((value or "").lower().lstrip("#") for value in (color, background))
-    color, background = (COLOR_NAMES.get(value, value) for value in (color, background))
-    is_tiny = size_points is not None and size_points <= MAXIMUM_TINY_POINTS
-    return is_tiny or (color or "000000") == (background or ("" if is_in_table else "ffffff"))
+    text, marker, fill = (_parse_office_color(value or "") for value in (color, highlight, shading))
+    background = marker or (text and fill) or (1, 1, 1)
+    contrast = max(abs(first - second) for first, second in zip(text or (0, 0, 0), background, strict=True))
+    return 255 * contrast < MINIMUM_CONTRAST or (size_points is not None and size_points <= MAXIMUM_TINY_POINTS)
+
+
+def _parse_office_color(value: str) -> tuple[float, ...] | None:
+    color = parse_color(f"#{value}") or parse_color(value.replace("darkYellow", "olive"))
+    return color[:3] if isinstance(color, RGBA) and color.alpha else None
+
+
+def remove_own_text(element: etree._Element) -> int:
+    """Removes the text that is not in a child of `element`, and returns the number of its characters."""
+    character_count = 0
+    for node, attribute in [(element, "text"), *((child, "tail") for child in element)]:
+        if text := (getattr(node, attribute) or "").strip():
+            character_count += len(text)
+            setattr(node, attribute, "")
+    return character_count
 
 
 def detect_encoding(content: bytes) -> str:
     """Returns the name of the codec for `content`, which may be a prefix of a file."""
     encoding = chardet.detect(content, include_encodings=TEXT_ENCODINGS, max_bytes=len(content) + 1)["encoding"]
     return encoding if encoding and encoding != "ascii" else "utf-8"
+
+
+def decode_text(content: bytes) -> str:
+    """Decodes a whole file."""
+    return content.decode(detect_encoding(content))
 
 
 def format_list_label(marker: str, number: int) -> str:

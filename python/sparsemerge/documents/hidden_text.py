@@ -1,42 +1,35 @@
-"""Prepares a file for anydoc, which would return and number text that a word processor does not display."""
+"""Prepares a package for anydoc, which would return and number text that a word processor does not display."""
 
+import functools
 import io
 import re
 import zipfile
 from collections.abc import Iterator
+from typing import Any
 
 from lxml import etree
 
-from sparsemerge.documents.extraction import is_illegible
+from sparsemerge.documents.extraction import is_illegible, remove_own_text
 from sparsemerge.documents.list_counters import correct_list_counters, get_attribute
+from sparsemerge.documents.symbol_fonts import SYMBOL_FONTS, decode_symbol
 
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 REMOVED_TAG = "removed"
 CONTENT_PART = re.compile(r"(?!customXml/|docProps/).*\.xml", re.IGNORECASE)
-MAXIMUM_STYLE_DEPTH = 12
-WORD_STYLE_REFERENCE = etree.XPath("*/*[local-name() = 'rStyle' or local-name() = 'pStyle']")
-ILLEGIBLE_WORD_PROPERTIES = etree.XPath(
-    "//@*[. = 'FFFFFF' or . = 'ffffff' or . = 'black' or (. = '000000' and local-name() = 'fill')"
-    " or (. <= 4 and local-name(..) = 'sz')]/.."
+MAXIMUM_STYLE_DEPTH = 32
+# Maps an element of Word's run properties to the attribute that has its value.
+WORD_PROPERTIES = {"vanish": "val", "color": "val", "highlight": "val", "sz": "val", "w": "val", "rFonts": "ascii"}
+WORD_CONTAINERS = ("{*}tbl", "{*}tc", "{*}p", "{*}r", "{*}txbxContent")
+# The parts of a table that its style formats differently, with their bits in w:tblLook.
+TABLE_PARTS = {"firstCol": 0x80, "lastCol": 0x100, "firstRow": 0x20, "lastRow": 0x40}
+# The fallback of a DrawingML shape has its theme color as a value.
+TEXT_BOX_FILL = etree.XPath(
+    "../../@fillcolor | ancestor::*[local-name() = 'AlternateContent'][1]//@fillcolor"
+    " | ../../*/*[local-name() = 'solidFill']/*[local-name() = 'srgbClr']/@val"
 )
-RTF_COLOR = re.compile(rb"\\red(\d+)\s*\\green(\d+)\s*\\blue(\d+)")
-RTF_TOKEN = re.compile(
-    rb"\\(cf|highlight|chcbpat|cbpat|fs|intbl|pard|v|deleted|mvf|strike|striked|plain|s|footnote|bin)"
-    rb"(?![a-zA-Z])(\d*) ?"
-    rb"|\\[\\{}]|[{}]"
-)
-RTF_HIDING_WORDS = (b"v", b"deleted", b"mvf", b"strike", b"striked", b"footnote")
-# The names are those of [MS-DOC].
-BINARY_HIDING_PROPERTY = re.compile(
-    rb"\x3c\x08[\x01\x81]"  # sprmCFVanish
-    rb"|\x00\x08[\x01\x81].{0,250}\x63\x48"  # sprmCFRMarkDel followed by its author, sprmCIbstRMarkDel
-    rb"|\x70\x68\xff\xff\xff\x00|\x42\x2a\x08"  # sprmCCv or sprmCIco with the value white
-    rb"|\x0c\x2a\x01",  # sprmCHighlight with the value black
-    re.DOTALL,
-)
+FALSE_VALUES = ("0", "false", "off")
 
-# Maps a style's name to its parent's name and to whether it hides text (None: as the parent does).
-Styles = dict[str | None, tuple[str | None, bool | None]]
+Format = dict[str, Any]
 
 
 def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
@@ -50,17 +43,9 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
             roots = {name: etree.fromstring(part.lstrip(), parser) for name, part in parts.items() if part.strip()}
         except etree.XMLSyntaxError as error:
             raise ValueError(f"it has a password or is damaged: {error}") from error
-        find_hidden = _find_hidden_open_document_elements if "content.xml" in roots else _find_hidden_word_elements
-        character_count = 0
-        for element in list(find_hidden(list(roots.values()))):
-            character_count += sum(map(len, element.itertext()))
-            element.clear(keep_tail=True)
-            element.tag = REMOVED_TAG
+        remove_text = _remove_open_document_text if "content.xml" in roots else _remove_word_text
+        character_count = sum(remove_text(list(roots.values())))
         correct_list_counters(list(roots.values()))
-        for element in [item for root in roots.values() for item in root.iter("{*}noBreakHyphen", "{*}altChunk")]:
-            if element.tag.endswith("altChunk"):  # anydoc omits both elements.
-                raise ValueError("it embeds another document; open it in Word and save it again")
-            element.tag, element.text = element.tag.replace("noBreakHyphen", "t"), "-"
         output = io.BytesIO()
         with zipfile.ZipFile(output, "w") as result:
             for name in dict.fromkeys(archive.namelist()):
@@ -70,176 +55,140 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
     return output.getvalue(), character_count
 
 
-def _is_style_hidden(styles: Styles, name: str | None) -> bool:
-    for _ in styles:  # Bounds a cycle of parents.
-        name, is_hidden = styles.get(name, (None, False))
-        if is_hidden is not None:
-            return is_hidden
-    return False
+def _remove_element(element: etree._Element) -> int:
+    """Returns the number of its characters."""
+    character_count = sum(map(len, element.itertext()))
+    element.clear(keep_tail=True)
+    element.tag = REMOVED_TAG
+    return character_count
 
 
-def _get_word_flag(element: etree._Element, path: str) -> bool | None:
-    value = get_attribute(element.find(path), "val", default="1")
-    return None if value is None else value not in ("0", "false", "off")
+def _get_name(element: etree._Element) -> str:
+    return element.tag.rpartition("}")[2]
 
 
-def _find_illegible_word_text(roots: list[etree._Element]) -> Iterator[etree._Element]:
+def _read_word_format(owner: etree._Element) -> Format:
+    """Returns what the properties of a container or style set. A paragraph's w:rPr applies only to its mark."""
+    result: Format = {}
+    for properties in owner.iterchildren("{*}tblPr", "{*}tcPr", "{*}pPr", "{*}rPr"):
+        for item in properties.iterchildren("{*}*"):
+            if (name := _get_name(item)) in WORD_PROPERTIES:
+                if value := get_attribute(item, WORD_PROPERTIES[name], default="1" if name == "vanish" else None):
+                    result[name] = value
+            elif name in ("rStyle", "pStyle", "tblStyle"):
+                result["style"] = get_attribute(item, "val")
+            elif name == "shd":
+                fill = get_attribute(item, "color" if get_attribute(item, "val") == "solid" else "fill", default="auto")
+                result |= {} if fill == "auto" or get_attribute(item, "val") == "nil" else {"shading": fill}
+            elif name == "textFill" and item.find("{*}noFill") is not None:
+                result["vanish"] = "1"
+    return result
+
+
+def _list_table_parts(cell: etree._Element, table: etree._Element) -> tuple[str, ...]:
+    look, row = table.find("{*}tblPr/{*}tblLook"), next(cell.iterancestors("{*}tr"), cell)
+    bits = int(get_attribute(look, "val") or "a0", 16)
+    neighbors = [item.itersiblings(item.tag, preceding=flag) for item in (cell, row) for flag in (True, False)]
+    pairs = zip(TABLE_PARTS.items(), neighbors, strict=True)
+    return tuple(part for (part, bit), others in pairs if bits & bit and next(others, None) is None)
+
+
+def _compute_word_formats(roots: list[etree._Element]) -> dict[etree._Element, Format]:
+    """Returns the format of each container, which inherits from the enclosing one and from its style."""
     styles = {get_attribute(style, "styleId"): style for root in roots for style in root.iterfind("{*}style")}
 
-    def get_value(elements: list[etree._Element], path: str, name: str) -> str | None:
-        """Returns the first value that one of `elements` or its style sets."""
-        for element in elements:
-            source, style_id = element, get_attribute(next(iter(WORD_STYLE_REFERENCE(element)), None), "val")
-            for _ in range(MAXIMUM_STYLE_DEPTH):
-                if (value := get_attribute(source.find(path), name)) not in (None, "auto"):
-                    return value
-                if (source := styles.get(style_id)) is None:
-                    break
-                style_id = get_attribute(source.find("{*}basedOn"), "val")
-        return None
+    @functools.cache
+    def resolve_style(style_id: str | None, parts: tuple[str, ...] = (), depth: int = 0) -> Format:
+        if style_id is None or (style := styles.get(style_id)) is None or depth > MAXIMUM_STYLE_DEPTH:
+            return {}
+        result = resolve_style(get_attribute(style.find("{*}basedOn"), "val"), parts, depth + 1)
+        variants = {get_attribute(variant, "type"): variant for variant in style.iterfind("{*}tblStylePr")}
+        for owner in (style, *(variants[part] for part in parts if part in variants)):
+            result = result | _read_word_format(owner)
+        return result
 
-    # Resolving every run is slow, so only those below a suspect value, or below a reference to a style with one, are.
-    owners = {owner for root in roots for item in ILLEGIBLE_WORD_PROPERTIES(root) for owner in item.xpath("../..")}
-    used_ids = {style_id for style_id, style in styles.items() if style in owners}
-    for _ in range(MAXIMUM_STYLE_DEPTH if used_ids else 0):
-        used_ids |= {key for key, style in styles.items() if get_attribute(style.find("{*}basedOn"), "val") in used_ids}
-    for reference in (item for root in roots for item in root.iter("{*}rStyle", "{*}pStyle") if used_ids):
-        if get_attribute(reference, "val") in used_ids:
-            owners.add(reference.getparent().getparent())
-    for run in {run for owner in owners for run in owner.iter("{*}r")}:
-        chain = [run, *run.iterancestors("{*}p", "{*}tc", "{*}txbxContent")]
-        color, highlight, size = (
-            get_value(chain[:2], f"{{*}}rPr/{{*}}{tag}", "val") for tag in ("color", "highlight", "sz")
-        )
-        # On dark shading, unlike under a highlight, Word displays the automatic color as white.
-        background = highlight or (color and get_value(chain, "*/{*}shd", "fill"))
-        if is_illegible(color, background, int(size) / 2 if size and size.isdecimal() else None, len(chain) > 2):
-            yield from run.iterchildren("{*}t")
+    backgrounds = (item for root in roots for item in root.iterfind("{*}background"))
+    page = {"shading": get_attribute(next(backgrounds, None), "color")}
+    formats: dict[etree._Element, Format] = {}
+    for element in (element for root in roots for element in root.iter(WORD_CONTAINERS)):
+        inherited = next((formats[item] for item in element.iterancestors() if item in formats), page)
+        own, name = _read_word_format(element), _get_name(element)
+        if name == "tc" and (table := next(element.iterancestors("{*}tbl"), None)) is not None:
+            own = resolve_style(_read_word_format(table).get("style"), _list_table_parts(element, table)) | own
+        elif name == "txbxContent" and (fills := TEXT_BOX_FILL(element)):
+            own = {"shading": fills[0].partition(" ")[0]}
+        formats[element] = inherited | resolve_style(own.get("style")) | own
+    return formats
 
 
-def _find_hidden_word_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
-    styles: Styles = {
-        get_attribute(style, "styleId"): (
-            get_attribute(style.find("{*}basedOn"), "val"),
-            _get_word_flag(style, "{*}rPr/{*}vanish"),
-        )
-        for root in roots
-        for style in root.iterfind("{*}style")
-    }
-
-    def has_hidden_style(element: etree._Element, path: str) -> bool:
-        return _is_style_hidden(styles, get_attribute(element.find(path), "val"))
-
-    def is_hidden(element: etree._Element, is_inherited: bool) -> bool:
-        flag = _get_word_flag(element, "{*}rPr/{*}vanish")
-        return flag if flag is not None else is_inherited or has_hidden_style(element, "{*}rPr/{*}rStyle")
-
-    # Only a style can hide a paragraph that has none of these elements.
-    tags = ["{*}vanish", "{*}del", "{*}moveFrom", "{*}sectPr"]
-    tags += ["{*}r", "{*}pPr"] if any(is_hidden for _, is_hidden in styles.values()) else []
-    elements = (element for root in roots for element in root.iter(tags))
-    for root in roots:
-        yield from (row for row in root.iter("{*}tr") if row.find("{*}trPr/{*}del") is not None)
-    yield from _find_illegible_word_text(roots)
-    for paragraph in dict.fromkeys(item for element in elements for item in element.iterancestors("{*}p")):
-        is_inherited = has_hidden_style(paragraph, "{*}pPr/{*}pStyle") or any(
-            has_hidden_style(table, "{*}tblPr/{*}tblStyle") for table in paragraph.iterancestors("{*}tbl")
-        )
-        has_content = False
-        for run in paragraph.iter("{*}r"):
-            if is_hidden(run, is_inherited):
-                yield from (child for child in run.iterchildren("{*}*") if not child.tag.endswith("fldChar"))
-            elif next(run.iterancestors("{*}del", "{*}moveFrom"), None) is None:
-                has_content |= len(run) > len(run.findall("{*}rPr"))
-        # A section break, and a paragraph that is hidden or deleted with its mark, take no automatic number.
-        for mark in () if has_content else paragraph.iterfind("{*}pPr"):
-            is_deleted = _get_word_flag(mark, "{*}rPr/{*}del") or _get_word_flag(mark, "{*}rPr/{*}moveFrom")
-            if is_deleted or is_hidden(mark, is_inherited) or mark.find("{*}sectPr") is not None:
-                yield paragraph
-
-
-def _find_hidden_open_document_elements(roots: list[etree._Element]) -> Iterator[etree._Element]:
-    styles: Styles = {}
-    text_properties = {}
-    paragraph_backgrounds: dict[str | None, str | None] = {}
-    for style in (style for root in roots for style in root.iter("{*}style")):
-        properties = text_properties[get_attribute(style, "name")] = style.find("{*}text-properties")
-        paragraph_backgrounds[get_attribute(style, "name")] = get_attribute(
-            style.find("{*}paragraph-properties"), "background-color"
-        )
-        display = get_attribute(properties, "display")
-        is_hidden = None if display is None else display != "true"
-        styles[get_attribute(style, "name")] = (get_attribute(style, "parent-style-name"), is_hidden)
-    for name in list(styles) * MAXIMUM_STYLE_DEPTH:
-        paragraph_backgrounds[name] = paragraph_backgrounds[name] or paragraph_backgrounds.get(styles[name][0])
-    for root in roots:
-        yield from root.iter("{*}annotation", "{*}hidden-text")
-        for field in root.iter("{*}hidden-paragraph"):
-            if get_attribute(field, "is-hidden") != "false":
-                yield from field.iterancestors("{*}p", "{*}h")
-        for element in root.iter("{*}p", "{*}h", "{*}span", "{*}section"):
-            is_displayed = get_attribute(element, "display", default="true") == "true"
-            name = get_attribute(element, "style-name")
-            if not is_displayed or _is_style_hidden(styles, name):
-                yield element
-            elif (properties := text_properties.get(name)) is not None and element.find("{*}span") is None:
-                color, background, size = (
-                    get_attribute(properties, key) for key in ("color", "background-color", "font-size")
+def _remove_word_text(roots: list[etree._Element]) -> Iterator[int]:
+    """Yields numbers of removed characters. It also converts to text the characters that anydoc omits."""
+    if any(next(root.iter("{*}altChunk"), None) is not None for root in roots):
+        raise ValueError("it embeds another document; open it in Word and save it again")
+    formats, used_paragraphs = _compute_word_formats(roots), set()
+    for run, style in ((element, style) for element, style in formats.items() if element.tag.endswith("}r")):
+        if style.get("vanish", "0") not in FALSE_VALUES:
+            yield from (_remove_element(child) for child in run.findall("{*}*") if _get_name(child) != "fldChar")
+            continue
+        size, width, font = style.get("sz", "24"), style.get("w", "100"), style.get("rFonts", "").lower()
+        size_points = float(size[:-2]) if size.endswith("pt") else float(size) / 2
+        size_points *= float(width.rstrip("%")) / 100 or 1
+        children = [child for child in run.iterchildren("{*}*") if not child.tag.endswith("}rPr")]
+        for child in children:
+            if (name := _get_name(child)) == "sym":
+                child.text = decode_symbol(
+                    get_attribute(child, "font") or "", int(get_attribute(child, "char") or "0", 16)
                 )
-                paragraphs = [element, *element.iterancestors("{*}p", "{*}h")]
-                shadings = [paragraph_backgrounds.get(get_attribute(item, "style-name")) for item in paragraphs]
-                background = background or next(filter(None, shadings), None)
-                is_in_table = bool(list(element.iterancestors("{*}table-cell", "{*}frame")))
-                if is_illegible(
-                    color, background, float(size[:-2]) if size and size.endswith("pt") else None, is_in_table
-                ):
-                    yield element
+            elif name == "t" and font in SYMBOL_FONTS:
+                child.text = "".join(decode_symbol(font, ord(character), character) for character in child.text or "")
+            if name in ("sym", "noBreakHyphen"):
+                child.tag, child.text = child.tag.removesuffix(name) + "t", child.text or "-"
+        if is_illegible(style.get("color"), style.get("highlight"), style.get("shading"), size_points):
+            yield from map(_remove_element, run.findall("{*}t"))
+        if children and next(run.iterancestors("{*}del", "{*}moveFrom"), None) is None:
+            used_paragraphs.update(run.iterancestors("{*}p"))
+    # A section break, and a paragraph that is hidden or deleted with its mark, take no automatic number.
+    for paragraph in (item for item in formats if item.tag.endswith("}p") and item not in used_paragraphs):
+        for mark in paragraph.findall("{*}pPr"):
+            is_hidden = (formats[paragraph] | _read_word_format(mark)).get("vanish", "0") not in FALSE_VALUES
+            if is_hidden or next(mark.iter("{*}del", "{*}moveFrom", "{*}sectPr"), None) is not None:
+                yield _remove_element(paragraph)
+    for root in roots:
+        yield from map(_remove_element, root.findall(".//{*}trPr/{*}del/../.."))
 
 
-def may_have_hidden_binary_text(content: bytes) -> bool:
-    """Reports whether a binary Word file has the bytes of a property that hides text. An image can have them too."""
-    return BINARY_HIDING_PROPERTY.search(content) is not None
+def _remove_open_document_text(roots: list[etree._Element]) -> Iterator[int]:
+    """Yields numbers of removed characters."""
+    roots = sorted(roots, key=lambda root: _get_name(root) == "document-content")  # Its styles take precedence.
+    styles = {get_attribute(style, "name"): style for root in roots for style in root.iter("{*}style")}
 
+    @functools.cache
+    def resolve_style(name: str | None, depth: int = 0) -> Format:
+        if name is None or (style := styles.get(name)) is None or depth > MAXIMUM_STYLE_DEPTH:
+            return {}
+        result = dict(resolve_style(get_attribute(style, "parent-style-name"), depth + 1))
+        for properties in style.iterchildren("{*}*"):
+            values = {key.rpartition("}")[2]: value for key, value in properties.items() if value != "transparent"}
+            result |= {"background-color": values.get("fill-color")} if values.get("fill") == "solid" else {}
+            result |= values | ({"color": None} if values.get("use-window-font-color") == "true" else {})
+        return result
 
-def strike_hidden_rtf_text(content: bytes) -> bytes:
-    """Returns RTF in which hidden and illegible text and tracked deletions are struck through."""
-    colors = {
-        index: bytes(map(int, color.groups())).hex()
-        for index, entry in enumerate(content.partition(rb"\colortbl")[2].partition(b"}")[0].split(b";"))
-        if (color := RTF_COLOR.search(entry))
-    }
-
-    def is_hidden(state: dict[bytes, int]) -> bool:
-        color, highlight, *shadings = (
-            colors.get(state.get(word) or -1) for word in (b"cf", b"highlight", b"chcbpat", b"cbpat")
+    def visit_element(element: etree._Element, inherited: Format, size_points: float) -> Iterator[int]:
+        own = resolve_style(get_attribute(element, "style-name"))
+        style, size = inherited | own, own.get("font-size", "")
+        if size.endswith(("pt", "%")):
+            size_points = float(size.rstrip("pt%")) * (size_points / 100 if "%" in size else 1)
+        is_hidden = _get_name(element) in ("annotation", "hidden-text") or any(
+            value in ("none", "condition", "false") for value in (own.get("display"), get_attribute(element, "display"))
         )
-        background = highlight or (color and next(filter(None, shadings), None))
-        size_points = state.get(b"fs", 24) / 2
-        return any(map(state.get, RTF_HIDING_WORDS)) or is_illegible(color, background, size_points, b"intbl" in state)
+        fields = element.iter("{*}hidden-paragraph") if _get_name(element) in ("p", "h") else ()
+        if is_hidden or any(get_attribute(field, "is-hidden") != "false" for field in fields):
+            yield _remove_element(element)
+        elif is_illegible(style.get("color"), None, style.get("background-color"), size_points):
+            yield remove_own_text(element)
+        for child in element.iterchildren("{*}*"):
+            yield from visit_element(child, style, size_points)
 
-    output, offset = bytearray(), 0
-    groups: list[dict[bytes, int]] = [{}]  # The parameters of the control words in each open group.
-    while match := RTF_TOKEN.search(content, offset):
-        word, parameter = match.groups()
-        end = match.end() + (int(parameter or 0) if word == b"bin" else 0)
-        output += content[offset:end]
-        offset = end
-        if match[0] == b"{":
-            groups.append(dict(groups[-1]))
-        elif match[0] == b"}" and len(groups) > 1:
-            groups.pop()
-        elif word and word != b"bin":
-            was_hidden = is_hidden(groups[-1])
-            if word == b"plain":
-                groups[-1] = {
-                    key: value for key, value in groups[-1].items() if key in (b"footnote", b"intbl", b"cbpat")
-                }
-            elif word == b"pard":
-                groups[-1] = {key: value for key, value in groups[-1].items() if key not in (b"intbl", b"cbpat")}
-            else:  # A footnote stays hidden if its reference is.
-                groups[-1][word] = was_hidden if word == b"footnote" else int(parameter or 1)
-            if is_hidden(groups[-1]):
-                output += rb"\strike "
-            elif was_hidden:
-                output += rb"\strike0 "
-    return bytes(output) + content[offset:]
+    pages = (page for root in roots for page in root.iter("{*}page-layout-properties"))
+    for body in roots[-1].iterfind("{*}body"):
+        yield from visit_element(body, {"background-color": get_attribute(next(pages, None), "background-color")}, 12)

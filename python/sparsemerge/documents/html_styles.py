@@ -1,120 +1,127 @@
-"""Applies the CSS cascade to an HTML document, and removes the text that its styles hide."""
+"""Applies the CSS cascade to an HTML document, as a desktop browser with a light theme does."""
 
 import collections
-import contextlib
+import functools
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
+from urllib.parse import urljoin
 
-import cssselect
+import cssselect2
 import tinycss2
 from lxml.html import HtmlElement
-from tinycss2.color4 import Color, parse_color
 
-from sparsemerge.documents.extraction import is_illegible
-
-HIDING_DECLARATION = re.compile(
-    r"display:none|(content-)?visibility:(hidden|collapse)|text-decoration.*line-through.*"
-    r"|opacity:[0.]+%?|mso-hide:all|mso-element:comment.*"
-)
-HIDDEN_TAGS = ("del", "s", "strike", "template")
-LONGHAND_NAMES = {"background": "background-color", "list-style": "list-style-type"}
-ATTRIBUTE_PROPERTIES = {"color": "color", "text": "color", "bgcolor": "background-color"}
-FONT_SIZE = re.compile(r"(\d*\.?\d+)([a-z%]*)")
-DEFAULT_SIZE_POINTS = 12.0
+WINDOW_WIDTH_PIXELS = 1280
+WIDTH_CONDITION = re.compile(r"(min-|max-|)(?:device-)?width\s*([:<>])=?\s*(\d*\.?\d+)(r?em|)")
+FALSE_CONDITION = re.compile(r"\b(print|speech|aural|braille|handheld|dark|portrait|forced-colors|coarse)\b")
+IMPORT = re.compile(r"""(?i:url\(\s*)?(?:["']([^"']+)|([^\s)]+))""")
+SELECTOR_SEPARATOR = re.compile(r",(?![^(]*\)|[^[]*\])")
+VARIABLE = re.compile(r"var\(\s*(--[^\s,()]+)\s*(?:,((?:[^()]|(?<!var)\([^()]*\))*))?\)")
+MAXIMUM_VARIABLE_DEPTH, MAXIMUM_VALUE_LENGTH = 8, 1000
+# Properties that override one another share a name.
+PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
+PROPERTY_NAMES |= {"text-decoration-line": "text-decoration", "overflow-y": "overflow"}
+ATTRIBUTE_PROPERTIES = {"color": "color", "text": "color", "bgcolor": "background"}
 
 # Maps an element to the values that it does not inherit, in lowercase.
 Styles = collections.defaultdict[HtmlElement, dict[str, str]]
+Declarations = list[tuple[bool, str, str]]
 
 
-def compute_styles(root: HtmlElement) -> Styles:
-    """Resolves color attributes, style elements and style attributes by importance, specificity and order."""
-    blocks = []
-    for sheet in root.xpath("//style[not(@media = 'print')]/text()"):
-        for rule in _iterate_screen_rules(tinycss2.parse_stylesheet(sheet)):
-            for specificity, elements in _select_elements(root, tinycss2.serialize(rule.prelude)):
-                blocks.append(((0, *specificity), elements, rule.content))
-    blocks += [((1,), [element], element.get("style")) for element in root.xpath("//*[@style]")]
-    declarations = [
-        ((item.important, specificity), elements, item)
-        for specificity, elements, content in blocks
-        for item in tinycss2.parse_blocks_contents(content, skip_comments=True)
-        if item.type == "declaration"
-    ]
+def compute_styles(root: HtmlElement, read_resource: Callable[[str], str]) -> Styles:
+    """Resolves color attributes, style sheets and style attributes. `read_resource` returns the content of a URL."""
+    matcher, imported_urls, layers = cssselect2.Matcher(), set(), [""]
+
+    def add_sheet(url: str, layer: int) -> None:
+        if url not in imported_urls:
+            imported_urls.add(url)
+            add_rules(tinycss2.parse_stylesheet(read_resource(url)), url, layer)
+
+    def add_rules(rules: list[Any], url: str, layer: int, selectors: str = "") -> None:
+        for selector in _compile_selectors(selectors) if (declarations := _list_declarations(rules)) else ():
+            matcher.add_selector(selector, (layer, declarations))
+        for rule in (rule for rule in rules if rule.type in ("qualified-rule", "at-rule")):
+            prelude = _serialize_tokens(rule.prelude)
+            children = tinycss2.parse_blocks_contents(rule.content or [])
+            if rule.type == "qualified-rule":
+                nested = ",".join(part if "&" in part else f"& {part}" for part in SELECTOR_SEPARATOR.split(prelude))
+                add_rules(children, url, layer, _expand_selectors(nested, selectors) if selectors else prelude)
+            elif rule.lower_at_keyword == "import" and (match := IMPORT.match(prelude)):
+                if _matches_media(prelude[match.end() :]):
+                    add_sheet(urljoin(url, match[1] or match[2]), layer)
+            elif rule.lower_at_keyword == "layer":
+                layers.extend(names := [f"@{name.strip()}" for name in prelude.split(",")])
+                add_rules(children, url, layers.index(names[0]), selectors)
+            elif rule.lower_at_keyword in ("media", "supports", "container", "scope") and _matches_media(prelude):
+                add_rules(children, url, layer, selectors)
+
+    for element in (item for item in root.iter("style", "link") if _matches_media(item.get("media", ""))):
+        if element.tag == "style" and next(element.iterancestors("noscript", "template"), None) is None:
+            add_rules(tinycss2.parse_stylesheet(re.sub(r"<!\[CDATA\[|\]\]>", "", element.text or "")), "", 0)
+        elif {"stylesheet", "alternate"} & set(element.get("rel", "").lower().split()) == {"stylesheet"}:
+            add_sheet(element.get("href", ""), 0)
     styles: Styles = collections.defaultdict(dict)
-    for attribute, name in ATTRIBUTE_PROPERTIES.items():
-        for element in root.xpath(f"//*[@{attribute}]"):
-            styles[element][name] = element.get(attribute).lower()
-    for _, elements, declaration in sorted(declarations, key=lambda entry: entry[0]):
-        value = tinycss2.serialize(token for token in declaration.value if token.type != "comment").strip().lower()
-        for element in elements:
-            styles[element][LONGHAND_NAMES.get(declaration.lower_name, declaration.lower_name)] = value
+    variables: Styles = collections.defaultdict(dict)
+    for wrapper in cssselect2.ElementWrapper.from_html_root(root).iter_subtree():
+        element = wrapper.etree_element
+        matches = [payload for _, _, pseudo_element, payload in matcher.match(wrapper) if not pseudo_element]
+        matches.sort(key=lambda match: match[0] or len(layers))
+        declarations = [item for _, block in matches for item in block] + _parse_attribute(element.get("style", ""))
+        values = {
+            name: _add_number_sign(element.get(key)) for key, name in ATTRIBUTE_PROPERTIES.items() if element.get(key)
+        }
+        values |= {name: value for _, name, value in sorted(declarations, key=lambda item: item[0])}
+        own, inherited = {name: values[name] for name in values if name[:2] == "--"}, variables[element.getparent()]
+        scope = variables[element] = inherited | own if own else inherited
+        styles[element] = {name: _substitute_variables(values[name], scope) for name in values if name not in own}
     return styles
 
 
-def remove_hidden_html_text(root: HtmlElement, styles: Styles) -> int:
-    """Removes hidden, struck-through and illegible text, and returns the number of its characters."""
-    character_count = 0
-    stack = [(root, "", "", DEFAULT_SIZE_POINTS)]
-    has_external_styles = bool(root.xpath("//link[@rel = 'stylesheet']"))
-    while stack:
-        element, color, background, size_points = stack.pop()
-        style = styles[element]
-        has_hiding_style = any(HIDING_DECLARATION.fullmatch(f"{name}:{value}") for name, value in style.items())
-        if has_hiding_style or element.tag in HIDDEN_TAGS or "hidden" in element.attrib:
-            character_count += len(element.text_content())
-            element.clear(keep_tail=True)
-            element.tag = "span"
+def _add_number_sign(color: str) -> str:
+    return re.sub("^(?=[0-9a-f]{6}$)", "#", color.strip().lower())
+
+
+def _serialize_tokens(tokens: list[Any]) -> str:
+    return "".join(token.serialize() for token in tokens if token.type not in ("comment", "error")).strip()
+
+
+def _list_declarations(items: list[Any]) -> Declarations:
+    return [
+        (item.important, PROPERTY_NAMES.get(item.lower_name, item.lower_name), _serialize_tokens(item.value).lower())
+        for item in items
+        if item.type == "declaration"
+    ]
+
+
+@functools.lru_cache(maxsize=1024)
+def _parse_attribute(style: str) -> Declarations:
+    return _list_declarations(tinycss2.parse_blocks_contents(style))
+
+
+def _expand_selectors(nested: str, parents: str) -> str:
+    return ",".join(nested.replace("&", parent.strip()) for parent in SELECTOR_SEPARATOR.split(parents))
+
+
+def _compile_selectors(selectors: str) -> Iterator[Any]:
+    """A pseudo-class that cssselect2 does not know must not invalidate the other selectors of its list."""
+    for selector in SELECTOR_SEPARATOR.split(selectors):
+        try:
+            yield from cssselect2.compile_selector_list(selector)
+        except cssselect2.SelectorError:
             continue
-        color = _resolve_color(style.get("color", ""), color) or color
-        own_background = _resolve_color(style.get("background-color", ""), color)
-        background = background if own_background in ("", "transparent") else own_background
-        size_points = _resolve_size(style.get("font-size", ""), size_points)
-        may_have_background = has_external_styles and next(element.iterancestors("table"), None) is not None
-        if color == "transparent" or is_illegible(color, background, size_points, may_have_background):
-            for node, attribute in [(element, "text"), *((child, "tail") for child in element)]:
-                if text := (getattr(node, attribute) or "").strip():
-                    character_count += len(text)
-                    setattr(node, attribute, "")
-        stack += [(child, color, background, size_points) for child in element.iterchildren("*")]
-    return character_count
 
 
-def _iterate_screen_rules(rules: list[Any]) -> Iterator[Any]:
-    for rule in rules:
-        if rule.type == "qualified-rule":
-            yield rule
-        elif rule.type == "at-rule" and rule.content:
-            condition = tinycss2.serialize(rule.prelude).strip().lower()
-            if condition not in ("print", "only print", "(prefers-color-scheme: dark)"):
-                yield from _iterate_screen_rules(tinycss2.parse_rule_list(rule.content))
+def _matches_media(queries: str) -> bool:
+    def matches_query(query: str) -> bool:
+        return not FALSE_CONDITION.search(query) and all(
+            (float(number) * (16 if unit else 1) <= WINDOW_WIDTH_PIXELS) == (prefix == "min-" or operator == ">")
+            for prefix, operator, number, unit in WIDTH_CONDITION.findall(query)
+        )
+
+    return any(matches_query(query) != query.strip().startswith("not") for query in queries.lower().split(","))
 
 
-def _select_elements(root: HtmlElement, selectors: str) -> Iterator[tuple[tuple[int, ...], list[HtmlElement]]]:
-    """Yields the specificity and the matches of each valid selector. A pseudo-element has no text of the document."""
-    with contextlib.suppress(cssselect.SelectorSyntaxError):
-        for selector in cssselect.parse(selectors):
-            with contextlib.suppress(cssselect.ExpressionError):
-                path = cssselect.HTMLTranslator().selector_to_xpath(selector, translate_pseudo_elements=True)
-                yield selector.specificity(), root.xpath(path)
-
-
-def _resolve_color(value: str, current_color: str) -> str:
-    """Returns hexadecimal RGB, "transparent", "" for the parent's color, or `value` if it is no sRGB color."""
-    if value in ("", "inherit", "unset", "none"):
-        return ""
-    for token in () if "url(" in value else tinycss2.parse_component_value_list(value.replace("windowtext", "black")):
-        color = parse_color(token)
-        if isinstance(color, str):  # currentcolor
-            return current_color or "000000"
-        if isinstance(color, Color) and color.space in ("srgb", "hsl", "hwb"):
-            channels = (round(255 * min(max(channel or 0, 0), 1)) for channel in color.to("srgb").coordinates)
-            return bytes(channels).hex() if color.alpha else "transparent"
-    return value
-
-
-def _resolve_size(value: str, parent_points: float) -> float:
-    if not (match := FONT_SIZE.fullmatch(value)):
-        return parent_points if value in ("", "inherit", "unset", "smaller") else DEFAULT_SIZE_POINTS
-    points_per_unit = {"pt": 1, "px": 0.75, "em": parent_points, "%": parent_points / 100}
-    return float(match[1]) * points_per_unit.get(match[2], DEFAULT_SIZE_POINTS)
+def _substitute_variables(value: str, variables: dict[str, str]) -> str:
+    for _ in range(MAXIMUM_VARIABLE_DEPTH if "var(" in value else 0):
+        value = VARIABLE.sub(lambda match: variables.get(match[1], match[2] or ""), value)[:MAXIMUM_VALUE_LENGTH]
+    return value.strip()

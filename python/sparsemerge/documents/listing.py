@@ -28,6 +28,7 @@ RETENTION_DIRECTORY = _compile_patterns(
         *("backups.backupdb", "files_versions", "filehistory", "preservationholdlibrary"),
     ]
 )
+PAGE_DIRECTORY = re.compile(r"(.+)[-_.](files|fld|Dateien|fichiers|archivos|bestanden)")
 # Lock files and metadata, which hold no contract and are not reported.
 METADATA_NAME = _compile_patterns(
     [
@@ -118,6 +119,10 @@ class _PathFilter:
                 return Problem(str(path), "excluded", f"it matches --exclude {patterns[0]!r}")
             if RETENTION_DIRECTORY.match(candidate.name) or (candidate.name.startswith(".") and candidate.is_dir()):
                 return Problem(str(path), "skipped", f"{candidate.name!r} can hold deleted files or earlier versions")
+        if (match := PAGE_DIRECTORY.fullmatch(path.name)) and any(
+            path.with_name(match[1] + suffix).exists() for suffix in (".htm", ".html")
+        ):
+            return Problem(str(path), "skipped", "it holds the frames, headers and images of a saved web page")
         return None
 
     def _compile_exclusion(self, pattern: str) -> re.Pattern[str]:

@@ -1,17 +1,17 @@
 """Reads Word, OpenDocument and RTF files with anydoc, which resolves styles, automatic numbers and tracked changes."""
 
+import re
 from collections.abc import Iterator
 
 import anydoc
 
+from sparsemerge.documents.binary_word import find_unsupported_property
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_label
-from sparsemerge.documents.hidden_text import (
-    may_have_hidden_binary_text,
-    remove_hidden_elements,
-    strike_hidden_rtf_text,
-)
+from sparsemerge.documents.hidden_text import remove_hidden_elements
+from sparsemerge.documents.rtf import prepare_rtf
 
 COMPOUND_FILE_SIGNATURE = b"\xd0\xcf\x11\xe0"
+FONT_BULLET = re.compile("^[\uf020-\uf0ff](?= )", re.MULTILINE)
 
 
 def extract_office_text(content: bytes) -> Extraction:
@@ -20,11 +20,9 @@ def extract_office_text(content: bytes) -> Extraction:
     if content.startswith(b"PK"):
         content, hidden_count = remove_hidden_elements(content)
     elif not content.startswith(COMPOUND_FILE_SIGNATURE):
-        content = strike_hidden_rtf_text(content)
-    elif anydoc.format_from_bytes(content) == "doc" and may_have_hidden_binary_text(content):
-        return Extraction(
-            "", {"unsupported": "this .doc file may have hidden or white text or tracked deletions; save it as .docx"}
-        )
+        content = prepare_rtf(content)
+    elif anydoc.format_from_bytes(content) == "doc" and (description := find_unsupported_property(content)):
+        return Extraction("", {"unsupported": f"this .doc file may have {description}; save it as .docx"})
     document = anydoc.to_document(content)
     renderer = _TextRenderer()
     lines = list(renderer.render_blocks(document.blocks))
@@ -33,7 +31,9 @@ def extract_office_text(content: bytes) -> Extraction:
             lines.extend(renderer.render_blocks(note.blocks))
     if not lines and document.assets:
         return Extraction("", {"scanned": "it has images but no text; run OCR on it"})
-    return Extraction("\n".join(lines), describe_hidden_text(hidden_count + renderer.struck_count))
+    return Extraction(
+        FONT_BULLET.sub("-", "\n".join(lines)), describe_hidden_text(hidden_count + renderer.struck_count)
+    )
 
 
 class _TextRenderer:

@@ -61,14 +61,18 @@ def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> nu
     """Returns the direction of each character's baseline as a complex number."""
     arguments = [text_page.raw] * len(indices), indices
     matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
-    return (matrices[:, 0] + 1j * matrices[:, 1]) * numpy.copysign(1, call_for_each(raw.FPDFText_GetFontSize, *arguments))
+    return (matrices[:, 0] + 1j * matrices[:, 1]) * numpy.copysign(
+        1, call_for_each(raw.FPDFText_GetFontSize, *arguments)
+    )
 
 
 def _load_upright_text(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, complex]:
     """Returns the text and its direction. PDFium orders a line as it is displayed, so the page is rotated upright."""
     text_page = page.get_textpage()
     count = text_page.count_chars()
-    indices = [index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page.raw, index)]
+    indices = [
+        index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page.raw, index)
+    ]
     angles = numpy.angle(_read_directions(text_page, indices)).tolist()
     quarter_turns = statistics.mode([round(angle / (math.pi / 2)) % 4 for angle in angles] or [0])
     if page.get_rotation() != 90 * quarter_turns:
