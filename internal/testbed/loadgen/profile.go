@@ -26,7 +26,7 @@ func (c Config) getUpdateModel() updateModel {
 	if c.HasCoordinateMap { // Whitened coordinates are all alike, and two members' updates have a cosine below 0.01.
 		return updateModel{signAgreement: 0.56, hotShare: 2.0 / layerCount}
 	}
-	return updateModel{tensorSpread: 0.3, rowSpread: 0.2, columnSpread: 0.2, coordinateSpread: 0.3, signAgreement: 0.7, hotShare: 0.12, sizeExponent: 0.35}
+	return updateModel{tensorSpread: 0.3, rowSpread: 0.2, columnSpread: 0.2, coordinateSpread: 0.1, signAgreement: 0.7, hotShare: 0.12, sizeExponent: 0.3}
 }
 
 const (

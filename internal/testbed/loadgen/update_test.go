@@ -49,8 +49,8 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 	return sums, entryCounts
 }
 
-// measureDelta returns the order-0 entropy in bits per parameter, given the round's partitions.
-func measureDelta(t *testing.T, config Config) (bits float64) {
+// measureDelta returns the order-0 entropy in bits per parameter and the share of zeros, given the round's partitions.
+func measureDelta(t *testing.T, config Config) (bits, zeroShare float64) {
 	t.Helper()
 	partitioning, err := codec.NewPartitioning(2_359_296)
 	require.NoError(t, err)
@@ -67,15 +67,19 @@ func measureDelta(t *testing.T, config Config) (bits float64) {
 	for _, count := range counts {
 		bits -= count * math.Log2(count/admittedCount) / float64(len(sums))
 	}
-	t.Logf("%d members: %.2f bits per parameter", config.MemberCount, bits)
-	return bits
+	t.Logf("%d members: %.2f bits per parameter, zero share %.3f", config.MemberCount, bits, counts[0]/admittedCount)
+	return bits, counts[0] / admittedCount
 }
 
 // The expected values are from distilgpt2; see journal/load-generator.md.
 func TestDeltaIsAsLargeAsInRealTraining(t *testing.T) {
-	require.InDelta(t, 2.67, measureDelta(t, Config{MemberCount: 400}), 0.15, "real deltas have 2.58 to 2.76")
-	require.InDelta(t, 0.93, measureDelta(t, Config{MemberCount: 20, HasCoordinateMap: true}), 0.2)
-	require.InDelta(t, 1.17, measureDelta(t, Config{MemberCount: 200, HasCoordinateMap: true}), 0.2)
+	bits, zeroShare := measureDelta(t, Config{MemberCount: 400})
+	require.InDelta(t, 2.67, bits, 0.15, "real deltas have 2.58 to 2.76")
+	require.InDelta(t, 0.4, zeroShare, 0.03)
+	for memberCount, expectedBits := range map[int]float64{20: 0.93, 200: 1.17} {
+		bits, _ = measureDelta(t, Config{MemberCount: memberCount, HasCoordinateMap: true})
+		require.InDelta(t, expectedBits, bits, 0.2)
+	}
 }
 
 func TestLayoutHasExactParameterCount(t *testing.T) {
