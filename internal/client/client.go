@@ -45,6 +45,10 @@ type Config struct {
 	AttemptLimit int
 	// OnFailure, if set, observes each attempt that failed without a conclusive answer.
 	OnFailure func(address string, err error)
+	// AddRevocations, if set, receives the revocations of each view. An update then goes only to a replica that has answered
+	// with a view since the last failure. A removed replica has no quorum for that, so it gets no update even from a
+	// member that has not learnt of the removal.
+	AddRevocations func(protocol.Revocations)
 }
 
 // Client is safe for concurrent use.
@@ -52,6 +56,8 @@ type Client struct {
 	config Config
 	// downloadTime is when a download last received bytes.
 	downloadTime atomic.Pointer[time.Time]
+	// viewAddresses is the set of replicas that have answered with a view since the last failure.
+	viewAddresses sync.Map
 
 	mutex        sync.Mutex
 	coordinators []string
@@ -100,6 +106,7 @@ func (c *Client) getAddress() string {
 
 // reportFailure moves on to the next coordinator, unless a concurrent call already has.
 func (c *Client) reportFailure(address string, err error) {
+	c.viewAddresses.Clear()
 	if c.config.OnFailure != nil {
 		c.config.OnFailure(address, err)
 	}
@@ -154,17 +161,22 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 // callRoute sends the request with retries and passes the whole response body to decode. A decode error fails the attempt.
 func (c *Client) callRoute(ctx context.Context, message request, decode func(content []byte) error) error {
 	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
-		body, err := c.sendRequest(ctx, address, stallTimeout, message)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		content, err := io.ReadAll(io.LimitReader(body, maximumMessageSize))
-		if err != nil {
-			return err
-		}
-		return decode(content)
+		return c.callReplica(ctx, address, stallTimeout, message, decode)
 	})
+}
+
+// callReplica is one attempt of callRoute.
+func (c *Client) callReplica(ctx context.Context, address string, stallTimeout time.Duration, message request, decode func(content []byte) error) error {
+	body, err := c.sendRequest(ctx, address, stallTimeout, message)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	content, err := io.ReadAll(io.LimitReader(body, maximumMessageSize))
+	if err != nil {
+		return err
+	}
+	return decode(content)
 }
 
 // callJSON sends input, unless it is nil, and decodes the response as T.

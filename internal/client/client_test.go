@@ -206,3 +206,26 @@ func TestRouteThatEveryReplicaLacksIsNotRetriedForever(t *testing.T) {
 	_, err := coordinators.OpenWeights(t.Context(), protocol.RunID{}, 0, 1)
 	require.ErrorIs(t, err, client.ErrUnknownRoute)
 }
+
+// The member has not learnt that a replica was removed, and fails over to it during an upload.
+func TestUpdateGoesOnlyToAReplicaThatHasAnsweredWithAView(t *testing.T) {
+	var uploadCounts [2]atomic.Int32
+	config := client.Config{AttemptLimit: 4, AddRevocations: func(protocol.Revocations) {}}
+	for index, isRemoved := range []bool{false, true} {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				uploadCounts[index].Add(1)
+			} else if !isRemoved {
+				_, _ = writer.Write([]byte("{}"))
+				return
+			}
+			writeRefusal(writer, protocol.CodeUnavailable)
+		}))
+		t.Cleanup(server.Close)
+		config.HTTP, config.Coordinators = server.Client(), append(config.Coordinators, server.Listener.Addr().String())
+	}
+	_, _, err := client.NewClient(config).SubmitUpdate(t.Context(), protocol.NewRunID(), []byte("update"))
+	require.ErrorIs(t, err, client.ErrUnreachable)
+	require.EqualValues(t, 2, uploadCounts[0].Load())
+	require.Zero(t, uploadCounts[1].Load())
+}

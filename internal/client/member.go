@@ -38,10 +38,18 @@ func (c *Client) GetView(ctx context.Context, tag string) (View, error) {
 
 // PollView is GetView for a member that reports its readiness.
 func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Readiness) (view View, err error) {
+	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) (err error) {
+		view, err = c.pollReplica(ctx, address, stallTimeout, tag, readiness)
+		return err
+	})
+	return view, err
+}
+
+// pollReplica is one attempt of PollView.
+func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout time.Duration, tag string, readiness protocol.Readiness) (view View, err error) {
 	message := newRequest(protocol.RouteView)
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
-	err = c.callRoute(ctx, message, func(content []byte) error {
-		view = View{}
+	err = c.callReplica(ctx, address, stallTimeout, message, func(content []byte) error {
 		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
 			return err
 		}
@@ -55,6 +63,10 @@ func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Re
 		view.Round = &descriptor
 		return nil
 	})
+	if err == nil && c.config.AddRevocations != nil {
+		c.config.AddRevocations(view.Revocations)
+		c.viewAddresses.Store(address, nil)
+	}
 	return view, err
 }
 
@@ -81,7 +93,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
 	}
 	expected := digest.ComputeSHA256(update)
-	err = c.callRoute(ctx, message, func(content []byte) (err error) {
+	decodeReceipt := func(content []byte) (err error) {
 		if err = json.Unmarshal(content, &result.Signed); err != nil {
 			return err
 		}
@@ -92,6 +104,14 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 			return fmt.Errorf("receipt is for update %s, expected %s", result.Receipt.Update, expected)
 		}
 		return nil
+	}
+	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+		if _, hasView := c.viewAddresses.Load(address); !hasView && c.config.AddRevocations != nil {
+			if _, err := c.pollReplica(ctx, address, stallTimeout, "", protocol.ReadinessReady); err != nil {
+				return err
+			}
+		}
+		return c.callReplica(ctx, address, stallTimeout, message, decodeReceipt)
 	})
 	return result, err
 }
@@ -104,6 +124,11 @@ func (c *Client) WithdrawFromRun(ctx context.Context, run protocol.RunID, withdr
 // ReportEvaluation reports the member's loss for a version. The first report per version counts.
 func (c *Client) ReportEvaluation(ctx context.Context, run protocol.RunID, evaluation protocol.Evaluation) error {
 	return c.postMessage(ctx, newRequest(protocol.RouteEvaluation, run), evaluation)
+}
+
+// RecordStateMark returns the member's mark in the cluster, which is mark unless that is from an older copy of the disk.
+func (c *Client) RecordStateMark(ctx context.Context, mark protocol.StateMark) (protocol.StateMark, error) {
+	return callJSON[protocol.StateMark](ctx, c, newRequest(protocol.RouteStateMark), mark)
 }
 
 // ReportStateLoss records a lost or rolled-back member disk in the audit log.

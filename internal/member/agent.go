@@ -38,8 +38,8 @@ type AgentOptions struct {
 	OnStep func(name string)
 }
 
-// agent has three activities: watchView follows the cluster's view, followCluster reacts to it, and the socket's
-// handlers issue tasks and accept deltas. None of them holds transitionMutex during a network call.
+// agent has four activities: watchView follows the cluster's view, followCluster reacts to it, recordMarks reports the
+// state's mark, and the socket's handlers issue tasks and accept deltas. None of them holds transitionMutex during a network call.
 type agent struct {
 	directory, tensorDirectory string
 	config                     Config
@@ -48,6 +48,7 @@ type agent struct {
 	logger                     *slog.Logger
 	onStep                     func(name string)
 	stop                       context.CancelCauseFunc
+	markFile                   markFile
 
 	state atomic.Pointer[state]
 	// transitionMutex serializes every sequence of reading the state and committing its successor, and guards this group.
@@ -59,6 +60,10 @@ type agent struct {
 	taskTime     time.Time
 
 	view atomic.Pointer[timedView]
+	// storedRevocations are those in ConfigFileName. Only watchView uses them.
+	storedRevocations protocol.Revocations
+	// recordedMark is the cluster's last answer to recordMarks.
+	recordedMark atomic.Pointer[protocol.StateMark]
 	// verifiedVersion is the held version once this process has verified its file.
 	verifiedVersion atomic.Pointer[heldVersion]
 	// verifiedMapRun is the run whose coordinate map this process has verified.
@@ -66,7 +71,10 @@ type agent struct {
 	isCatchingUp   atomic.Bool
 	download       atomic.Pointer[DownloadProgress]
 	changes        wait.Broadcaster
+	// readinessChanges wakes only pollView, so a failing catch-up does not cut its own retry interval short.
+	readinessChanges wait.Broadcaster
 
+	link    linkState
 	trainer trainerActivity
 	planner schedule.Planner
 	// trainingEnd is when the trainer should hand over the task that this process issued last.
@@ -115,6 +123,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	var group sync.WaitGroup
 	group.Go(func() { a.watchView(agentContext) })
 	group.Go(func() { a.followCluster(agentContext) })
+	group.Go(func() { a.recordMarks(agentContext) })
 	stop(a.serveTrainer(agentContext, options.OnListen))
 	group.Wait()
 	if ctx.Err() != nil {
@@ -128,6 +137,7 @@ func (a *agent) openDirectory() (err error) {
 	if a.config, a.key, err = loadIdentity(a.directory); err != nil {
 		return err
 	}
+	a.storedRevocations = a.config.Revocations
 	if a.cluster, err = a.config.newClient(a.key, clientOptions{dialContext: a.dialCounted, onFailure: func(address string, err error) {
 		a.reportError(fmt.Errorf("%s: %w", address, err))
 	}}); err != nil {
@@ -153,6 +163,10 @@ func (a *agent) openDirectory() (err error) {
 	if err := durable.SyncFile(filepath.Join(a.directory, databaseFileName)); err != nil {
 		return err
 	}
+	if a.markFile, err = openMarkFile(a.directory, a.config); err != nil {
+		a.logger.Warn(markFileWarning, "error", err)
+	}
+	a.writeMarkFile(current.getMark())
 	a.state.Store(current)
 	a.bytesSent.Store(current.BytesSent)
 	a.bytesReceived.Store(current.BytesReceived)
@@ -184,6 +198,9 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 		return err
 	}
 	a.onStep(step + ".after_commit")
+	if next.getMark() != previous.getMark() {
+		a.writeMarkFile(next.getMark())
+	}
 	a.state.Store(&next)
 	for _, name := range previous.Run.listFiles() {
 		if !slices.Contains(next.Run.listFiles(), name) {

@@ -130,11 +130,10 @@ func checkState(directory string, view client.View) Finding {
 		return Finding{Check: "state", Severity: SeverityFailure, Detail: err.Error(), Fix: "if the file is damaged, move it away and " + lossFix}
 	}
 	if current.Run.ID != view.Run {
-		current = new(state)
+		current.Run = runState{}
 	}
-	if current.isBehind(&timedView{View: view}) {
-		return Finding{Check: "state", Severity: SeverityWarning, Fix: lossFix, Detail: fmt.Sprintf(
-			"the directory is an old copy: its last saved round is %d, but the cluster's record is %d", current.Run.LastSavedRound, view.Member.LastSavedRound)}
+	if reason := current.describeLoss(&timedView{View: view}, current.listMissingMarks(view.Member.StateMark)); reason != "" {
+		return Finding{Check: "state", Severity: SeverityWarning, Fix: lossFix, Detail: reason}
 	}
 	return Finding{Check: "state", Severity: SeverityOK, Detail: fmt.Sprintf("%d deltas accepted in the current run", current.Run.AcceptedSequence)}
 }

@@ -17,6 +17,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
@@ -46,6 +47,8 @@ type Config struct {
 	Proxy         string        `toml:"proxy"        comment:"URL of an HTTP CONNECT proxy. If empty, HTTPS_PROXY and NO_PROXY apply."`
 	Authority     digest.Digest `toml:"authority"    comment:"The cluster's identity, pinned by the invitation."`
 	ClusterKey    PublicKey     `toml:"cluster_key"`
+
+	Revocations protocol.Revocations `toml:"revocations,omitempty" comment:"Revoked certificates. The agent keeps this table up to date."`
 }
 
 // PublicKey is an Ed25519 public key whose text form is hexadecimal.
@@ -115,9 +118,11 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 		return nil, err
 	}
 	transport := client.TransportOptions{Proxy: c.Proxy, UseEnvironmentProxy: true, DialContext: options.dialContext}
+	revocations := new(identity.RevocationList)
+	revocations.AddRevocations(c.Revocations)
 	return client.NewClient(client.Config{
-		HTTP: client.NewHTTPClient(tlsConfig, transport), Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
-		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure,
+		HTTP: revocations.EnforceRevocations(client.NewHTTPClient(revocations.RefuseRevokedServers(tlsConfig), transport)), Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
+		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,
 	}), nil
 }
 

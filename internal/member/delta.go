@@ -79,7 +79,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 
 	next := *a.state.Load()
 	next.Run.AcceptedSequence, next.Run.Residual, next.Run.Update = task.Sequence, residual, update
-	next.PrivacySequence = privacySequence
+	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
 		Decay: plan.Decay, Gain: plan.Gain * plan.Anneal,
@@ -114,7 +114,7 @@ func openDelta(path string, parameterCount int) (*os.File, error) {
 }
 
 // writeResidual computes the open task's residual in values and makes its file durable. The disk is the bottleneck,
-// so it receives each batchIndex as soon as that is computed, and the update is built during the fsync.
+// so it receives each batch as soon as that is computed, and the update is built during the fsync.
 func (a *agent) writeResidual(run *runState, previous *residualReader, delta *os.File, values []float32, versionDivergence float32) (*residualFile, *createdUpdate, error) {
 	file, err := durable.CreateTemporary(a.tensorDirectory)
 	if err != nil {

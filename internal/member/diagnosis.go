@@ -48,8 +48,10 @@ func suggestFix(err error) string {
 	switch {
 	case errors.Is(err, identity.ErrWrongAuthority):
 		return "exempt the coordinators from TLS inspection"
-	case errors.Is(err, model.ErrLinkTooSlow):
-		return "ask the operator to lower slowest_link_mbit to this link's speed, or to raise training_seconds"
+	case errors.Is(err, identity.ErrRevoked):
+		return "ask the operator to stop that coordinator, or to install its new identity.pem"
+	case errors.As(err, new(*model.SlowLinkError)):
+		return "downloads pause until the rounds are longer: ask the operator to lower slowest_link_mbit to this link's speed, or to raise training_seconds"
 	case errors.Is(err, syscall.ENOSPC):
 		return "free disk space; `sparsemerge member check` shows how much the run needs"
 	case errors.Is(err, syscall.ECONNREFUSED):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -65,16 +66,22 @@ func (a *agent) publishView(view client.View) error {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
 	a.changes.NotifySubscribers()
-	if len(view.Coordinators) == 0 || slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
+	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
+	if len(view.Coordinators) > 0 && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
+		a.cluster.SetCoordinators(view.Coordinators)
+	} else if !isChanged {
 		return nil
 	}
-	a.cluster.SetCoordinators(view.Coordinators)
 	stored, err := LoadConfig(a.directory) // Reading it again keeps the user's edits.
 	if err != nil {
 		return err
 	}
-	stored.Coordinators = view.Coordinators
-	return stored.saveConfig(a.directory)
+	stored.Coordinators, stored.Revocations = a.cluster.GetCoordinators(), revocations
+	if err := stored.saveConfig(a.directory); err != nil {
+		return err
+	}
+	a.storedRevocations = revocations
+	return nil
 }
 
 // followCluster brings the state in line with the view after each change of either.
@@ -128,7 +135,11 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if err := a.detectLoss(view); err != nil {
 		return err
 	}
-	return errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
+	err := errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
+	if cause, isLinkSlow := errors.AsType[*model.SlowLinkError](err); isLinkSlow {
+		a.pauseDownloads(ctx, cause)
+	}
+	return err
 }
 
 // isBehind reports whether the cluster has saved an update of this member that the state does not account for.
@@ -137,24 +148,39 @@ func (s *state) isBehind(view *timedView) bool {
 	return savedRound > s.Run.LastSavedRound && (outbox == nil || outbox.Round != savedRound)
 }
 
-// detectLoss discards the residual of a rolled-back disk, because an unknown part of it has been merged.
+// describeLoss returns why the state is not the member's newest, or "".
+func (s *state) describeLoss(view *timedView, missingMarks []protocol.StateMark) string {
+	switch {
+	case s.IsRecreated:
+		return databaseFileName + " was missing"
+	case s.isBehind(view):
+		return fmt.Sprintf("the member directory is an old copy: its last saved round is %d, but the cluster's record is %d",
+			s.Run.LastSavedRound, view.Member.LastSavedRound)
+	case missingMarks != nil:
+		return fmt.Sprintf("the member directory is an old copy: it lacks accepted deltas up to generation %d", missingMarks[0].Generation)
+	}
+	return ""
+}
+
+// describeLoss returns the reason of a loss that is known but not yet declared, or "".
+func (a *agent) describeLoss(view *timedView) string {
+	return a.state.Load().describeLoss(view, a.listMissingMarks())
+}
+
+// detectLoss discards the residual of a rolled-back disk, because an unknown part of it may have been sent.
 func (a *agent) detectLoss(view *timedView) error {
 	// The first test keeps a download from waiting for the mutex while a delta is being accepted.
-	if current := a.state.Load(); !current.IsRecreated && !current.isBehind(view) {
+	if a.describeLoss(view) == "" {
 		return nil
 	}
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
-	next := *a.state.Load()
-	reason := fmt.Sprintf("the member directory is an old copy: its last saved round is %d, but the cluster's record is %d",
-		next.Run.LastSavedRound, view.Member.LastSavedRound)
-	if next.IsRecreated {
-		reason = databaseFileName + " was missing"
-	} else if !next.isBehind(view) {
+	next, reason := *a.state.Load(), a.describeLoss(view)
+	if reason == "" {
 		return nil
 	}
 	next.Run.Task = nil // Its delta may have been merged too.
-	return a.declareLoss(next, view.Member.LastSavedRound, reason)
+	return a.declareLoss(next, max(next.Run.LastSavedRound, view.Member.LastSavedRound), reason)
 }
 
 func (a *agent) reportLoss(ctx context.Context) error {

@@ -36,9 +36,11 @@ func (u *createdUpdate) isSignedWith(key ed25519.PrivateKey) bool {
 
 // uploadOutbox sends the outbox at once. The replica keeps it until the round's submission order decides it.
 func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
-	run := &a.state.Load().Run
+	current := a.state.Load()
+	run := &current.Run
 	outbox := run.getDueUpdate(view.View.View, a.key)
-	if outbox == nil {
+	// A private update leaves only once no restore can hide its ledger entry.
+	if outbox == nil || (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) {
 		return nil
 	}
 	uploadContext, cancel := context.WithCancel(ctx)

@@ -45,6 +45,15 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	return &ledger.PrivacyStatus
 }
 
+// checkCompleteness refuses a ledger that may lack a release. p may be nil.
+func (p *PrivacyStatus) checkCompleteness() error {
+	if p == nil || !p.IsLost {
+		return nil
+	}
+	return protocol.NewRefusal(protocol.CodeMalformed, "the privacy ledger %s was lost or rolled back, so the spent budget is unknown "+
+		"and this member does not train; restore its newest copy", privacyLedgerFileName)
+}
+
 // checkPrivacyLedger returns the sequence to commit with a new delta. Once a member has a ledger, every delta needs a
 // new entry in it, so a trainer without privacy cannot release anything.
 func checkPrivacyLedger(directory string, current *state) (sequence uint64, err error) {
@@ -52,7 +61,10 @@ func checkPrivacyLedger(directory string, current *state) (sequence uint64, err 
 	if privacy == nil {
 		return 0, nil
 	}
-	if privacy.IsLost || privacy.Sequence == current.PrivacySequence {
+	if err := privacy.checkCompleteness(); err != nil {
+		return 0, err
+	}
+	if privacy.Sequence == current.PrivacySequence {
 		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
 	}
 	return privacy.Sequence, nil

@@ -9,12 +9,17 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // uploadThreshold is more bytes than a handshake and a small request, and fewer than an update.
 const uploadThreshold = 4000
 
-const unlimitedAllowance = 1 << 60
+const (
+	unlimitedAllowance = 1 << 60
+	proxyBufferSize    = 32 << 10
+)
 
 // testProxy is an HTTP CONNECT proxy to the test's own cluster.
 type testProxy struct {
@@ -25,12 +30,14 @@ type testProxy struct {
 	dropsUploads, dropsReceipts atomic.Bool
 	// downloadAllowance is the number of bytes after which responses wait, as on a slow link.
 	downloadAllowance atomic.Int64
-	connections       sync.Map
+	// downloadLimiter is the speed of the link in bytes per second.
+	downloadLimiter *rate.Limiter
+	connections     sync.Map
 }
 
 // startProxy returns a proxy that connects to the loopback port of each requested address, whatever its host.
 func startProxy(t testing.TB) *testProxy {
-	proxy := new(testProxy)
+	proxy := &testProxy{downloadLimiter: rate.NewLimiter(rate.Inf, proxyBufferSize)}
 	proxy.downloadAllowance.Store(unlimitedAllowance)
 	proxy.Server = httptest.NewServer(proxy)
 	t.Cleanup(func() {
@@ -68,7 +75,7 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	var sentBytes atomic.Int64
 	forward := func(destination, source net.Conn, isDropped func(count int) bool) {
 		defer func() { _ = destination.Close() }()
-		for buffer := make([]byte, 32<<10); ; {
+		for buffer := make([]byte, proxyBufferSize); ; {
 			count, err := source.Read(buffer)
 			if err != nil || isDropped(count) {
 				return
@@ -83,6 +90,7 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		for count > uploadThreshold && p.downloadAllowance.Load() <= 0 && !p.isDisconnected.Load() { // Heartbeats and views pass.
 			time.Sleep(time.Millisecond)
 		}
+		_ = p.downloadLimiter.WaitN(request.Context(), count)
 		p.downloadAllowance.Add(-int64(count))
 		return sentBytes.Load() > uploadThreshold && p.dropsReceipts.Load()
 	})

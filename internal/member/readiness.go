@@ -101,6 +101,7 @@ func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
 			for changed := a.changes.GetChannel(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.changes.GetChannel() {
 				select {
 				case <-changed:
+				case <-a.readinessChanges.GetChannel():
 				case <-time.After(readinessCheckInterval):
 				case <-pollContext.Done():
 				}

@@ -101,6 +101,10 @@ func (a *agent) useResidual(use func(run *runState, reader *residualReader) erro
 func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string) error {
 	run := &next.Run
 	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound}
+	if missing := a.listMissingMarks(); missing != nil {
+		next.advanceMark(missing...)
+		run.UnreportedLoss.Generation = next.Generation
+	}
 	run.Residual, run.Update, run.LastSavedRound = nil, nil, clusterSavedRound
 	run.StateLossCount++
 	next.IsRecreated = false

@@ -41,10 +41,11 @@ func (a *agent) getRunTerms(run *runState, view *timedView) RunTerms {
 	return terms
 }
 
-// describeRun returns nil until the agent has the specification of a current run other than previousID.
+// describeRun returns nil until the agent has the specification of a current run other than previousID, and its status
+// shows any loss.
 func (a *agent) describeRun(previousID string) *RunDescription {
 	view, run := a.view.Load(), &a.state.Load().Run
-	if view == nil || view.Run != run.ID || run.ID.String() == previousID || !a.hasSpecification(run) {
+	if view == nil || view.Run != run.ID || run.ID.String() == previousID || !a.hasSpecification(run) || a.describeLoss(view) != "" {
 		return nil
 	}
 	return &RunDescription{Run: run.ID, RunState: view.RunState, RunTerms: a.getRunTerms(run, view)}

@@ -73,7 +73,7 @@ func (a *agent) waitForTask(ctx context.Context, previousID string, trainerLevel
 func (a *agent) describeTask(view *timedView, current *state) *Task {
 	run, held := &current.Run, a.verifiedVersion.Load()
 	if view.Run != run.ID || view.Member.ID != run.Member || held == nil || held != run.Version || held.Manifest != view.Manifest ||
-		run.getOutbox() != nil || current.IsRecreated || current.isBehind(view) || !a.hasCoordinateMap(run) {
+		run.getOutbox() != nil || a.describeLoss(view) != "" || !a.hasCoordinateMap(run) {
 		return nil
 	}
 	task := &Task{
@@ -82,7 +82,8 @@ func (a *agent) describeTask(view *timedView, current *state) *Task {
 		VersionPath: a.getPath(run, kindVersion, uint64(held.Number)), CoordinateMapPath: a.getCoordinateMapPath(run),
 	}
 	if view.RunState != protocol.RunFinished {
-		if !isTrainable(run, view) {
+		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
+		if !isTrainable(run, view) || a.isMarkUnrecorded(current) {
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
@@ -111,6 +112,9 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	if task.State == TaskFinished {
 		task.StartPath = task.VersionPath
 		return task, nil
+	}
+	if err := readPrivacyStatus(a.directory, current).checkCompleteness(); err != nil {
+		return nil, err
 	}
 	if err := a.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)

@@ -64,8 +64,15 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 		a.downloadDuration.Store(int64(time.Since(startTime)))
 	}
 	a.setVerifiedVersion(next)
-	a.logger.Info("version verified", "version", next.Number, "bytes", a.bytesReceived.Load()-startBytes, "seconds", time.Since(startTime).Seconds())
-	return nil
+	receivedBytes := a.bytesReceived.Load() - startBytes
+	a.logger.Info("version verified", "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
+	if next.Number > view.Version && receivedBytes > 5*int64(run.ParameterCount) {
+		a.logger.Warn("catching up took over 1.25 times the dense size, because new deltas took most of this link; ask the operator to lower slowest_link_mbit")
+	}
+	if held == nil {
+		return nil
+	}
+	return a.checkLag(view, next.Number, next.Number-held.Number)
 }
 
 func (a *agent) setVerifiedVersion(held *heldVersion) {
@@ -93,8 +100,7 @@ func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource,
 			return next, err
 		}
 	}
-	a.isCatchingUp.Store(true)
-	defer a.isCatchingUp.Store(false)
+	defer a.beginCatchUp()()
 	err := weights.CatchUp(ctx, source, filepath.Join(a.tensorDirectory, run.getPartialVersionName()), func(version uint32, valueCount int) {
 		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
 	})

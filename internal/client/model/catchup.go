@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// maximumChainFraction is the size of a delta chain, relative to the dense size, above which CatchUp transfers less.
-	maximumChainFraction = 0.6
+	// maximumChainFraction is the size of a delta chain, relative to the dense size, above which CatchUp transfers less
+	// when a delta takes 0.6 of a round.
+	maximumChainFraction = 0.5
+	// slowIntervalLimit is the number of slow intervals, each ended by a new version, at which CatchUp fails.
+	slowIntervalLimit = 3
 	// A progress file is progressMagic, a uint32 version number, and the first values of that version.
 	progressMagic      = "SMP1"
 	progressHeaderSize = len(progressMagic) + 4
 )
-
-// ErrLinkTooSlow reports that versions were published faster than their deltas arrived.
-var ErrLinkTooSlow = errors.New("versions are published faster than this link receives their deltas")
 
 // CatchUpSource also provides parts of versions and deltas.
 type CatchUpSource interface {
@@ -41,6 +41,7 @@ func (m *Model) IsChainTooLarge(next protocol.Manifest, version uint32) bool {
 // CatchUp moves the model from any state to a version that is the newest when its last segment is sent. It needs no
 // old content, so retention cannot interrupt it. It keeps its progress in the file at progressPath, from which a later
 // call continues; the caller deletes the file once it has stored the version. onProgress receives the count of values held.
+// It fails early with a *SlowLinkError if the deltas alone take nearly all of the link.
 func (m *Model) CatchUp(ctx context.Context, source CatchUpSource, progressPath string, onProgress func(version uint32, valueCount int)) error {
 	m.Valid = false
 	held := &prefix{model: m, source: source, path: progressPath, onProgress: onProgress, requestSegmentCount: 1}
@@ -74,8 +75,20 @@ type prefix struct {
 	// requestSegmentCount keeps a response to about a quarter of a round. Network buffers would otherwise hold so much of one
 	// version that the deltas after it leave retention before they are requested.
 	requestSegmentCount int
-	// isRecent is false while the prefix is only the one that an earlier call left.
-	isRecent bool
+
+	monitor LinkMonitor
+	// receivedBytes counts from the monitor's last interval, and deltaSize is that of the last manifest.
+	receivedBytes byteCount
+	deltaSize     int64
+	// wasDiscarded is true if the last new version emptied the prefix.
+	wasDiscarded bool
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(content []byte) (int, error) {
+	*c += byteCount(len(content))
+	return len(content), nil
 }
 
 func (p *prefix) loadProgress() error {
@@ -127,12 +140,8 @@ func (p *prefix) downloadSegments(ctx context.Context) error {
 	} else if version > p.version {
 		p.requestSegmentCount = max(1, p.requestSegmentCount/2/int(version-p.version))
 	}
-	if err := p.advanceToVersion(ctx, version); protocol.GetCode(err) == protocol.CodeGone {
-		if p.length = 0; p.isRecent {
-			return errors.Join(ErrLinkTooSlow, os.Remove(p.path))
-		}
-		return nil
-	} else if err != nil {
+	start := p.length
+	if err := p.followVersion(ctx, version); err != nil || p.length != start {
 		return err
 	}
 	file, err := os.OpenFile(p.path, os.O_WRONLY|os.O_APPEND, 0)
@@ -140,9 +149,9 @@ func (p *prefix) downloadSegments(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	for start, values := p.length, p.model.Values; p.length < len(values); {
+	for values := p.model.Values; p.length < len(values); {
 		segment := values[p.length:min(p.length+weights.SegmentLength, len(values))]
-		if err := weights.ReadSegment(response, segment); err != nil && p.length == start {
+		if err := weights.ReadSegment(io.TeeReader(response, &p.receivedBytes), segment); err != nil && p.length == start {
 			return fmt.Errorf("read the weights at index %d: %w", start, err)
 		} else if err != nil {
 			break
@@ -150,20 +159,40 @@ func (p *prefix) downloadSegments(ctx context.Context) error {
 		if _, err := file.Write(weights.ViewBytes(segment)); err != nil {
 			return err
 		}
-		p.length, p.isRecent = p.length+len(segment), true
+		p.length += len(segment)
 		p.onProgress(p.version, p.length)
 	}
 	return nil
 }
 
-// advanceToVersion applies the prefix of each delta up to version. It fails with CodeGone if a new prefix is cheaper.
-func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
+// followVersion advances the prefix to version, or empties it if a new prefix is cheaper.
+func (p *prefix) followVersion(ctx context.Context, version uint32) error {
 	switch {
 	case p.length == 0:
 		p.version = version
+		return p.storeProgress()
 	case p.version == version:
 		return nil
-	case p.version > version:
+	}
+	versionCount := version - min(version, p.version)
+	deltaShare := float64(versionCount) * float64(p.deltaSize) / float64(max(1, p.receivedBytes))
+	if p.wasDiscarded {
+		deltaShare = max(1, deltaShare)
+	}
+	if err := p.monitor.RecordInterval(versionCount, deltaShare, slowIntervalLimit); err != nil {
+		return err
+	}
+	p.receivedBytes = 0
+	err := p.advanceToVersion(ctx, version)
+	if p.wasDiscarded = protocol.GetCode(err) == protocol.CodeGone; p.wasDiscarded {
+		p.length, err = 0, nil
+	}
+	return err
+}
+
+// advanceToVersion applies the prefix of each delta up to version. It fails with CodeGone if a new prefix is cheaper.
+func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
+	if p.version > version {
 		return protocol.NewRefusal(protocol.CodeGone, "the partial download has version %d, but the newest is %d", p.version, version)
 	}
 	for ; p.version < version; p.version++ {
@@ -171,7 +200,7 @@ func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
 		if err != nil {
 			return err
 		}
-		if p.model.IsChainTooLarge(manifest, version) {
+		if p.deltaSize = manifest.Delta.Size; p.model.IsChainTooLarge(manifest, version) {
 			return protocol.NewRefusal(protocol.CodeGone, "the partial download has version %d, too far behind %d", p.version, version)
 		}
 		if err := p.applyDelta(ctx, manifest); err != nil {
@@ -190,7 +219,7 @@ func (p *prefix) applyDelta(ctx context.Context, manifest protocol.Manifest) err
 		return err
 	}
 	defer response.Close()
-	length, delta, err := codec.ReadDeltaLength(response)
+	length, delta, err := codec.ReadDeltaLength(io.TeeReader(response, &p.receivedBytes))
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type simulatedRun struct {
 	manifests  []protocol.Manifest
 	delta      []byte
 	roundBytes int
+	// startBytes is the part of roundBytes that has passed when the download starts.
+	startBytes int
 	// Reads fail once sentBytes reaches disconnectionBytes.
 	sentBytes, disconnectionBytes int
 	progressPath                  string
@@ -94,7 +96,8 @@ func (l *linkReader) Read(buffer []byte) (int, error) {
 		l.Write(l.getPart())
 	}
 	count, err := l.Buffer.Read(buffer)
-	run.publishVersions((run.sentBytes+count)/run.roundBytes - run.sentBytes/run.roundBytes)
+	position := run.startBytes + run.sentBytes
+	run.publishVersions((position+count)/run.roundBytes - position/run.roundBytes)
 	run.sentBytes += count
 	return count, err
 }
@@ -149,11 +152,15 @@ func (r *simulatedRun) runCatchUp() error {
 
 func TestCatchUpCompletesWhileVersionsArePublished(t *testing.T) {
 	// A delta takes 0.28 of a round on the slowest link of the reference consortium.
-	for deltaShare, expectedLimit := range map[float64]float64{0.01: 0.87, 0.28: 1.1, 0.5: 1.25, 0.8: 2} {
-		run := newSimulatedRun(t, deltaShare)
-		require.NoError(t, run.runCatchUp())
-		t.Logf("delta share %.2f: %.3f times the dense size in %d rounds", deltaShare, float64(run.sentBytes)/denseSize, run.newest.Version)
-		require.Less(t, float64(run.sentBytes), expectedLimit*denseSize)
+	// The schedule keeps that share below 0.51 on every supported link.
+	for deltaShare, expectedLimit := range map[float64]float64{0.01: 0.87, 0.28: 1.05, 0.51: 1.25} {
+		for _, startFraction := range []float64{0, 0.3, 0.6, 0.9} {
+			run := newSimulatedRun(t, deltaShare)
+			run.startBytes = int(startFraction * float64(run.roundBytes))
+			require.NoError(t, run.runCatchUp())
+			t.Logf("delta share %.2f: %.3f times the dense size in %d rounds", deltaShare, float64(run.sentBytes)/denseSize, run.newest.Version)
+			require.Less(t, float64(run.sentBytes), expectedLimit*denseSize)
+		}
 	}
 }
 
@@ -204,6 +211,26 @@ func TestCatchUpDiscardsProgressThatIsTooOldOrDamaged(t *testing.T) {
 	}
 }
 
-func TestCatchUpReportsALinkThatIsSlowerThanTheDeltas(t *testing.T) {
-	require.ErrorIs(t, newSimulatedRun(t, 3).runCatchUp(), ErrLinkTooSlow)
+// journal/catch-up.md derives the minimum. These shares occur only on links below slowest_link_mbit.
+func TestCatchUpOnAnUnsupportedLinkTransfersTheMinimum(t *testing.T) {
+	const compressedFraction = 0.843
+	for _, deltaShare := range []float64{0.65, 0.8} {
+		run := newSimulatedRun(t, deltaShare)
+		require.NoError(t, run.runCatchUp())
+		t.Logf("delta share %.2f: %.3f times the dense size", deltaShare, float64(run.sentBytes)/denseSize)
+		require.Less(t, float64(run.sentBytes)/denseSize, -compressedFraction*math.Log(1-deltaShare)/deltaShare)
+	}
+}
+
+func TestCatchUpStopsEarlyOnALinkThatDoesNotGainOnTheRun(t *testing.T) {
+	for _, deltaShare := range []float64{1, 1.05, 1.5, 3, 30} {
+		run := newSimulatedRun(t, deltaShare)
+		run.disconnectionBytes = 2 * denseSize
+		require.ErrorAs(t, run.runCatchUp(), new(*SlowLinkError), "delta share %g", deltaShare)
+		t.Logf("delta share %.2f: stopped after %.3f times the dense size", deltaShare, float64(run.sentBytes)/denseSize)
+		run.publishVersions(retainedDeltaCount)
+		run.roundBytes = math.MaxInt
+		require.NoError(t, run.runCatchUp())
+		require.Less(t, float64(run.sentBytes), 1.25*denseSize)
+	}
 }

@@ -5,14 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
-	"weak"
 
 	"sparsemerge/internal/format/digest"
 )
@@ -22,6 +20,7 @@ const reloadInterval = time.Second
 
 // Credentials are the keys and certificates of a node, the operator or a monitor.
 type Credentials struct {
+	RevocationList
 	Role         Role
 	AuthorityPEM []byte
 	// AuthorityDigest is the digest of the authority certificate's DER form, which invitations pin.
@@ -34,7 +33,6 @@ type Credentials struct {
 	roots        *x509.CertPool
 	// issuedCertificates is the set of DER certificates whose issuer was verified. Only the authority can add to it.
 	issuedCertificates sync.Map
-	revocations        revocationState
 
 	mutex       sync.Mutex
 	identityPEM []byte
@@ -53,7 +51,6 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		AuthorityDigest: digest.ComputeSHA256(authority.Raw),
 		identityPath:    filepath.Join(directory, IdentityFile),
 		roots:           x509.NewCertPool(),
-		revocations:     revocationState{peerCertificates: map[weak.Pointer[tls.Conn]]*x509.Certificate{}},
 	}
 	credentials.roots.AddCert(authority)
 	if credentials.ClusterKey, err = ReadClusterKey(filepath.Join(directory, ClusterKeyFile)); err != nil {
@@ -84,19 +81,16 @@ func (c *Credentials) GetServerTLS() *tls.Config {
 func (c *Credentials) GetClientTLS() *tls.Config {
 	config := newTLSConfig()
 	config.RootCAs = c.roots
-	config.VerifyConnection = func(state tls.ConnectionState) error { return c.checkRevocation(state.PeerCertificates[0]) }
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
-	return config
+	return c.RefuseRevokedServers(config)
 }
 
 // GetClientTLSForRole is GetClientTLS for servers of one role. A host name alone does not tell a
 // coordinator from an aggregator on the same machine.
 func (c *Credentials) GetClientTLSForRole(role Role) *tls.Config {
 	config := c.GetClientTLS()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return errors.Join(c.checkRevocation(state.PeerCertificates[0]), checkServerRole(state.PeerCertificates[0], role))
-	}
-	return config
+	config.VerifyConnection = func(state tls.ConnectionState) error { return checkServerRole(state.PeerCertificates[0], role) }
+	return c.RefuseRevokedServers(config)
 }
 
 // GetExpiry returns the end of the current certificate's validity.

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
@@ -15,11 +16,14 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// ErrRevoked reports a server whose certificate is revoked.
+var ErrRevoked = errors.New("revoked")
+
 // PermanentCutoff revokes every past and future certificate of a name.
 var PermanentCutoff = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// revocationState holds the revocations that this process knows of, and the connections that a new one may have to end.
-type revocationState struct {
+// RevocationList holds the revocations that this process knows of, and the connections that a new one may have to end.
+type RevocationList struct {
 	mutex sync.RWMutex
 	known protocol.Revocations
 	// peerCertificates loses an entry when its connection is garbage collected.
@@ -27,23 +31,22 @@ type revocationState struct {
 }
 
 // GetRevocations returns the union of all that was passed to AddRevocations.
-func (c *Credentials) GetRevocations() protocol.Revocations {
-	c.revocations.mutex.RLock()
-	defer c.revocations.mutex.RUnlock()
-	return c.revocations.known
+func (l *RevocationList) GetRevocations() protocol.Revocations {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.known
 }
 
 // AddRevocations refuses the revoked certificates from now on, and closes their tracked connections.
-func (c *Credentials) AddRevocations(added protocol.Revocations) {
-	state := &c.revocations
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
+func (l *RevocationList) AddRevocations(added protocol.Revocations) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	var isChanged bool
-	if state.known, isChanged = state.known.ComputeUnion(added); !isChanged {
+	if l.known, isChanged = l.known.ComputeUnion(added); !isChanged {
 		return
 	}
-	for pointer, certificate := range state.peerCertificates {
-		if connection := pointer.Value(); connection != nil && state.known.IsRevoked(certificate) {
+	for pointer, certificate := range l.peerCertificates {
+		if connection := pointer.Value(); connection != nil && l.known.IsRevoked(certificate) {
 			abortConnection(connection)
 		}
 	}
@@ -56,31 +59,42 @@ func abortConnection(connection *tls.Conn) {
 
 // TrackConnection makes a later AddRevocations close connection if it revokes the peer. The handshake must be complete.
 // It reports whether the peer is revoked already.
-func (c *Credentials) TrackConnection(connection *tls.Conn) (isRevoked bool) {
-	state, pointer, certificate := &c.revocations, weak.Make(connection), connection.ConnectionState().PeerCertificates[0]
+func (l *RevocationList) TrackConnection(connection *tls.Conn) (isRevoked bool) {
+	pointer, certificate := weak.Make(connection), connection.ConnectionState().PeerCertificates[0]
 	if getRole(certificate) == RoleNone {
 		return false
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.peerCertificates[pointer] == nil {
-		state.peerCertificates[pointer] = certificate
-		runtime.AddCleanup(connection, state.removeConnection, pointer)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.peerCertificates == nil {
+		l.peerCertificates = map[weak.Pointer[tls.Conn]]*x509.Certificate{}
 	}
-	return state.known.IsRevoked(certificate)
+	if l.peerCertificates[pointer] == nil {
+		l.peerCertificates[pointer] = certificate
+		runtime.AddCleanup(connection, l.removeConnection, pointer)
+	}
+	return l.known.IsRevoked(certificate)
 }
 
-func (s *revocationState) removeConnection(pointer weak.Pointer[tls.Conn]) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.peerCertificates, pointer)
+func (l *RevocationList) removeConnection(pointer weak.Pointer[tls.Conn]) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.peerCertificates, pointer)
 }
 
-func (c *Credentials) checkRevocation(certificate *x509.Certificate) error {
-	if c.GetRevocations().IsRevoked(certificate) {
-		return fmt.Errorf("the certificate of %s is revoked", certificate.Subject.CommonName)
+// RefuseRevokedServers adds the list to the verification in a client's config, and returns config.
+func (l *RevocationList) RefuseRevokedServers(config *tls.Config) *tls.Config {
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if leaf := state.PeerCertificates[0]; l.GetRevocations().IsRevoked(leaf) {
+			return fmt.Errorf("the certificate of %s is %w", leaf.Subject.CommonName, ErrRevoked)
+		}
+		if verifyConnection == nil {
+			return nil
+		}
+		return verifyConnection(state)
 	}
-	return nil
+	return config
 }
 
 // PublishRevocations adds protocol.HeaderRevocations to a coordinator's responses to nodes, operator and monitor.
@@ -97,21 +111,21 @@ func (c *Credentials) PublishRevocations(handler http.Handler) http.Handler {
 	})
 }
 
-// EnforceRevocations makes client, which must use GetClientTLS or GetClientTLSForRole, track its connections and
+// EnforceRevocations makes client, which must use RefuseRevokedServers, track its connections and
 // learn the revocations that coordinators publish. It returns client.
-func (c *Credentials) EnforceRevocations(client *http.Client) *http.Client {
-	client.Transport = revocationTransport{Transport: client.Transport.(*http.Transport), credentials: c}
+func (l *RevocationList) EnforceRevocations(client *http.Client) *http.Client {
+	client.Transport = revocationTransport{Transport: client.Transport.(*http.Transport), list: l}
 	return client
 }
 
 type revocationTransport struct {
 	*http.Transport
-	credentials *Credentials
+	list *RevocationList
 }
 
 func (t revocationTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if connection, isTLS := info.Conn.(*tls.Conn); isTLS && t.credentials.TrackConnection(connection) {
+		if connection, isTLS := info.Conn.(*tls.Conn); isTLS && t.list.TrackConnection(connection) {
 			abortConnection(connection)
 		}
 	}}
@@ -128,6 +142,6 @@ func (t revocationTransport) RoundTrip(request *http.Request) (*http.Response, e
 		response.Body.Close()
 		return nil, fmt.Errorf("decode header %s: %w", protocol.HeaderRevocations, err)
 	}
-	t.credentials.AddRevocations(revocations)
+	t.list.AddRevocations(revocations)
 	return response, nil
 }

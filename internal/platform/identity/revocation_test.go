@@ -50,8 +50,8 @@ func TestClientLearnsRevocationsOnlyFromCoordinatorsAndEndsItsConnections(t *tes
 
 	require.Eventually(t, func() bool {
 		runtime.GC()
-		operator.revocations.mutex.RLock()
-		defer operator.revocations.mutex.RUnlock()
-		return len(operator.revocations.peerCertificates) == 0
+		operator.RevocationList.mutex.RLock()
+		defer operator.RevocationList.mutex.RUnlock()
+		return len(operator.peerCertificates) == 0
 	}, time.Minute, 10*time.Millisecond, "closed connections are still tracked")
 }

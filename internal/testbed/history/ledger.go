@@ -38,9 +38,6 @@ func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
 	}
 }
 
-// SetLastDeltaSaved adopts from a restored disk whether the next delta decays the residual.
-func (l *Ledger) SetLastDeltaSaved(isSaved bool) { l.isLastDeltaSaved = isSaved }
-
 // SubtractUpdate records a saved update.
 func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.Entries) {
 	l.isLastDeltaSaved = true

@@ -12,19 +12,18 @@ import (
 
 // Names of the counters in Report.Counts.
 const (
-	countSaved                 = "saved_receipts"
-	countStale                 = "stale_receipts"
-	countRefusals              = "refusals"
-	countRetries               = "retried_requests"
-	countResends               = "resent_old_updates"
-	countFailedDownloads       = "failed_downloads"
-	countEmptyRounds           = "empty_rounds"
-	countResidualChecks        = "residual_checks"
-	countDeclaredLosses        = "declared_residual_losses"
-	countUndetectableRollbacks = "rollbacks_without_a_saved_update"
-	countSuspensions           = "suspended_honest_members"
-	countProbes                = "replica_probes"
-	countMergedUpdates         = "merged_updates"
+	countSaved           = "saved_receipts"
+	countStale           = "stale_receipts"
+	countRefusals        = "refusals"
+	countRetries         = "retried_requests"
+	countResends         = "resent_old_updates"
+	countFailedDownloads = "failed_downloads"
+	countEmptyRounds     = "empty_rounds"
+	countResidualChecks  = "residual_checks"
+	countDeclaredLosses  = "declared_residual_losses"
+	countSuspensions     = "suspended_honest_members"
+	countProbes          = "replica_probes"
+	countMergedUpdates   = "merged_updates"
 )
 
 // Names of the samples in Report.Stages.

@@ -224,11 +224,8 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 		return history.Conservation, difference
 	case isAfterRestore && (knownSavedRound != t.lastSavedRound || len(state.Records) == 0):
 		return history.StateLossReport, fmt.Errorf("it did not report that its disk knows saved round %d, but the cluster round %d", knownSavedRound, t.lastSavedRound)
-	case isAfterRestore:
-		// The copy knows every saved update, so neither the cluster nor the agent can tell that it is a copy.
-		t.workload.recorder.addCount(countUndetectableRollbacks)
-		t.ledger.SetLastDeltaSaved(lastRecord.Event == agent.EventSaved)
-		return history.Conservation, nil
+	case isAfterRestore && difference != nil:
+		return history.StateLossReport, fmt.Errorf("it did not report that its disk lacks accepted deltas: %w", difference)
 	case !isAccepted && (t.isConfirmed || task.Sequence != t.task.Sequence):
 		return history.Conservation, fmt.Errorf("its sequence is %d after %d, whose confirmation was %t", task.Sequence, t.task.Sequence, t.isConfirmed)
 	default:

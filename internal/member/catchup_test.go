@@ -1,0 +1,99 @@
+package member_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+)
+
+const (
+	catchUpParameterCount = 1_000_000
+	denseSize             = 4 * catchUpParameterCount
+	bytesPerMegabit       = 125_000
+)
+
+// catchUpFixture is a run without training time, whose members upload without pause, and one more member on a throttled link.
+type catchUpFixture struct {
+	*testCluster
+	proxy     *testProxy
+	returning *testMember
+	others    []*testMember
+}
+
+func startCatchUp(t *testing.T, linkMbit, slowestLinkMbit float64) *catchUpFixture {
+	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
+	f.setLink(linkMbit)
+	f.parameterCount, f.returning = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL)
+	for _, name := range []string{"firm 1", "firm 2", "firm 3", "firm 4"} {
+		other := f.joinMember(name, "")
+		other.startAgent()
+		f.others = append(f.others, other)
+	}
+	f.createRun(func(settings *protocol.RunSettings) {
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit, settings.Learning.Compression = 80, 0, slowestLinkMbit, 50
+	})
+	for range 3 {
+		for _, other := range f.others {
+			other.submitDelta(other.waitForTask())
+		}
+	}
+	f.returning.startAgent()
+	return f
+}
+
+func (f *catchUpFixture) setLink(linkMbit float64) {
+	f.proxy.downloadLimiter.SetLimit(rate.Limit(linkMbit * bytesPerMegabit))
+}
+
+func isLinkReported(status member.Status) bool {
+	return strings.Contains(status.LastError, "lower slowest_link_mbit")
+}
+
+func isTaskReady(status member.Status) bool { return status.TaskReady }
+
+func (f *catchUpFixture) getStatus() member.Status {
+	status := f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
+	require.Less(f.t, float64(status.BytesReceived)/denseSize, 1.25)
+	return status
+}
+
+// trainUntil keeps the rounds going until the returning member's status meets condition.
+func (f *catchUpFixture) trainUntil(description string, condition func(member.Status) bool) (status member.Status) {
+	waitUntil(f.t, description, func() bool {
+		for _, other := range f.others {
+			if status = f.getStatus(); condition(status) {
+				return true
+			}
+			if task := other.pollTask(pollInterval); task != nil {
+				other.submitDelta(task)
+			}
+		}
+		return false
+	})
+	f.t.Logf("%s: %.3f times the dense size at version %d", description, float64(status.BytesReceived)/denseSize, f.getVersion())
+	return status
+}
+
+func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testing.T) {
+	t.Parallel()
+	f := startCatchUp(t, 2, 2)
+	f.trainUntil("the member has caught up", isTaskReady)
+}
+
+func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
+	t.Parallel()
+	f := startCatchUp(t, 0.5, 1000)
+	reported := f.trainUntil("the link is reported", isLinkReported)
+	version := f.getVersion()
+	later := f.trainUntil("5 rounds have passed", func(member.Status) bool { return f.getVersion() >= version+5 })
+	require.Less(t, later.BytesReceived-reported.BytesReceived, int64(denseSize/20))
+	f.setLink(1000) // This only shortens the test.
+	f.controlRun(protocol.ActionStop)
+	f.returning.checkVersion(f.returning.waitForTask())
+	t.Logf("%.3f times the dense size in all", float64(f.getStatus().BytesReceived)/denseSize)
+}

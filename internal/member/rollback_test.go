@@ -1,0 +1,155 @@
+package member_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/config"
+)
+
+// startAgentOnNewMachine starts an agent without the mark file of earlier ones.
+func (m *testMember) startAgentOnNewMachine() {
+	m.startAgent(config.RuntimeDirectoryVariable + "=" + m.t.TempDir())
+}
+
+// submitLateDelta hands over the delta of task after other has closed its round, so that no update is saved.
+func (m *testMember) submitLateDelta(task *member.Task, other *testMember) {
+	other.trainRounds(1)
+	m.waitForStatus("the round is published", func(status member.Status) bool { return status.Version == task.Round })
+	m.submitDelta(task)
+}
+
+// Invariant 8, for a copy that knows the last saved update.
+func TestRestoreThatLosesOnlyUnsentDeltasIsReported(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m, other := cluster.joinMember("firm", proxy.URL), cluster.joinMember("other firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
+	other.startAgent()
+	m.startAgent()
+	submitOffline := func(task *member.Task, startAgent func()) {
+		proxy.dropConnections()
+		startAgent()
+		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+		m.submitDelta(task)
+		m.agent.KillProcess()
+		proxy.isDisconnected.Store(false)
+	}
+	submitOnline := func(task *member.Task) {
+		m.startAgentOnNewMachine()
+		m.submitLateDelta(task, other)
+		m.waitForTask()
+	}
+	expectedLossCount := 0
+	for _, scenario := range []struct {
+		name    string
+		isLoss  bool
+		restore func(task *member.Task, oldCopy string)
+	}{
+		{"a current copy", false, func(_ *member.Task, oldCopy string) {
+			m.restoreState(oldCopy)
+			m.startAgent()
+		}},
+		{"only the mark file knows the delta", true, func(task *member.Task, oldCopy string) {
+			submitOffline(task, func() { m.startAgent() })
+			m.restoreState(oldCopy)
+			m.startAgent()
+		}},
+		{"only the cluster knows the delta", true, func(task *member.Task, oldCopy string) {
+			submitOnline(task)
+			m.restoreState(oldCopy)
+			require.Contains(t, findFinding(t, m.directory, "state").Detail, "lacks accepted deltas")
+			m.startAgentOnNewMachine()
+		}},
+		{"the copy reaches the same generation offline", true, func(task *member.Task, oldCopy string) {
+			submitOnline(task)
+			m.restoreState(oldCopy)
+			submitOffline(task, m.startAgentOnNewMachine)
+			m.startAgentOnNewMachine()
+		}},
+	} {
+		t.Log(scenario.name)
+		m.trainRounds(1)
+		task := m.waitForTask()
+		scenario.restore(task, m.copyState())
+		if scenario.isLoss {
+			expectedLossCount++
+			clear(m.deltaSeeds)
+		}
+		m.trainRounds(1)
+		m.checkConservation()
+		require.Equal(t, expectedLossCount, m.countEvents(member.EventLost))
+		require.Equal(t, expectedLossCount, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
+	}
+}
+
+func (m *testMember) writePrivacyLedger(sequence int) {
+	content := fmt.Appendf(nil, `{"format_version":1,"sequence":%d}`, sequence)
+	require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, "privacy-ledger.json"), content, 0o600))
+}
+
+// The releases are from an earlier run, so the current run's saved updates are no evidence.
+func TestRestoredPrivacyLedgerRefusesToTrainUntilTheNewestIsBack(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	var oldCopies []string // The first has no ledger.
+	for sequence := range 2 {
+		m.startAgentOnNewMachine()
+		m.waitForTask()
+		oldCopies = append(oldCopies, m.copyState())
+		m.writePrivacyLedger(sequence + 1)
+		m.startAgentOnNewMachine()
+		m.trainRounds(1)
+		m.agent.KillProcess()
+	}
+	cluster.controlRun(protocol.ActionStop)
+	cluster.createRun(nil)
+	for _, oldCopy := range oldCopies {
+		m.restoreState(oldCopy)
+		for range 2 {
+			m.agent.KillProcess()
+			m.startAgentOnNewMachine()
+			m.waitForStatus("the ledger is lost", func(status member.Status) bool { return status.Privacy != nil && status.Privacy.IsLost })
+			_, err := m.trainer.GetTask(t.Context(), "")
+			require.ErrorContains(t, err, "was lost or rolled back")
+		}
+	}
+	m.writePrivacyLedger(2)
+	m.waitForTask()
+	m.writePrivacyLedger(3)
+	m.trainRounds(1)
+}
+
+// The first upload leaves the member but is not saved. Its copy then trains the same round without contact to the cluster.
+func TestOneLedgerEntryCoversOnlyOneRelease(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(nil)
+	m.startAgentOnNewMachine()
+	task := m.waitForTask()
+	oldCopy := m.copyState()
+	m.startCrashingAgent("upload.before_send")
+	m.waitForTask()
+	m.writePrivacyLedger(1)
+	m.trainUntil("the upload starts", func() bool { return !m.agent.IsRunning() })
+
+	m.restoreState(oldCopy)
+	proxy.dropConnections()
+	m.startAgentOnNewMachine()
+	m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+	m.writePrivacyLedger(1)
+	m.submitDelta(task)
+	proxy.isDisconnected.Store(false)
+	status := m.waitForStatus("the outbox is empty", func(status member.Status) bool { return status.OutboxRound == 0 })
+	require.Equal(t, 1, status.StateLossCount)
+	require.Zero(t, status.LastSavedRound)
+}

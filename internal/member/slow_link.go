@@ -1,0 +1,55 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"sparsemerge/internal/client/model"
+)
+
+const (
+	// slowDeltaLimit is the number of consecutive downloads of deltas that may fail to reduce the lag.
+	slowDeltaLimit = 10
+	// A slow link is measured again after initialPauseRoundCount rounds, and then after pauses that grow by pauseGrowth.
+	initialPauseRoundCount = 16
+	pauseGrowth            = 4
+)
+
+// linkState is what followCluster has measured since the member last held the newest version.
+type linkState struct {
+	deltaMonitor model.LinkMonitor
+	pause        time.Duration
+}
+
+// checkLag fails once downloads of deltas stop gaining on the run. The last one began at startView and applied deltaCount.
+func (a *agent) checkLag(startView *timedView, heldVersion, deltaCount uint32) error {
+	view := a.view.Load()
+	if view == nil || view.Run != startView.Run || view.Version <= heldVersion {
+		a.link = linkState{}
+		return nil
+	}
+	publishedCount := view.Version - startView.Version
+	return a.link.deltaMonitor.RecordInterval(publishedCount, float64(publishedCount)/float64(max(1, deltaCount)), slowDeltaLimit)
+}
+
+// pauseDownloads reports a slow link, and returns once a round is long enough for it, the run stands still, or the pause ends.
+func (a *agent) pauseDownloads(ctx context.Context, cause *model.SlowLinkError) {
+	a.reportError(cause)
+	defer a.beginCatchUp()()
+	a.link = linkState{pause: max(pauseGrowth*a.link.pause, initialPauseRoundCount*max(cause.RoundTime, cause.DeltaTime))}
+	ctx, cancel := context.WithTimeout(ctx, a.link.pause)
+	defer cancel()
+	for isRoundShort := true; isRoundShort; {
+		version := a.view.Load().Version
+		roundContext, cancelRound := context.WithTimeout(ctx, cause.DeltaTime*3/2)
+		isRoundShort = a.waitUntil(roundContext, func() bool { return a.view.Load().Version != version })
+		cancelRound()
+	}
+}
+
+// beginCatchUp makes rounds wait for the member until the returned function is called.
+func (a *agent) beginCatchUp() (endCatchUp func()) {
+	a.isCatchingUp.Store(true)
+	a.readinessChanges.NotifySubscribers()
+	return func() { a.isCatchingUp.Store(false) }
+}
