@@ -30,8 +30,7 @@ would be the agent's own arithmetic checking itself. A checker replays the train
 
 **An old disk loses its whole residual.** Subtracting the updates saved since the copy looks thriftier, but they came
 partly from deltas that the copy never saw, so the result would send negative mass. The open task is dropped too: its delta
-file may be in the copy, and already merged. A copy that knows the last saved update cannot be detected from the cluster.
-A marker outside the directory would catch file-level restores, but not machine snapshots, and was not built.
+file may be in the copy, and already merged. [Marks](state-marks.md) reveal a copy that knows the last saved update.
 
 **A late delta waits for the next round's delta.** Sending at once when the next round opens would fill its quorum
 with updates from an old version before anybody had trained on the new one.

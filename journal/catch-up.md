@@ -17,7 +17,7 @@ Compression alone gives 0.84, and removes the zeros of version 0, so checkpoints
 already holds the newest weights, and a delta cut at a block boundary is itself a delta. Only the final weights digest is
 verified, which also makes an fsync of the progress file unnecessary.
 
-At s = 0.5 the download is 1.13 D, and at 0.8 it is 1.68 D: the goal holds to about 0.57. At s ≥ 1 no method keeps a member
+At s = 0.5 the download is 1.13 D, and at 0.8 it is 1.68 D: the goal holds to a little over 0.5. At s ≥ 1 no method keeps a member
 current. So an agent that catches up reports itself ready, and its reservation stretches each round beyond one delta on
 the slowest supported link.
 

@@ -13,5 +13,16 @@
 A request cannot revoke its own certificate, so a stolen operator key cannot lock out its replacement. It can still revoke
 the nodes, as it can already replace them.
 
-Not solved: members do not check revocations, and the signing key cannot be rotated. A stolen coordinator directory still needs a
-new cluster.
+## Members
+
+Members at first checked no revocation, so a replaced coordinator that kept running still received their updates.
+
+| Option | Flaw |
+| --- | --- |
+| The header that nodes get | It is written when a long poll begins, so it can be 30 s old |
+| **The list in the view and its tag, stored in `member.toml`** | Alone, it misses a member that was cut off during the replacement and retries its upload at the old address |
+| **A view from the same replica before an upload, after each failure** | One more request per failover. A removed replica has no quorum, so it cannot answer |
+| The list from a majority before each upload | A member that reaches only one coordinator could not upload, and a forged view can replace the addresses anyway |
+
+Both marked options are built. Not solved: the signing key cannot be rotated, so the thief of a coordinator's directory can
+forge a view for a member that has not learnt of the revocation. That still needs a new cluster.

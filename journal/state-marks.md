@@ -1,0 +1,28 @@
+# Detecting a restored member directory
+
+**Problem.** The only evidence of a restore was a saved update that the directory did not know. In an independent check, 18 of
+100 restores lost accepted deltas unreported. Worse, a copy from before an earlier run brought back its privacy ledger, and
+with it the spent budget. An upload that ended `stale` left no evidence at all, although the operator had read it.
+
+| Option | What it misses or costs |
+| --- | --- |
+| Store the inode and creation time of `state.db` | Misses file system snapshots, and reports every move to a larger disk |
+| Read the saved updates of earlier runs | Misses late deltas, and stale or interrupted uploads |
+| Answer the trainer only after the cluster has counted the delta | Misses nothing, but no delta could be handed over during an outage |
+| **A file outside the directory** | Misses a restore of the whole machine |
+| **A counter in the replicated state** | Misses a delta that is accepted offline; one small log entry per member and round |
+
+The last two are built. Together they miss only a delta that is accepted offline on a machine that is then restored or lost as a
+whole. Nothing that survives has seen that delta, and none of it has left the member.
+
+**A counter alone is not enough.** A copy with an open task can accept a delta offline, and then has the original's count with
+other content: two private releases for one ledger entry. So each mark has a random number. The next task waits for the
+cluster to have the mark, so a copy can reach the original's count but never pass it.
+
+**Only private uploads wait for the commit.** For the others it runs beside the upload, because a lost race costs only a report
+that the file also gives.
+
+**The whole residual is discarded**, although a copy that knows its last saved update holds no merged mass. An upload of the
+original may still be held and be saved later, and checkers rely on one meaning of a declared loss.
+
+The load generator's checker used to excuse such restores, and now counts each as a violation.
