@@ -101,6 +101,16 @@ type memberRecord struct {
 	// excludedCount counts the rounds since lastSavedRound in which the member was live.
 	excludedCount int
 	refusalCounts map[protocol.Code]uint64
+	// wasWeightLimited is true once the audit log says that screening has limited the member's weight.
+	wasWeightLimited bool
+}
+
+// getMinimumWeight returns the lowest weight that the member can have before Config.WeightCapRatio.
+func (m *memberRecord) getMinimumWeight() uint32 {
+	if m.wasWeightLimited {
+		return 1
+	}
+	return m.Weight
 }
 
 // NewChecker returns a Checker with an empty history.
@@ -114,6 +124,15 @@ func newCheckerWithClock(config Config, now func() time.Time) *Checker {
 		members:   map[uint32]*memberRecord{},
 		rounds:    map[uint32]*roundRecord{0: {openAfter: config.StartTime}},
 		manifests: map[uint32]digest.Digest{},
+	}
+}
+
+// RecordWeightLimit allows a lower weight for a member that the audit log names in a protocol.EventWeightLimited.
+func (c *Checker) RecordWeightLimit(member uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if record := c.members[member]; record != nil {
+		record.wasWeightLimited = true
 	}
 }
 

@@ -371,6 +371,11 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 			h.config.WeightCapRatio = 1.5
 			h.publishUpdates(h.saveUpdates(1, 2, 5)...)
 		}},
+		{"weight lowered without a limit in the audit log", WeightedSum, func(h *testHistory) {
+			h.members[1].Weight++
+			h.RecordWeightLimit(2)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+		}},
 		{"refusal not logged", AuditLog, func(h *testHistory) {
 			h.RecordRefusal(h.sendLevel(1, 1000, protocol.CodeEntryBound).Submission, protocol.NewRefusal(protocol.CodeEntryBound, ""))
 			h.checkAuditRecords()

@@ -66,20 +66,22 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 }
 
 // computeWeightCaps returns the range of the cap on weights in a round. It is one value if the roster holds every
-// member, and otherwise allows for the lightest or the heaviest members being suspended. It requires c.mutex.
+// member at its full weight, and otherwise allows for the lightest or the heaviest members being suspended. It requires c.mutex.
 func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, maximum uint32) {
 	if c.config.WeightCapRatio == 0 {
 		return math.MaxUint32, math.MaxUint32
 	}
-	var weights []float64
+	var minimumWeights, weights []float64
 	for _, member := range c.members {
+		minimumWeights = append(minimumWeights, min(c.config.WeightCapRatio*float64(member.getMinimumWeight()), math.MaxUint32))
 		weights = append(weights, min(c.config.WeightCapRatio*float64(member.Weight), math.MaxUint32))
 	}
+	slices.Sort(minimumWeights)
 	slices.Sort(weights)
 	rosterCount, rank := 1, 0
 	if descriptor != nil {
 		rosterCount = min(max(descriptor.RosterCount, 1), len(weights))
 		rank = min((rosterCount-1)/2, max(0, descriptor.QuorumCount-max(1, c.config.MinimumUpdates)))
 	}
-	return uint32(weights[rank]), uint32(weights[len(weights)-rosterCount+rank])
+	return uint32(minimumWeights[rank]), uint32(weights[len(weights)-rosterCount+rank])
 }

@@ -102,7 +102,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 			c.addViolation(ExactlyOnce, "version %d has update %s, which member %d did not send as a valid update for that round", round, saved.Update, saved.Member)
 		default:
 			update := savedUpdate{SavedUpdate: saved, member: member.Member, previousRound: member.lastSavedRound}
-			update.minimumWeight, update.maximumWeight = min(member.Weight, minimumCap), min(member.Weight, maximumCap)
+			update.minimumWeight, update.maximumWeight = min(member.getMinimumWeight(), minimumCap), min(member.Weight, maximumCap)
 			if submission != nil {
 				submission.isInManifest = true
 				update.content, update.fingerprint = submission.update.Content, submission.update.Fingerprint

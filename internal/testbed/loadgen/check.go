@@ -48,6 +48,9 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 	if actual := weights.ComputeDigest(w.partitioning, w.values); actual != manifest.Weights {
 		w.Checker.ReportViolation(history.WeightedSum, "weights of version %d have digest %s, but the manifest states %s", version, actual, manifest.Weights)
 	}
+	if err := w.retryDownload(ctx, version, func() error { return w.readWeightLimits(ctx) }); err != nil {
+		return err
+	}
 	err = w.Checker.CheckVersion(history.Version{
 		Manifest: manifest, ManifestDigest: manifestDigest, Values: w.values,
 		ReadUpdate: func(name digest.Digest) ([]byte, error) {
@@ -71,6 +74,16 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 	return nil
 }
 
+// readWeightLimits passes the new weight limits in the audit log to the checker. Screening limits the agents, whose deltas are noise.
+func (w *Workload) readWeightLimits(ctx context.Context) error {
+	return w.operator.Client.ReadAudit(ctx, w.auditSequence, func(record protocol.AuditRecord) error {
+		if w.auditSequence = record.Sequence; record.Event == protocol.EventWeightLimited && record.Run == w.Run {
+			w.Checker.RecordWeightLimit(record.Member)
+		}
+		return nil
+	})
+}
+
 func (w *Workload) readDownload(ctx context.Context, version uint32, open func() (io.ReadCloser, error)) (content []byte, err error) {
 	err = w.retryDownload(ctx, version, func() error {
 		reader, err := open()
@@ -84,7 +97,7 @@ func (w *Workload) readDownload(ctx context.Context, version uint32, open func()
 }
 
 // reviewStatus records the cluster's own account of the last merge, and reinstates suspended members so that the load
-// stays constant. Screening rightly suspends the agents, whose deltas are noise. After a failure the next call catches up.
+// stays constant. After a failure the next call catches up.
 func (w *Workload) reviewStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

@@ -49,6 +49,8 @@ type Workload struct {
 	// values hold checkedVersion, as the checker downloaded it.
 	values         []float32
 	checkedVersion atomic.Uint32
+	// auditSequence is that of the last record that readWeightLimits has seen.
+	auditSequence uint64
 
 	profileMutex sync.Mutex
 	profile      *profile
