@@ -95,10 +95,13 @@ def test_ledger_precedes_each_release_and_its_loss_stops_training(
     path.write_bytes(newest_ledger)
     train_privately(directory, stop_round=4)
 
-    shutil.rmtree(directory)
-    backup_directory.rename(directory)
-    with pytest.raises(sparsemerge.SparsemergeError, match="lacks round 3"):
-        train_privately(directory)
+    for _ in ("in the same run", "in a later run"):
+        shutil.rmtree(directory)
+        shutil.copytree(backup_directory, directory)
+        with pytest.raises(sparsemerge.SparsemergeError, match="lost or rolled back"):
+            train_privately(directory)
+        consortium.run_command("run", "stop")
+        consortium.create_run(adapter_directory, rounds=9, **PRIVATE_RUN)
     assert consortium.run_command("member", "status", "--directory=firm")["privacy"]["is_lost"]
     assert recorded_rounds == [(1, 1), (2, 2), (3, 3)]
     assert not any(token_counts), "the size of a sampled batch must not reach step-size control"
