@@ -13,6 +13,7 @@ import (
 func (c *coordinator) screenMembers(ctx context.Context) error {
 	var command *round.Screen
 	var parameterCount int
+	var hasCurrentFormat bool
 	var updates []screening.Update
 	c.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
@@ -21,10 +22,10 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
-		parameterCount = run.ParameterCount
+		parameterCount, hasCurrentFormat = run.ParameterCount, state.HasCurrentFormat()
 		for _, saved := range run.Retained.Payloads[command.Version] {
 			updates = append(updates, screening.Update{
-				Member: saved.Member, Weight: saved.Weight,
+				Member: saved.Member, Weight: saved.Weight, IsFirst: run.Participants[saved.Member].SavedCount == 1,
 				ReadPayload: func() ([]byte, error) { return c.readPayload(ctx, saved.Update) },
 			})
 		}
@@ -42,7 +43,9 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
 	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
-	command.State.NoiseSums = nil
+	if !hasCurrentFormat {
+		command.State.NoiseSums = nil
+	}
 	_, err = c.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

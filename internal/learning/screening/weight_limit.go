@@ -44,7 +44,8 @@ func (s State) LimitWeights(roster map[uint32]uint32) {
 func (r roundSummary) computeNoiseEvidence(score Score) float64 {
 	entryFraction := min(1, float64(score.EntryCount)/max(1, r.medianEntryCount))
 	expected := min(honestAgreementFraction*max(0, r.medianAgreement)*math.Sqrt(entryFraction), 2*clearAgreement)
-	evidence := expected * (expected/2 - score.Agreement)
+	// Opposition counts like no agreement: a light member opposes when it takes back a level that overshot its entry.
+	evidence := expected * (expected/2 - max(0, score.Agreement))
 	if score.Dependence > clearDependence {
 		evidence = min(0, evidence)
 	}

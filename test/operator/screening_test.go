@@ -1,0 +1,43 @@
+package operator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+)
+
+func TestScreeningLimitsTheWeightOfNoiseUntilItsMemberAgrees(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(8)
+	c.writeAdapter("initial")
+	c.createRun("initial", "screening=true", "rounds=100")
+	getWeightRatio := func() float64 {
+		members := c.getReport().Members
+		return float64(members[0].Weight) / float64(members[1].Weight)
+	}
+
+	for version := uint32(0); version == 0 || getWeightRatio() == 1; version++ {
+		require.Less(t, int(version), 10, "noise still has its full weight")
+		c.completeRound(firms, func(index int, task *member.Task) {
+			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
+			for position, common := range generateValues(1, parameterCount) {
+				values[position] += float32(min(1, index)) * common / 2
+			}
+			c.submitValues(firms[index], task, values)
+		})
+	}
+	require.InEpsilon(t, 0.1, getWeightRatio(), 0.01)
+	require.Contains(t, c.runCommand("member", "list"), "weight limited by screening")
+	require.Contains(t, c.runCommand("audit"), protocol.EventWeightLimited)
+
+	for getWeightRatio() < 1 {
+		require.Less(t, int(c.trainWithCommonDirection(firms, nil).Version), 20, "the weight is still limited")
+	}
+	require.Regexp(t, `^s+$`, c.getReport().Members[0].RecentRounds)
+	require.Contains(t, c.runCommand("audit"), protocol.EventWeightRestored)
+	c.runCommand("status", "--strict")
+}
