@@ -43,3 +43,24 @@ reader's own update had a cosine of 0.96 with the heavy update.
 | A threshold relative to the largest pending update | a heavy update that arrives after the first saves escapes it |
 | 40% of the entries in place of 5% | a step that is too coarse for one round, as annealing causes, would idle until the deadline |
 | **Count only members with half the cap, and lower the cap until every quorum has three that reach it** | chosen; the cap changes only below 12 members |
+
+## Attribution
+
+The manifest lists the weights, and a heavier member sends more and larger levels. A reader subtracts its own update and attributes
+every level above 1 to the heaviest other member. The updates were built by `sparsify` from 400,000 independent heavy-tailed values
+(a normal times a log-normal of deviation 0.7), with the plans of 3, 12 and 400 members, one seed.
+
+| Other updates | Correct attributions | Cosine with that member's update | Its levels that no other overlaps |
+| --- | --- | --- | --- |
+| 1 of half the weight | 0.81 to 0.89 | 0.86 | 0.95 to 0.98 |
+| **1 of three quarters** | 0.60 to 0.68 | 0.78 | 0.92 to 0.97 |
+| 1 of equal weight | 0.45 to 0.47 | 0.71 | 0.91 to 0.96 |
+| 5 of equal weight | 0.10 to 0.13 | 0.41 | 0.64 to 0.83 |
+| 38 of equal weight | 0.01 | 0.16 | 0.17 to 0.34 |
+
+So "not whose" was wrong at half the weight, and an update now counts from three quarters. Requiring the full weight was rejected: half of
+the roster is below the median, and could not publish a round at its deadline. Members that differ in compute or data can be told apart
+more easily than in this model.
+
+A default that grows with the roster would keep promises 1 and 3, and was rejected too. It changes only rounds in which fewer than the
+minimum arrive in ten minutes, which no member can cause, and it would stop a consortium of which few members have started.

@@ -75,8 +75,10 @@ func describeBestVersion(run protocol.RunStatus, exported uint32) string {
 		}
 	}
 	comparison := fmt.Sprintf("fewer than half of the members have evaluated version %d", exported)
-	if change, isEvaluated := changes[exported]; isEvaluated {
+	if change, isEvaluated := changes[exported]; isEvaluated && change > changes[*run.BestVersion] {
 		comparison = fmt.Sprintf("its held-out loss is lower by %.3g", change-changes[*run.BestVersion])
+	} else if isEvaluated {
+		comparison = "the last that most members found no worse"
 	}
 	return fmt.Sprintf("\nThe best is version %d (%s); --best exports it.", *run.BestVersion, comparison)
 }

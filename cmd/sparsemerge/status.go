@@ -81,7 +81,9 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 	fmt.Fprintf(output, "Version\t%d; %d of %d rounds trained\n", run.Version, run.TrainedRoundCount, run.Settings.Rounds)
 	if round := run.Round; round != nil {
 		progress := "closed, merging"
-		if round.Open {
+		if round.AwaitsTrainers {
+			progress = "waiting for the first trainer"
+		} else if round.Open {
 			progress = formatSeconds(max(0, round.Descriptor.DeadlineSeconds-round.ElapsedSeconds)) + " to the deadline"
 		}
 		if round.Open && round.PendingCount > 0 {
@@ -96,7 +98,7 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		if run.Settings.Privacy.IsRequired() {
 			label = "Public-text loss"
 		}
-		fmt.Fprintf(output, "%s\t%.4f at version %d, from %.4f at version %d", label, last.Loss, last.Version, first.Loss, first.Version)
+		fmt.Fprintf(output, "%s\t%s, from %s", label, describeLoss(*last), describeLoss(first))
 		if run.BestVersion != nil {
 			fmt.Fprintf(output, "; best version %d", *run.BestVersion)
 		}
@@ -106,6 +108,14 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",
 			merge.SavedCount, formatBytes(int64(merge.UploadBytes)), formatBytes(merge.DeltaBytes), merge.Scale, merge.MergeSeconds)
 	}
+}
+
+func describeLoss(point protocol.LossPoint) string {
+	qualifier := ""
+	if !point.Representative {
+		qualifier = ", fewer than half of the members"
+	}
+	return fmt.Sprintf("%.4f at version %d (%d reported%s)", point.Loss, point.Version, point.ReportCount, qualifier)
 }
 
 // describePrivacy completes the sentence "the run is".

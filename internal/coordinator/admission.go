@@ -174,8 +174,11 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		plan.ReferenceWeight > 0 && a.call.getProtocolLevel() == protocol.BaseLevel {
 		refusal.Message += "; this run has no rounding allowance, so upgrade sparsemerge on this machine"
 	}
-	if err != nil || outcome == protocol.OutcomeStale {
-		return outcome, err
+	if err != nil {
+		return "", err
+	}
+	if outcome == protocol.OutcomeStale {
+		return outcome, a.deferStaleReceipt(save)
 	}
 	save.Update.Checksum, save.EntryCount = summary.Checksum, summary.EntryCount
 	if outcome, err = a.submitUntilDecided(ctx, save); err != nil || outcome != "" {
@@ -187,6 +190,20 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	}
 	outcome, _, err = a.lookUpOutcome(ctx, save)
 	return outcome, err
+}
+
+// deferStaleReceipt makes a client that trains on after its round has closed, as protocol.BaseLevel permits, start the
+// next round at its opening. That client would otherwise start late in each round, and regain only a tenth of a cycle.
+func (a *admission) deferStaleReceipt(save *round.Save) error {
+	a.machine.readState(func(state *round.State) {
+		a.isDeferred = a.call.getProtocolLevel() == protocol.BaseLevel && state.IsPersistentlyLate(save)
+	})
+	if !a.isDeferred {
+		return nil
+	}
+	a.contacts.beginView(contactKey{member: save.Member})() // The member needs a reservation in the next round.
+	return protocol.NewRefusal(protocol.CodeUnknownRound, "member %d is repeatedly late; retry until round %d opens, "+
+		"and stop training when a round closes", save.Member, save.Round+2)
 }
 
 // submitUntilDecided keeps a deferred update in memory and submits it again after each change, so that the member

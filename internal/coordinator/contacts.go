@@ -98,7 +98,7 @@ func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.
 func (c *coordinator) recordPresence(ctx context.Context, member uint32) {
 	var command *round.RecordContacts
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Participants[member].IsAbsent {
+		if run := state.GetLastRun(); run != nil && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
 			command = &round.RecordContacts{Run: run.ID, Present: []uint32{member}}
 		}
 	})
@@ -133,12 +133,12 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 	}
 	r.missingSince, r.lastQuery = map[uint32]time.Time{}, now
 	r.machine.readState(func(state *round.State) {
-		participants := state.GetLastRun().Participants
+		run := state.GetLastRun()
 		for _, member := range state.Members {
-			isReady, isAbsent := readiness[member.ID] == protocol.ReadinessReady, participants[member.ID].IsAbsent
+			isReady, isAbsent := readiness[member.ID] == protocol.ReadinessReady, run.Participants[member.ID].IsAbsent
 			since, wasMissing := previous[member.ID]
 			switch {
-			case isReady && isAbsent:
+			case isReady && (isAbsent || run.IsAwaitingTrainers()):
 				command.Present = append(command.Present, member.ID)
 			case isReady || isAbsent:
 			case !wasMissing:

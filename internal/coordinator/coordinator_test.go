@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -49,11 +50,17 @@ func (f *fixture) getContext() context.Context {
 func (f *fixture) createMember() *testMember {
 	_, key, err := ed25519.GenerateKey(nil)
 	require.NoError(f, err)
+	return f.connectMember(key, func(transport http.RoundTripper) http.RoundTripper { return transport })
+}
+
+func (f *fixture) connectMember(key ed25519.PrivateKey, wrapTransport func(http.RoundTripper) http.RoundTripper) *testMember {
 	credentials := f.cluster.Operator.Credentials
 	tlsConfig, err := identity.NewMemberTLS(key, credentials.AuthorityDigest)
 	require.NoError(f, err)
+	httpClient := client.NewHTTPClient(tlsConfig, client.TransportOptions{})
+	httpClient.Transport = wrapTransport(httpClient.Transport)
 	return &testMember{key: key, Client: client.NewClient(client.Config{
-		HTTP: client.NewHTTPClient(tlsConfig, client.TransportOptions{}), Coordinators: f.cluster.Operator.Client.GetCoordinators(), ClusterKey: credentials.ClusterKey,
+		HTTP: httpClient, Coordinators: f.cluster.Operator.Client.GetCoordinators(), ClusterKey: credentials.ClusterKey,
 	})}
 }
 

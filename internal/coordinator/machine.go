@@ -126,7 +126,7 @@ func (m *machine) readState(visit func(state *round.State)) {
 
 // readWithClock also passes the time that has elapsed in the open round, or since the closed round closed.
 func (m *machine) readWithClock(visit func(state *round.State, elapsed time.Duration)) {
-	m.readState(func(state *round.State) { visit(state, time.Since(m.clock.start)) })
+	m.readState(func(state *round.State) { visit(state, m.clock.getElapsedTime()) })
 }
 
 // readRun passes the run with the given id to visit.

@@ -62,7 +62,7 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 		if o.preparingRun != opening.Run {
 			o.preparingRun, o.preparationStart, o.quorumReadyTime = opening.Run, time.Now(), time.Time{}
 		}
-		if o.shouldAwaitPreparation(ctx) {
+		if o.shouldAwaitPreparation(ctx, opening) {
 			return nil
 		}
 	}
@@ -74,7 +74,8 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 }
 
 // shouldAwaitPreparation reports whether round 1 waits for the members that are preparing now.
-func (o *roundOpener) shouldAwaitPreparation(ctx context.Context) (shouldWait bool) {
+// It sets opening.AwaitsTrainers.
+func (o *roundOpener) shouldAwaitPreparation(ctx context.Context, opening *round.OpenRound) (shouldWait bool) {
 	readiness := o.collectReadiness(ctx)
 	o.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
@@ -82,6 +83,7 @@ func (o *roundOpener) shouldAwaitPreparation(ctx context.Context) (shouldWait bo
 		for member := range roster {
 			counts[readiness[member]]++
 		}
+		opening.AwaitsTrainers = counts[protocol.ReadinessReady] == 0 && state.HasCurrentFormat()
 		switch quorumCount, preparingCount := run.ComputeQuorumCount(len(roster)), counts[protocol.ReadinessPreparing]; {
 		case preparingCount == 0:
 		case counts[protocol.ReadinessReady] >= quorumCount:

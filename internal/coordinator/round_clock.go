@@ -18,13 +18,22 @@ type roundPhase struct {
 	run      protocol.RunID
 	round    uint32
 	isClosed bool
+	// isStopped is true while the round awaits trainers.
+	isStopped bool
+}
+
+func (c *roundClock) getElapsedTime() time.Duration {
+	if c.phase.isStopped {
+		return 0
+	}
+	return time.Since(c.start)
 }
 
 func (c *roundClock) observeRound(run *round.Run, now time.Time) {
 	if run == nil || run.Round == nil {
 		return
 	}
-	phase := roundPhase{run: run.ID, round: run.Round.Descriptor.Round, isClosed: run.Round.Closed}
+	phase := roundPhase{run: run.ID, round: run.Round.Descriptor.Round, isClosed: run.Round.Closed, isStopped: run.IsAwaitingTrainers()}
 	start := now
 	if !phase.isClosed {
 		start = now.Add(-run.Round.Elapsed)

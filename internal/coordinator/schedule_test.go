@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -10,16 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
 
 const scheduledTrainingTime = 500 * time.Millisecond
 
-// startScheduledRun starts a run whose slowest supported cycle is scheduledTrainingTime.
-func startScheduledRun(t *testing.T, memberCount int) *fixture {
+// startScheduledRun starts a run whose slowest supported cycle is the given one.
+func startScheduledRun(t *testing.T, memberCount int, cycle time.Duration) *fixture {
 	return startRun(t, memberCount, func(settings *protocol.RunSettings) {
-		settings.Rounds, settings.TrainingSeconds, settings.SlowestLinkMbit = 100_000, scheduledTrainingTime.Seconds(), 1e6
+		settings.Rounds, settings.TrainingSeconds, settings.SlowestLinkMbit = 100_000, cycle.Seconds(), 1e6
 	})
 }
 
@@ -83,7 +85,7 @@ func (f *fixture) startPolling(member *testMember, readiness protocol.Readiness)
 func TestSlowMembersAreSavedAlthough65PercentIgnoreTheOrder(t *testing.T) {
 	t.Parallel()
 	const memberCount, fastCount, roundCount = 20, 13, 20
-	f := startScheduledRun(t, memberCount)
+	f := startScheduledRun(t, memberCount, scheduledTrainingTime)
 	f.startMembers(f.members[fastCount:], scheduledTrainingTime*7/10)
 	f.startMembers(f.members[:fastCount], 0)
 	f.waitForVersion(roundCount)
@@ -102,9 +104,66 @@ func TestSlowMembersAreSavedAlthough65PercentIgnoreTheOrder(t *testing.T) {
 	require.Greater(t, slowShare, 0.2)
 }
 
+// baseLevelTransport sends requests as a client of protocol.BaseLevel does.
+type baseLevelTransport struct{ http.RoundTripper }
+
+func (t baseLevelTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Header.Del(protocol.HeaderProtocol)
+	return t.RoundTripper.RoundTrip(request)
+}
+
+func TestABaseLevelClientThatTrainsAfterItsRoundHasClosedIsSaved(t *testing.T) {
+	t.Parallel()
+	// The client retries every 0.2 s, which must fit into the difference between its training and a reservation.
+	const cycle, trainingTime = 3 * time.Second, 2900 * time.Millisecond
+	f := startScheduledRun(t, 3, cycle)
+	late := f.connectMember(f.members[2].key, func(transport http.RoundTripper) http.RoundTripper { return baseLevelTransport{transport} })
+	f.waitForRound(late, 1)
+	f.startMembers([]*testMember{late}, trainingTime)
+	f.startMembers(f.members[:2], 0)
+	var view client.View
+	for view.Member.LastSavedRound == 0 {
+		require.Less(t, int(view.Version), 7)
+		view = f.waitForView(f.members[2], func(next client.View) bool { return next.Version > view.Version })
+	}
+	t.Logf("first saved in round %d", view.Member.LastSavedRound)
+}
+
+func TestAMemberThatIsSlowerThanTheSettingsIsReported(t *testing.T) {
+	t.Parallel()
+	f := startScheduledRun(t, 3, 50*time.Millisecond)
+	f.startPolling(f.members[2], protocol.ReadinessReady)
+	f.startMembers(f.members[:2], 0)
+	f.waitForView(f.members[2], func(view client.View) bool { return view.Member.ExpiredReservations >= protocol.LateMemberThreshold })
+	status, err := f.cluster.Operator.Client.GetStatus(f.getContext())
+	require.NoError(t, err)
+	report := health.NewReport(health.Observation{Status: status, HasQuorum: true, Time: time.Now()})
+	require.Len(t, report.Warnings, 1)
+	require.Equal(t, "member_late", report.Warnings[0].Code)
+	require.Contains(t, report.Warnings[0].Message, `of "firm 2" has`)
+}
+
+func TestTheDeadlineOfRoundOneCountsFromTheFirstReadyMember(t *testing.T) {
+	t.Parallel()
+	const deadline = time.Second
+	f := startRun(t, 3, func(settings *protocol.RunSettings) {
+		settings.DeadlineSeconds, settings.TrainingSeconds = deadline.Seconds(), deadline.Seconds()/2
+	})
+	f.waitForView(f.members[0], func(view client.View) bool { return view.RoundOpen })
+	f.startPolling(f.members[1], protocol.ReadinessPreparing)
+	time.Sleep(3 * deadline)
+	view, start := f.waitForVersion(0), time.Now()
+	require.Zero(t, view.Version)
+	require.InDelta(t, deadline.Seconds(), view.RemainingSeconds, 0)
+	f.startPolling(f.members[1], protocol.ReadinessReady)
+	f.waitForVersion(1)
+	require.Greater(t, time.Since(start), deadline)
+}
+
 func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *testing.T) {
 	t.Parallel()
-	f := startScheduledRun(t, 10)
+	const cycle = time.Second // Every fourth round may last this long with any cycle.
+	f := startScheduledRun(t, 10, cycle)
 	for _, member := range f.members[8:] {
 		header := f.createHeader(member, 1)
 		header.CycleSeconds = 1e6
@@ -119,7 +178,7 @@ func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *te
 		return view.Version >= 6
 	})
 	require.Positive(t, longestHoldSeconds)
-	require.LessOrEqual(t, longestHoldSeconds, 1.1*scheduledTrainingTime.Seconds())
+	require.LessOrEqual(t, longestHoldSeconds, 1.1*cycle.Seconds())
 }
 
 func TestAMemberDelaysNoRoundDuringItsOutageAndIsAwaitedOnItsReturn(t *testing.T) {

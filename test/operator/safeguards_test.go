@@ -108,9 +108,10 @@ func TestScreeningSuspendsASignFlipperForAProbation(t *testing.T) {
 func TestEmptyRoundIsAWarningUnlessTheRunWasStopped(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
-	c.inviteFirm("absent")
+	silent := c.inviteFirm("silent")
 	c.writeAdapter("initial")
 	c.createRun("initial", "training_seconds=0", "deadline_seconds=0.5")
+	c.waitForTask(silent, c.getRun())
 	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "empty_rounds") })
 	c.expectExit(5, "status", "--strict")
 	c.runCommand("run", "stop")

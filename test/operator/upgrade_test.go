@@ -15,13 +15,10 @@ import (
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
-// previousReleaseCommit is release 0.1.0.
-const previousReleaseCommit = "5e530a3"
-
-func buildPreviousRelease(t *testing.T) (binaryPath string) {
-	content, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--format=zip", previousReleaseCommit).Output()
+func buildRelease(t *testing.T, commit string) (binaryPath string) {
+	content, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--format=zip", commit).Output()
 	if err != nil {
-		t.Skipf("this copy of the source has no history with commit %s: %v", previousReleaseCommit, err)
+		t.Skipf("this copy of the source has no history with commit %s: %v", commit, err)
 	}
 	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
 	require.NoError(t, err)
@@ -33,9 +30,15 @@ func buildPreviousRelease(t *testing.T) (binaryPath string) {
 	return filepath.Join(build.Dir, "previous")
 }
 
-func TestRunOfThePreviousReleaseFinishesAfterARollingUpgrade(t *testing.T) {
+func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	previousBinary, cluster := buildPreviousRelease(t), clustertest.CreateCluster(t, 3, 2)
+	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a"} {
+		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, commit string) {
+	previousBinary, cluster := buildRelease(t, commit), clustertest.CreateCluster(t, 3, 2)
 	for _, node := range cluster.ListNodes() {
 		node.Binary = previousBinary
 	}
@@ -46,7 +49,7 @@ func TestRunOfThePreviousReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	c.writeAdapter("initial")
 	previous.runCommand("run", "create", "--adapter", "initial", "--set", "quorum_percent=100")
 
-	// The previous release suspends the sign flipper without a probation.
+	// Release 0.1.0 suspends the sign flipper without a probation.
 	run := c.getRun()
 	for run.Round.Descriptor.RosterCount == len(firms) {
 		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")

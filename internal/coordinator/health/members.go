@@ -39,6 +39,10 @@ func isOutOfContact(member protocol.MemberStatus) bool {
 	return *member.LastContactSeconds > contactTimeoutSeconds
 }
 
+func isTooLate(member protocol.MemberStatus) bool {
+	return member.State == protocol.MemberActive && !member.Withdrawn && member.ExpiredReservations >= protocol.LateMemberThreshold
+}
+
 func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	switch {
 	case member.State == protocol.MemberInvited:
@@ -49,6 +53,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "out of contact")
 	case member.State == protocol.MemberActive && member.LastContactSeconds == nil:
 		notes = append(notes, "joined, not connected yet")
+	case isTooLate(member):
+		notes = append(notes, fmt.Sprintf("too late for its last %d reservations", member.ExpiredReservations))
 	}
 	if count := member.CountRefusals(); count > 0 {
 		code := slices.MaxFunc(slices.Sorted(maps.Keys(member.Refusals)), func(left, right protocol.Code) int {
@@ -74,7 +80,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 }
 
 func (r *Report) checkMembers() {
-	var expired, screened, suspended []string
+	var expired, screened, suspended, late []string
 	for _, member := range r.Members {
 		switch {
 		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):
@@ -83,7 +89,13 @@ func (r *Report) checkMembers() {
 			screened = append(screened, member.Name)
 		case member.State == protocol.MemberSuspended:
 			suspended = append(suspended, member.Name)
+		case isTooLate(member):
+			late = append(late, member.Name)
 		}
+	}
+	if len(late) > 0 {
+		r.addWarning("member_late", SeverityWarning, "no update of %s has arrived in time for %d or more rounds; "+
+			"to include a slow member, lower slowest_link_mbit or raise training_seconds with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold)
 	}
 	if len(screened) > 0 {
 		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s until the end of a probation; "+

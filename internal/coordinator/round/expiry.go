@@ -37,6 +37,13 @@ func (r *Round) hasQuorumArrived() bool {
 	return len(r.Saved)+len(r.Pending)+len(r.Reservations.Held) >= r.Descriptor.QuorumCount
 }
 
+// IsPersistentlyLate reports whether the update was too late for its member's second or later consecutive reservation,
+// and the following round is unpublished.
+func (s *State) IsPersistentlyLate(save *Save) bool {
+	run, following := s.findRound(save.Run, save.Round+1)
+	return following != nil && run.Participants[save.Member].LastExpiredRound >= save.Round && run.Participants[save.Member].ExpiredCount >= 2
+}
+
 func (r *Round) getLatestExpiry() time.Duration {
 	return r.GetDeadline() * reservationDeadlinePercent / 100
 }
@@ -55,7 +62,7 @@ func (r *Round) GetNextExpiry() time.Duration {
 }
 
 // expireReservations frees the reserved slots once their time has passed. If the quorum itself is late, the servers or
-// most members are slower than the settings imply. The awaited members may then be twice as late as the quorum.
+// most members are slower than the settings imply. Unless IsStrict, the awaited members may then be twice as late as the quorum.
 func (r *Run) expireReservations() {
 	round, reservations := r.Round, &r.Round.Reservations
 	if round.countReservedSlots() == 0 || round.Elapsed < reservations.Until {
@@ -63,7 +70,7 @@ func (r *Run) expireReservations() {
 	}
 	if !round.hasQuorumArrived() {
 		reservations.IsOverdue = true
-	} else if reservations.IsOverdue && reservations.ExtendedUntil == 0 {
+	} else if reservations.IsOverdue && !reservations.IsStrict && reservations.ExtendedUntil == 0 {
 		reservations.ExtendedUntil = min(2*round.Elapsed-reservations.Until, round.getLatestExpiry())
 	}
 	if round.Elapsed < round.GetNextExpiry() {

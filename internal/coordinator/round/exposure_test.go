@@ -76,7 +76,7 @@ func TestTheDefaultWeightCapConcealsMostIndicesOfAHeavyMember(t *testing.T) {
 }
 
 // No version shows one member's update with uneven weights, in rounds that reach their quorum and in rounds that end at the deadline.
-func TestEverySavedUpdateHasTwoOthersOfHalfItsWeight(t *testing.T) {
+func TestEverySavedUpdateHasTwoOthersOfThreeQuartersOfItsWeight(t *testing.T) {
 	for seed := range uint64(300) {
 		s := newSimulation(seed)
 		for _, member := range s.state.Members {
@@ -95,7 +95,7 @@ func TestEverySavedUpdateHasTwoOthersOfHalfItsWeight(t *testing.T) {
 			s.submitAt(current.GetDeadline(), nil, nil)
 			if updates := current.ListUpdates(); len(updates) > 0 {
 				slices.SortFunc(updates, func(a, b protocol.SavedUpdate) int { return cmp.Compare(b.Weight, a.Weight) })
-				require.GreaterOrEqual(t, updates[2].Weight, updates[0].Weight/2, "seed %d", seed)
+				require.GreaterOrEqual(t, updates[2].Weight, updates[0].Weight*3/4, "seed %d", seed)
 			}
 			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 		}

@@ -154,7 +154,7 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 		}
 		for member, participant := range s.run.Participants {
-			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
+			require.LessOrEqual(t, participant.LongestMissedStreak, 3, "seed %d, member %d", seed, member)
 		}
 	}
 }
@@ -176,5 +176,35 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 		require.True(t, current.Closed)
 		s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 	}
-	require.Equal(t, 7, s.run.Participants[members[0]].LongestMissedStreak)
+	require.Equal(t, 3, s.run.Participants[members[0]].LongestMissedStreak)
+}
+
+// Round close: three members that fall silent one after another extend only every fourth round.
+func TestAMinorityExtendsAtMostEveryFourthRound(t *testing.T) {
+	for name, test := range map[string]struct{ cycle, quorumTime, ordinary, extended time.Duration }{
+		"punctual quorum": {time.Minute, time.Minute, 66 * time.Second, 66 * time.Second},
+		"late quorum":     {time.Minute, 100 * time.Second, 100 * time.Second, 134 * time.Second},
+		"short cycle":     {100 * time.Millisecond, time.Millisecond, 110 * time.Millisecond, time.Second},
+	} {
+		s := newSimulation(1)
+		s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, test.cycle.Seconds(), 1e6
+		members, entryCounts := slices.Sorted(maps.Keys(s.run.Round.Roster)), map[uint32]int{}
+		for _, member := range members {
+			entryCounts[member] = simulatedPlan.EntryLimit
+		}
+		s.submitAt(time.Millisecond, members[1:], entryCounts)
+		for number := 2; number < 40; number++ {
+			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: uint32(number - 1), NextPlan: &simulatedPlan}})
+			current, uploading := s.run.Round, members[min(3, 1+number/3):]
+			s.submitAt(min(current.GetNextExpiry(), test.quorumTime), nil, nil)
+			for elapsed := test.quorumTime; !current.Closed; elapsed = max(current.GetNextExpiry(), current.Elapsed+1) {
+				s.submitAt(elapsed, uploading, entryCounts)
+			}
+			expected := test.ordinary
+			if number%4 == 0 {
+				expected = test.extended
+			}
+			require.InDelta(t, expected.Seconds(), current.Elapsed.Seconds(), 0.001, "%s, round %d", name, number)
+		}
+	}
 }

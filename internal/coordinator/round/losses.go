@@ -13,7 +13,7 @@ import (
 type Losses struct {
 	Final   []protocol.LossPoint `json:"final"`
 	Reports map[uint32]reports   `json:"reports"`
-	// RosterCount is the size of the last published round's roster.
+	// RosterCount is the size of the last published round's roster, or the number of members before the first.
 	RosterCount int `json:"roster_count"`
 	// Trend covers the versions in Final.
 	Trend regression.Trend `json:"trend,omitzero"`
@@ -32,16 +32,20 @@ func (l *Losses) aggregateReports(version uint32) protocol.LossPoint {
 		baseLosses = append(baseLosses, evaluation.BaseLoss)
 		changes = append(changes, evaluation.Loss-evaluation.BaseLoss)
 	}
-	change := computeInterquartileMean(changes)
+	change := l.computeCenter(changes)
 	return protocol.LossPoint{
-		Version: version, Loss: computeInterquartileMean(baseLosses) + change, Change: change,
+		Version: version, Loss: l.computeCenter(baseLosses) + change, Change: change,
 		ReportCount: len(changes), Representative: 2*len(changes) >= l.RosterCount,
 	}
 }
 
-func computeInterquartileMean(values []float64) float64 {
+// computeCenter returns the median of values, or their interquartile mean under revision 0.
+func (l *Losses) computeCenter(values []float64) float64 {
 	slices.Sort(values)
-	trimmed := (len(values) + 1) / 4
+	trimmed := (len(values) - 1) / 2
+	if l.Trend.Revision == 0 {
+		trimmed = (len(values) + 1) / 4
+	}
 	var sum float64
 	for _, value := range values[trimmed : len(values)-trimmed] {
 		sum += value
@@ -80,15 +84,20 @@ func (s *State) advanceLosses(run *Run, rosterCount int) {
 	losses.finalizeVersions(run.GetVersion() - 1)
 }
 
-// getRegression extends Trend with the recent versions that most of the roster has evaluated. It returns nil if the
-// last of them has not regressed.
-func (l *Losses) getRegression() *protocol.LossRegression {
+// getRecentTrend extends Trend with the recent versions that most of the roster has evaluated.
+func (l *Losses) getRecentTrend() regression.Trend {
 	trend := l.Trend
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		if 2*len(l.Reports[version]) > l.RosterCount {
 			trend = trend.AddVersion(version, l.Reports[version], l.RosterCount)
 		}
 	}
+	return trend
+}
+
+// getRegression returns nil unless the last version of the recent trend has regressed.
+func (l *Losses) getRegression() *protocol.LossRegression {
+	trend := l.getRecentTrend()
 	if trend.Regression == (protocol.LossRegression{}) {
 		return nil
 	}
@@ -119,8 +128,22 @@ func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) 
 	return current
 }
 
-// FindBestVersion returns the representative version that lowered the loss most, or nil.
-func FindBestVersion(points []protocol.LossPoint) *uint32 {
+// getBestVersion returns the best version of trend, which covers points, or nil.
+func getBestVersion(trend regression.Trend, points []protocol.LossPoint) *uint32 {
+	if trend.Revision > 0 {
+		return trend.BestVersion
+	}
+	return findLowestVersion(points)
+}
+
+// upgradeTrend selects the current rules, and keeps the best version, whose weights are retained.
+func (l *Losses) upgradeTrend() {
+	l.Trend.BestVersion = getBestVersion(l.Trend, l.Final)
+	l.Trend.Revision = regression.CurrentRevision
+}
+
+// findLowestVersion returns the representative version that lowered the loss most, or nil.
+func findLowestVersion(points []protocol.LossPoint) *uint32 {
 	var best *protocol.LossPoint
 	for _, point := range points {
 		if point.Representative && (best == nil || point.Change <= best.Change) {
@@ -162,6 +185,9 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		existing[c.Member] = c.Evaluation
 		run.Losses.Reports[version] = existing
+		if s.HasCurrentFormat() && run.GetVersion() == 0 {
+			run.Losses.RosterCount = len(s.Members)
+		}
 		if s.IsUpgraded() {
 			run.pauseOnRegression(log)
 		}

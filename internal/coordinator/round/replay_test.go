@@ -6,17 +6,22 @@ import (
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 )
 
-// The file holds random commands, each with the result and the snapshot digest that release 0.1.0 produced for it.
-// A failure means that replicas would diverge during a rolling upgrade: guard the change with State.IsUpgraded, and
+// Each file holds random commands, each with the result and the snapshot digest that its release produced for it.
+// A failure means that replicas would diverge during a rolling upgrade: guard the change with a new FormatVersion, and
 // tag new fields omitzero.
-func TestALogOfTheBaseFormatReplaysToIdenticalSnapshots(t *testing.T) {
-	file, err := os.Open("testdata/logs/0.1.0.jsonl.gz")
+func TestTheLogOfEachReleaseReplaysToIdenticalSnapshots(t *testing.T) {
+	datadriven.Walk(t, "testdata/logs", replayLog)
+}
+
+func replayLog(t *testing.T, path string) {
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	content, err := gzip.NewReader(file)

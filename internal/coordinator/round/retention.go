@@ -54,16 +54,19 @@ func (r *Run) retainRound(round *Round, delta protocol.BlobReference) {
 		return version-number >= r.Settings.PayloadRetention
 	})
 	// Only a version whose loss is final is pinned; the others are within VersionRetention.
-	r.Retained.pruneVersions(version-min(version, r.Settings.VersionRetention), FindBestVersion(r.Losses.Final))
+	r.Retained.pruneVersions(version-min(version, r.Settings.VersionRetention), getBestVersion(r.Losses.Trend, r.Losses.Final))
 }
 
 // archiveRun drops everything that a finished run does not need to export its last and its best version.
 func (r *Run) archiveRun() {
+	if r.Losses.Trend.Revision > 0 {
+		r.Losses.Trend = r.Losses.getRecentTrend()
+	}
 	r.Losses.finalizeVersions(r.GetVersion() + 1)
 	clear(r.Retained.Payloads)
 	clear(r.Participants)
 	r.Screening = Screening{}
-	r.Retained.pruneVersions(r.GetVersion(), FindBestVersion(r.Losses.Final))
+	r.Retained.pruneVersions(r.GetVersion(), getBestVersion(r.Losses.Trend, r.Losses.Final))
 }
 
 // findCheckpoint returns the newest version up to limit that has a checkpoint.

@@ -21,8 +21,10 @@ type Round struct {
 	// Elapsed is a lower bound of the monotonic time since the previous round closed.
 	Elapsed      time.Duration `json:"elapsed"`
 	Reservations Reservations  `json:"hold"`
-	// Target is the elapsed time at which the members' uploads should be complete, or 0 in a run with local_steps.
+	// Target is the elapsed time at which the members' uploads should be complete, or 0 if they have no common end.
 	Target time.Duration `json:"target,omitzero"`
+	// AwaitsTrainers keeps Elapsed at 0 until a member is ready or sends an update.
+	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 	// ConcealingWeight is the smallest weight whose update counts towards minimum_updates.
 	ConcealingWeight uint32 `json:"concealing_weight,omitzero"`
 	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
@@ -90,7 +92,10 @@ func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, e
 	}
 	run.Round = &Round{Descriptor: descriptor, Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed}
 	if settings.MinimumUpdates > 1 && settings.WeightCapRatio > 0 {
-		run.Round.ConcealingWeight = run.computeReferenceWeight(roster) / 2
+		run.Round.ConcealingWeight = run.computeReferenceWeight(roster) * 3 / 4
+		if !s.HasCurrentFormat() {
+			run.Round.ConcealingWeight = run.computeReferenceWeight(roster) / 2
+		}
 	}
 	if s.IsUpgraded() {
 		run.LastGain = plan.Gain
@@ -126,6 +131,8 @@ type OpenRound struct {
 	Plan  recipe.Plan    `json:"plan"`
 	// SettingsRevision is the revision from which Plan was computed.
 	SettingsRevision uint32 `json:"settings_revision,omitzero"`
+	// AwaitsTrainers is true if no member is ready for round 1.
+	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 }
 
 func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
@@ -136,7 +143,18 @@ func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
 	if s.GetNextRoster(run) == nil {
 		return decision{}, nil
 	}
-	return newEffect(func(auditor) { s.openRound(run, c.Plan, c.SettingsRevision, 0) }), nil
+	return newEffect(func(auditor) {
+		s.openRound(run, c.Plan, c.SettingsRevision, 0)
+		if run.Round != nil && c.AwaitsTrainers {
+			// The trainers will start at different times, and a common target would shorten the later ones' training.
+			run.Round.AwaitsTrainers, run.Round.Target = true, 0
+		}
+	}), nil
+}
+
+// IsAwaitingTrainers reports whether a round is open whose time does not elapse yet.
+func (r *Run) IsAwaitingTrainers() bool {
+	return r.Round != nil && r.Round.AwaitsTrainers && !r.Round.Closed
 }
 
 // Tick commits the monotonic time that has elapsed in a round. It expires the reservations, and closes the round at

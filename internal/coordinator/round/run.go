@@ -142,6 +142,9 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Participants: map[uint32]Participant{},
 			Losses:       Losses{Reports: map[uint32]reports{}},
 		})
+		if s.HasCurrentFormat() {
+			s.GetLastRun().Losses.upgradeTrend()
+		}
 		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
 	}), nil
 }

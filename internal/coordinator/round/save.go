@@ -81,6 +81,7 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 		result = round.deferAsPending(missingCount)
 	}
 	return decision{result: result, effect: func(auditor) {
+		round.AwaitsTrainers = false
 		statistics := c.Statistics
 		if !s.IsUpgraded() {
 			statistics.VersionDivergence = 0

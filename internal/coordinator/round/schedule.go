@@ -14,14 +14,15 @@ const (
 	// reservationDeadlinePercent leaves held members the rest of the deadline for their uploads.
 	reservationDeadlinePercent = 90
 	bytesPerMegabit            = 125_000
-	// minimumCyclePercent is the shortest cycle, in percent of its download. A delta then takes at most half of a
+	// minimumCyclePercent is the shortest cycle, in percent of its download. A delta then takes less than half of a
 	// reservation, which keeps a catch-up within 1.25 times the dense size; see journal/catch-up.md.
-	minimumCyclePercent = 180
+	minimumCyclePercent = 200
 
-	// A member has reservationsPerWindow reservations in the 10 rounds within which it must be saved. Those after the first
-	// ordinaryReservationCount last at least minimumFinalReservation, because a shorter cycle omits the fixed costs of a round.
-	reservationsPerWindow, ordinaryReservationCount = 9, 6
-	minimumFinalReservation                         = time.Second
+	// Only one in extensionPeriod trained rounds may extend its reservations. A member has two such rounds between its first
+	// expired reservation and its tenth missed round.
+	extensionPeriod = 4
+	// minimumExtendedReservation covers the fixed costs of a round, which a very short cycle omits.
+	minimumExtendedReservation = time.Second
 )
 
 // Reservations are the slots of a round's quorum that only the Awaited members may take. Without them the same slow
@@ -37,6 +38,8 @@ type Reservations struct {
 	Held map[uint32]bool `json:"held,omitempty"`
 	// IsOverdue is true if Until passed before a quorum of updates had arrived.
 	IsOverdue bool `json:"is_overdue,omitzero"`
+	// IsStrict makes overdue reservations expire as soon as the quorum of updates has arrived.
+	IsStrict bool `json:"is_strict,omitzero"`
 	// ExtendedUntil is the expiry in an overdue round, or 0 until its quorum of updates has arrived.
 	ExtendedUntil time.Duration `json:"extended_until,omitzero"`
 }
@@ -68,7 +71,7 @@ func (r *Run) scheduleRound(hasCurrentFormat bool) {
 	}
 	duration := min(cycle*reservationPercent/100, round.getLatestExpiry()-round.Elapsed)
 	round.Reservations = Reservations{
-		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true,
+		Awaited: map[uint32]bool{}, Until: round.Elapsed + duration, IsEnforced: true, IsStrict: hasCurrentFormat,
 		UploadTime: r.getTransferTime(int64(round.Descriptor.Plan.ByteLimit)),
 	}
 	if r.Settings.LocalSteps == 0 {
@@ -89,10 +92,19 @@ func (r *Run) scheduleRound(hasCurrentFormat bool) {
 	})
 	for _, member := range candidates[:min(len(candidates), round.Descriptor.QuorumCount)] {
 		round.Reservations.Awaited[member] = true
-		if r.Participants[member].ExpiredCount%reservationsPerWindow >= ordinaryReservationCount {
-			round.Reservations.Until = min(round.Elapsed+max(duration, minimumFinalReservation), round.getLatestExpiry())
+		if r.needsExtension(r.Participants[member], hasCurrentFormat) {
+			round.Reservations.Until = min(round.Elapsed+max(duration, minimumExtendedReservation), round.getLatestExpiry())
+			round.Reservations.IsStrict = false
 		}
 	}
+}
+
+// needsExtension depends on the count of trained rounds, so that members cannot take turns to extend every round.
+func (r *Run) needsExtension(participant Participant, hasCurrentFormat bool) bool {
+	if !hasCurrentFormat {
+		return participant.ExpiredCount%9 >= 6 // The rule of ReservationFormatVersion, which must not change.
+	}
+	return participant.ExpiredCount > 0 && (r.TrainedRoundCount+1)%extensionPeriod == 0
 }
 
 // needsReservation is true for a member in contact that missed the previous round. A member that has been too late
@@ -156,6 +168,9 @@ func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error)
 	return newEffect(func(auditor) {
 		for _, member := range c.Present {
 			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
+			if run.IsAwaitingTrainers() {
+				run.Round.AwaitsTrainers = false
+			}
 		}
 		for _, member := range c.Absent {
 			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = true })

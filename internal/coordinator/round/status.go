@@ -43,6 +43,9 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 		if run := s.GetLastRun(); run != nil && run.Round != nil {
 			memberStatus.Weight = run.Round.Roster[member.ID]
 		}
+		if !participant.IsAbsent {
+			memberStatus.ExpiredReservations = participant.ExpiredCount
+		}
 		if member.State == protocol.MemberInvited {
 			memberStatus.InvitationExpiry = member.InvitationExpiry
 		}
@@ -58,7 +61,7 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 	}
 	status.CurrentLoss = findCurrentLoss(status.Losses)
 	if !status.Settings.Privacy.IsRequired() { // A private run's losses are of a short public text, which cannot rank versions.
-		status.BestVersion = FindBestVersion(status.Losses)
+		status.BestVersion = getBestVersion(r.Losses.getRecentTrend(), status.Losses)
 	}
 	if r.LastPublication != nil && r.LastPublication.SavedCount > 0 {
 		status.LastMerge = r.LastPublication
@@ -69,7 +72,7 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 	if r.Round != nil {
 		status.Round = &protocol.RoundStatus{
 			Descriptor: r.Round.Descriptor, Open: !r.Round.Closed, SavedCount: len(r.Round.Saved), PendingCount: len(r.Round.Pending),
-			ElapsedSeconds: elapsed.Seconds(),
+			ElapsedSeconds: elapsed.Seconds(), AwaitsTrainers: r.IsAwaitingTrainers(),
 		}
 	}
 	return status

@@ -35,12 +35,14 @@ func (*Upgrade) computeDecision(s *State, command *Command) (decision, error) {
 func (s *State) upgradeFormat(version int) {
 	// Release 0.2.0 repeats this migration when it restores a backup of its own format.
 	needsMigration := !s.IsUpgraded() || version == ReservationFormatVersion
-	if s.FormatVersion = version; !needsMigration {
-		return
+	if s.FormatVersion = version; needsMigration {
+		s.upgradeScreening()
 	}
-	s.upgradeScreening()
 	for _, run := range s.Runs {
 		run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
+		if s.HasCurrentFormat() {
+			run.Losses.upgradeTrend()
+		}
 	}
 }
 

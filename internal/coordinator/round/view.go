@@ -42,6 +42,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	view.ProtocolLevel, view.Rounds, view.Privacy = run.getProtocolLevel(), run.Settings.Rounds, run.Settings.Privacy.GetRequirement()
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
+	view.Member.ExpiredReservations = participant.ExpiredCount
 	if participant.IsWithdrawn {
 		view.Tag += ".withdrawn"
 	}

@@ -96,7 +96,12 @@ type MemberView struct {
 	Withdrawn bool `json:"withdrawn,omitzero"`
 	// StateMark is the mark that RouteStateMark stored last. It is nil until every coordinator has that route.
 	StateMark *StateMark `json:"state_mark,omitempty"`
+	// ExpiredReservations counts the reservations that the member was too late for since its last saved update.
+	ExpiredReservations int `json:"expired_reservations,omitzero"`
 }
+
+// LateMemberThreshold is the number of expired reservations from which a member and the operator are warned.
+const LateMemberThreshold = 5
 
 // Readiness is the value of ParameterReadiness. A member that reports it keeps a view request open at all times.
 type Readiness string

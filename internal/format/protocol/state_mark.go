@@ -5,7 +5,7 @@ const RouteStateMark Route = "POST /v1/state-marks"
 
 // StateMark identifies a state of a member's disk. A copy of it outside that disk reveals a rollback.
 type StateMark struct {
-	// Generation increases with each accepted delta and each declared loss, over all runs.
+	// Generation increases with each accepted delta and each declared rollback, over all runs.
 	Generation uint64 `json:"generation"`
 	// Nonce is random. It differs between two copies of a disk that reach one Generation separately.
 	Nonce uint32 `json:"nonce"`

@@ -94,6 +94,8 @@ type RoundStatus struct {
 	ElapsedSeconds float64    `json:"elapsed_seconds"`
 	// PendingCount is the number of updates that wait until RunSettings.MinimumUpdates can be saved together.
 	PendingCount int `json:"pending_count,omitempty"`
+	// AwaitsTrainers is true while the time of round 1 does not elapse, because no member has been ready to train.
+	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 }
 
 // Publication describes how a version was merged.
@@ -124,6 +126,8 @@ type MemberStatus struct {
 	// LongestMissedStreak is the largest number of consecutive rounds that the member missed.
 	LongestMissedStreak int `json:"longest_missed_streak"`
 	StateLossCount      int `json:"state_loss_count"`
+	// ExpiredReservations is MemberView.ExpiredReservations while the member is ready to train, and otherwise 0.
+	ExpiredReservations int `json:"expired_reservations,omitzero"`
 	// LastContactSeconds is absent when no running replica has heard from the member.
 	LastContactSeconds *float64 `json:"last_contact_seconds,omitempty"`
 

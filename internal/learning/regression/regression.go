@@ -17,15 +17,24 @@ import (
 const (
 	// PauseVersionCount is the number of consecutive regressed versions that pause a run.
 	PauseVersionCount = 3
-	// relativeTolerance is the rise that is not a regression, as a fraction of the member's base loss.
-	relativeTolerance = 0.02
+	// CurrentRevision is the newest Trend.Revision.
+	CurrentRevision = 1
+	// A tolerance is the rise that is not a regression, as a fraction of a member's base loss. maximumTolerance covers the
+	// noise of one report. minimumTolerance covers the noise of a version, which more reports do not reduce.
+	minimumTolerance, maximumTolerance = 0.004, 0.02
+	// outlierPercent of a roster report a clear rise even while the model improves.
+	outlierPercent = 2
 	// The median rise must exceed noiseFactor times the median absolute deviation over the root of the report count.
 	// For normal noise, that is two standard errors of the median.
 	noiseFactor = 3.7
 )
 
-// Trend summarizes the evaluated versions of a run. The zero value starts a run. No method modifies a Trend.
+// Trend summarizes the evaluated versions of a run. No method modifies a Trend.
 type Trend struct {
+	// Revision selects the rules. Revision 0, which must not change, has only maximumTolerance and no BestVersion.
+	Revision int `json:"revision,omitzero"`
+	// BestVersion is the last reference version that more than half of the roster evaluated, or nil.
+	BestVersion *uint32 `json:"best_version,omitempty"`
 	// ReferenceVersion is the last version that did not raise the median loss.
 	ReferenceVersion uint32 `json:"reference_version,omitzero"`
 	// ReferenceChanges holds each member's loss minus its base loss, at the last reference version that it evaluated.
@@ -35,39 +44,60 @@ type Trend struct {
 	Regression protocol.LossRegression `json:"regression,omitzero"`
 }
 
-// comparison describes the members' losses at one version against their references.
-type comparison struct {
-	medianIncrease, noiseLimit float64
-	// regressedCount counts the members whose own loss rose by more than relativeTolerance.
-	regressedCount int
-}
-
 // AddVersion returns the trend after the members' evaluations of version, which must not be empty.
 // Only more than half of rosterCount can add a version to Regression.VersionCount, or reset it.
 func (t Trend) AddVersion(version uint32, evaluations map[uint32]protocol.Evaluation, rosterCount int) Trend {
 	if version == 0 {
-		return t.setReference(version, evaluations)
+		return t.setReference(version, evaluations, rosterCount)
 	}
 	if t.Regression.VersionCount > 0 && 2*len(evaluations) <= rosterCount {
 		return t
 	}
-	result := t.compareEvaluations(evaluations)
-	if 2*result.regressedCount > len(evaluations) && result.medianIncrease > result.noiseLimit {
+	medianIncrease, noiseLimit := t.computeMedianIncrease(evaluations)
+	if 2*t.countIncreases(evaluations, t.getTolerance(len(evaluations))) > len(evaluations) && medianIncrease > noiseLimit {
 		t.Regression.FirstVersion = cmp.Or(t.Regression.FirstVersion, version)
-		t.Regression.Version, t.Regression.ReferenceVersion, t.Regression.Increase = version, t.ReferenceVersion, result.medianIncrease
-		if 2*result.regressedCount > rosterCount {
+		t.Regression.Version, t.Regression.ReferenceVersion, t.Regression.Increase = version, t.ReferenceVersion, medianIncrease
+		if t.isConfirmed(evaluations, rosterCount) {
 			t.Regression.VersionCount++
 		}
 		return t
 	}
 	t.Regression = protocol.LossRegression{}
-	if result.medianIncrease <= 0 {
-		return t.setReference(version, evaluations)
+	if medianIncrease <= 0 {
+		return t.setReference(version, evaluations, rosterCount)
 	}
 	return t
 }
 
-func (t Trend) setReference(version uint32, evaluations map[uint32]protocol.Evaluation) Trend {
+func (t Trend) getTolerance(reportCount int) float64 {
+	if t.Revision == 0 {
+		return maximumTolerance
+	}
+	return min(max(2*maximumTolerance/math.Sqrt(float64(reportCount)), minimumTolerance), maximumTolerance)
+}
+
+// isConfirmed reports whether a rise remains after discarding the highest reports of half of the roster, which may be false.
+// More remaining reports than the outliers must exceed maximumTolerance, or most of them the tolerance for their count.
+func (t Trend) isConfirmed(evaluations map[uint32]protocol.Evaluation, rosterCount int) bool {
+	discardedCount, outlierCount := rosterCount/2, 0
+	if t.Revision > 0 {
+		outlierCount = rosterCount * outlierPercent / 100
+	}
+	if t.countIncreases(evaluations, maximumTolerance) > discardedCount+outlierCount {
+		return true
+	}
+	remainingCount := len(evaluations) - discardedCount
+	if t.Revision == 0 || remainingCount <= 0 {
+		return false
+	}
+	tolerance := max(maximumTolerance/math.Sqrt(float64(remainingCount)), minimumTolerance)
+	return 2*(t.countIncreases(evaluations, tolerance)-discardedCount) > remainingCount
+}
+
+func (t Trend) setReference(version uint32, evaluations map[uint32]protocol.Evaluation, rosterCount int) Trend {
+	if t.Revision > 0 && 2*len(evaluations) > rosterCount {
+		t.BestVersion = &version
+	}
 	changes := map[uint32]float64{}
 	maps.Copy(changes, t.ReferenceChanges)
 	for member, evaluation := range evaluations {
@@ -77,22 +107,31 @@ func (t Trend) setReference(version uint32, evaluations map[uint32]protocol.Eval
 	return t
 }
 
-func (t Trend) compareEvaluations(evaluations map[uint32]protocol.Evaluation) (result comparison) {
-	increases := make([]float64, 0, len(evaluations))
+func (t Trend) getIncrease(member uint32, evaluation protocol.Evaluation) float64 {
+	return evaluation.Loss - evaluation.BaseLoss - t.ReferenceChanges[member]
+}
+
+// countIncreases counts the members whose own loss rose by more than tolerance.
+func (t Trend) countIncreases(evaluations map[uint32]protocol.Evaluation, tolerance float64) (count int) {
 	for member, evaluation := range evaluations {
-		increase := evaluation.Loss - evaluation.BaseLoss - t.ReferenceChanges[member]
-		increases = append(increases, increase)
-		if increase > relativeTolerance*evaluation.BaseLoss {
-			result.regressedCount++
+		if t.getIncrease(member, evaluation) > tolerance*evaluation.BaseLoss {
+			count++
 		}
 	}
-	result.medianIncrease = computeMedian(increases)
+	return count
+}
+
+func (t Trend) computeMedianIncrease(evaluations map[uint32]protocol.Evaluation) (medianIncrease, noiseLimit float64) {
+	increases := make([]float64, 0, len(evaluations))
+	for member, evaluation := range evaluations {
+		increases = append(increases, t.getIncrease(member, evaluation))
+	}
+	medianIncrease = computeMedian(increases)
 	deviations := make([]float64, len(increases))
 	for index, increase := range increases {
-		deviations[index] = math.Abs(increase - result.medianIncrease)
+		deviations[index] = math.Abs(increase - medianIncrease)
 	}
-	result.noiseLimit = noiseFactor * computeMedian(deviations) / math.Sqrt(float64(len(deviations)))
-	return result
+	return medianIncrease, noiseFactor * computeMedian(deviations) / math.Sqrt(float64(len(deviations)))
 }
 
 // computeMedian sorts values and returns the lower median.

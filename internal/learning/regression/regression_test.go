@@ -1,7 +1,10 @@
 package regression
 
 import (
+	"compress/gzip"
+	"encoding/json"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +17,7 @@ const rosterCount = 40
 // listPauses returns the versions at which a run pauses, if the operator resumes it each time.
 // getChange returns a member's loss minus its base loss, or false if the member does not report the version.
 func listPauses(versionCount uint32, getChange func(member, version uint32) (float64, bool)) (pauses []uint32) {
-	var trend Trend
+	trend := Trend{Revision: CurrentRevision}
 	var lastPause protocol.LossRegression
 	for version := range versionCount {
 		evaluations := map[uint32]protocol.Evaluation{}
@@ -37,11 +40,12 @@ func TestThreeRegressedVersionsPause(t *testing.T) {
 		expected []uint32
 	}{
 		"jump":                       {[]float64{0, -0.4, 1.2, 1.2, 1.2}, []uint32{4}},
-		"slow drift":                 {[]float64{0, -0.4, -0.35, -0.3, -0.25, -0.2}, []uint32{5}},
+		"drift":                      {[]float64{0, -0.4, -0.35, -0.3, -0.25, -0.2}, []uint32{4}},
+		"slow drift":                 {[]float64{0, -0.4, -0.385, -0.37, -0.355, -0.34}, []uint32{5}},
 		"worse than the base model":  {[]float64{0, 0.3, 0.3, 0.3}, []uint32{3}},
 		"from a poor version 0":      {[]float64{2, 1.9, 1.8, 1.7, 1.6}, nil},
 		"interrupted by a recovery":  {[]float64{0, 1, 1, 0, 1, 1}, nil},
-		"within the tolerance":       {[]float64{0, -0.4, -0.35, -0.35, -0.35}, nil},
+		"within the tolerance":       {[]float64{0, -0.4, -0.385, -0.385, -0.385}, nil},
 		"recovering after the pause": {[]float64{0, 1, 1, 1, 0.9, 0.8, 0.7, 0.6}, []uint32{3}},
 		"growing after the pause":    {[]float64{0, 1, 1, 1, 2, 2, 2}, []uint32{3, 6}},
 		"second regression":          {[]float64{0, 1, 1, 1, 0, 0.5, 0.5, 0.5}, []uint32{3, 7}},
@@ -83,4 +87,46 @@ func TestChangeOfReportersIsNotARegression(t *testing.T) {
 func TestNoiseAboveTheToleranceDoesNotPause(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	require.Empty(t, listPauses(200, func(_, _ uint32) (float64, bool) { return -1.5 + 0.4*random.NormFloat64(), true }))
+}
+
+// The file has the held-out losses that 400 real trainers logged in docs/full-size-run.md, by version and member.
+// They fall with small rises at versions 9 and 11, and rise by up to 2% after version 14.
+func TestTheFullSizeRunWarnsFromVersion15AndPauses(t *testing.T) {
+	file, err := os.Open("testdata/full_size_run.json.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	var versions []map[uint32]protocol.Evaluation
+	require.NoError(t, json.NewDecoder(content).Decode(&versions))
+	require.Len(t, versions, 21)
+	trend := Trend{Revision: CurrentRevision}
+	for version, evaluations := range versions {
+		trend = trend.AddVersion(uint32(version), evaluations, 400)
+		require.Equal(t, version >= 15, trend.Regression.Version > 0, "warning at version %d", version)
+		require.Equal(t, version >= 19, ShouldPause(trend.Regression, protocol.LossRegression{}), "pause at version %d", version)
+	}
+	require.EqualValues(t, 14, *trend.BestVersion)
+}
+
+func TestAQuarterOfTheRosterCannotMoveTheBestVersion(t *testing.T) {
+	for honestCount := range uint32(rosterCount*3/4 + 1) {
+		for _, slope := range []float64{-0.5, 0.5} {
+			trend := Trend{Revision: CurrentRevision}
+			for version, loss := range []float64{3, 2.9, 2.8, 2.81, 2.82} {
+				evaluations := map[uint32]protocol.Evaluation{}
+				for member := range rosterCount/4 + honestCount {
+					if evaluations[member] = (protocol.Evaluation{Loss: loss, BaseLoss: 3}); member >= honestCount {
+						evaluations[member] = protocol.Evaluation{Loss: 3 + slope*float64(version), BaseLoss: 3}
+					}
+				}
+				trend = trend.AddVersion(uint32(version), evaluations, rosterCount)
+			}
+			if honestCount <= rosterCount/4 {
+				require.Nil(t, trend.BestVersion)
+			} else {
+				require.EqualValues(t, 2, *trend.BestVersion, "%d honest reports", honestCount)
+			}
+		}
+	}
 }

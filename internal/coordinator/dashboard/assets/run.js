@@ -18,7 +18,7 @@ function createLossTile(run) {
   const current = run?.current_loss;
   if (!current) return createTile(getLossLabel(run), "–", "no reports yet");
   const [first] = run.losses;
-  return createTile(`${getLossLabel(run)} at version ${current.version}`, current.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}`);
+  return createTile(`${getLossLabel(run)} at version ${current.version}`, current.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}; ${current.report_count} reported`);
 }
 
 function createPrivacyBadge({ privacy }) {
@@ -80,12 +80,13 @@ export function renderRound(run, members) {
     ? `${run.round.pending_count} pending; ${run.settings.minimum_updates} needed to save any`
     : `${formatCount(savedCount)} of ${formatCount(descriptor.quorum_count)} saved`;
   const quorumShare = formatPercent(descriptor.quorum_count / descriptor.roster_count);
+  const remaining = run.round.awaits_trainers ? "starts with the first trainer" : `${formatSeconds(descriptor.deadline_seconds - elapsedSeconds)} left`;
   updateContent(
     "round",
     createHeading(`Round ${descriptor.round}`, `closes at ${quorumShare} of ${formatCount(descriptor.roster_count)} members, or at the deadline`),
     createMeter("Quorum", progress, createBar("accent", savedCount / descriptor.quorum_count)),
     createMeter(
-      "Deadline", isOpen ? `${formatSeconds(descriptor.deadline_seconds - elapsedSeconds)} left` : "closed, merging",
+      "Deadline", isOpen ? remaining : "closed, merging",
       createBar(isOpen && elapsedFraction > 0.8 ? "warning" : "neutral", elapsedFraction),
     ),
     createMemberCells(members, descriptor.round),
