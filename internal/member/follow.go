@@ -65,6 +65,10 @@ func (a *agent) publishView(view client.View) error {
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
+	if count := view.Member.ExpiredReservations; count >= protocol.LateMemberThreshold && previous != nil && previous.Version != view.Version && !a.isCatchingUp.Load() {
+		a.logger.Warn("this member's updates arrive too late to be saved; use a faster link or machine, "+
+			"or ask the operator to lower slowest_link_mbit or raise training_seconds", "expired_reservations", count)
+	}
 	a.changes.NotifySubscribers()
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
 	if len(view.Coordinators) > 0 && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {

@@ -48,7 +48,7 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 	minimumCap, maximumCap := c.computeWeightCaps(descriptor)
 	countConcealingUpdates := func(weightCap uint32) (count int) {
 		for index, entryCount := range entryCounts {
-			isLight := c.config.WeightCapRatio > 0 && manifest.Updates[index].Weight < uint32(float64(weightCap)/c.config.WeightCapRatio/2)
+			isLight := c.config.WeightCapRatio > 0 && manifest.Updates[index].Weight < uint32(float64(weightCap)/c.config.WeightCapRatio*3/4)
 			if !isLight && entryCount >= max(1, min(manifest.Plan.EntryLimit, manifest.Plan.ByteLimit)/nearlyEmptyDivisor) {
 				count++
 			}
