@@ -30,14 +30,18 @@ class SimulatedAgent:
             raise self._create_error(f"exited with {self.process.returncode}")
 
     def wait_for_task(self, version: int) -> None:
-        """Sets `task` once the agent holds `version`."""
+        """Sets `task` once the agent holds `version`, or to None if screening suspends the member first."""
         deadline = time.monotonic() + VERSION_TIMEOUT_SECONDS
         while self.task is None or self.task.version < version:
             self.check_process()
             if time.monotonic() > deadline:
                 raise self._create_error(f"has no task for version {version} after {VERSION_TIMEOUT_SECONDS} s")
             try:
-                self.task = self.client.get_task(self.task) or self.task
+                if task := self.client.get_task(self.task):
+                    self.task = task
+                elif (status := self.client.get_status())["member_state"] == "suspended" and status["round"] > version:
+                    self.task = None
+                    return
             except AgentUnavailableError:
                 time.sleep(POLL_INTERVAL_SECONDS)
 
