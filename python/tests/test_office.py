@@ -1,7 +1,9 @@
+import gzip
+from pathlib import Path
+
 import pytest
 from document_files import create_open_document, create_word_file, format_paragraph
 
-from sparsemerge.documents.binary_word import find_unsupported_property
 from sparsemerge.documents.html import extract_html_text
 from sparsemerge.documents.office import extract_office_text
 
@@ -168,20 +170,14 @@ def test_rtf_text_that_is_not_displayed_is_skipped():
     assert extract_office_text(content).text == "Rent is past-due."
 
 
-def test_binary_word_properties_that_hide_text_are_detected():
-    assert find_unsupported_property(bytes.fromhex("3c0881"))
-    assert find_unsupported_property(bytes.fromhex("000801 350801 63480100"))
-    for illegible in (
-        "7068ffffff00",
-        "422a08",
-        "0c2a01",
-        "434a0200",
-        "7068fafafa00",
-        "7068ffff0000 71ca0a000000ffffff00000000",
-    ):
-        assert find_unsupported_property(bytes.fromhex(illegible))
-    assert not find_unsupported_property(bytes.fromhex("7068ff000000 422a06 0c2a07"))
-    assert not find_unsupported_property(bytes.fromhex("3c0800 350801"))
+def test_binary_word_file_has_the_displayed_text():
+    """LibreOffice saved the file. It hides the word SECRET in 15 places, and has symbols and a number in a table."""
+    extraction = extract_office_text(gzip.decompress(Path(__file__).with_name("hidden_text.doc.gz").read_bytes()))
+    assert extraction.text.replace("Pay within thirty days.\n", "").splitlines() == [
+        *("Pay.", "Head", "Pay.", "Fee ≥ 5 ☑ Müller €", "1. One", "2. Two", "x", "3. Three", "- Dot", "See Acme"),
+        *("Pay.", "Pay within thirty days."),
+    ]
+    assert extraction.omissions["partly hidden"].startswith("90 characters")
 
 
 def test_html_text_that_is_not_displayed_is_skipped():

@@ -1,43 +1,218 @@
-"""Refuses a binary Word file with a property that anydoc ignores. The names are those of [MS-DOC].
+"""Prepares a binary Word file for anydoc, which would return hidden text and lose symbols and numbers in tables.
 
-The properties are found by their bytes, which an image can have too, and not at their position in the text.
+The offsets, and the names in comments, are those of [MS-DOC].
 """
 
+import bisect
+import collections
+import io
 import itertools
 import re
+import struct
+from collections.abc import Iterator
+
+import numpy
+import olefile
 
 from sparsemerge.documents.extraction import is_illegible
+from sparsemerge.documents.symbol_fonts import SYMBOL_FONTS, decode_symbol
 
-UNSUPPORTED_PROPERTIES = {
-    "hidden text": rb"\x3c\x08[\x01\x81]",  # sprmCFVanish
-    "tracked deletions": rb"\x00\x08[\x01\x81].{0,250}\x63\x48",  # sprmCFRMarkDel, sprmCIbstRMarkDel
-    "doubly struck-through text": rb"\x53\x2a[\x01\x81]",  # sprmCFDStrike
-    "tiny text": rb"\x43\x4a[\x01-\x04]\x00",  # sprmCHps
-    "characters of a symbol font": rb"\x09\x6a.\x00.[\x00\xf0]",  # sprmCSymbol
-}
-INDEXED_COLORS = [None, "000000", "0000ff", "00ffff", "00ff00", "ff00ff", "ff0000", "ffff00", "ffffff"]
-INDEXED_COLORS += ["000080", "008080", "008000", "800080", "800000", "808000", "808080", "c0c0c0"]
-# sprmCShd, sprmPShd, sprmTDefTableShd and its variants: a size, and for each area two colors and a pattern.
-SHADINGS = rb"(?:\x71\xca|\x4d\xc6|[\x0c\x12\x16\x60\x70-\x72]\xd6).((?:...[\0\xff]...[\0\xff].[\0\xff])+)"
+# The identifiers of properties (Sprm).
+DELETED, VANISH, DOUBLE_STRIKE, SIZE, FONT, SYMBOL, STYLE = 0x0800, 0x083C, 0x2A53, 0x4A43, 0x4A4F, 0x6A09, 0x4A30
+COLOR, INDEXED_COLOR, HIGHLIGHT, SHADING, INDEXED_SHADING = 0x6870, 0x2A42, 0x2A0C, 0xCA71, 0x4866
+PARAGRAPH_SHADING, INDEXED_PARAGRAPH_SHADING, CELL_SHADINGS, INDEXED_CELL_SHADINGS = 0xC64D, 0x442D, 0xD612, 0xD609
+LIST, IN_TABLE, TABLE_DEPTH, ROW_END, INNER_CELL_END, INNER_ROW_END = 0x460B, 0x2416, 0x6649, 0x2417, 0x244B, 0x244C
+TABLE_DEFINITION, INDIRECT_PROPERTIES = 0xD608, (0x6646, 0x646B)
+INDEXED_COLORS = [None, "black", "blue", "cyan", "lime", "magenta", "red", "yellow", "white"]
+INDEXED_COLORS += ["navy", "teal", "green", "purple", "maroon", "olive", "gray", "silver"] + [None] * 239
+OPTIONAL_HYPHEN = "\x1f"  # anydoc omits it.
+STRUCTURE_CHARACTERS = "\r\x07\x0c\x13\x14\x15"
+# Text with one byte per character cannot hold a symbol. These are the same in the Windows code pages.
+PLACEHOLDERS = "^`|~¤¦¬{}\\"
+
+Properties = dict[int, bytes]
 
 
-def find_unsupported_property(content: bytes) -> str | None:
-    """Returns a description of the first such property."""
+def prepare_binary_word(content: bytes) -> tuple[bytes, int, dict[int, str]]:
+    """Returns the edited file, the number of hidden characters, and a translation of placeholders to symbols."""
+    file = _WordFile(output := io.BytesIO(content))
+    paragraphs, hidden_count = file.list_paragraphs(), 0
+    unused = (character for character in PLACEHOLDERS if character not in file.text)
+    placeholders: dict[str, str] = collections.defaultdict(lambda: next(unused, "?"))
+    has_numbered_cells = any(any(own.get(IN_TABLE, b"")) and any(own.get(LIST, b"")) for _, own in paragraphs)
+    for span, paragraph in paragraphs:
+        is_visible = False
+        for indices, run in file.iterate_runs(span, paragraph):
+            is_hidden = any(any(run.get(name, b"")) for name in (DELETED, VANISH))
+            is_visible |= not is_hidden
+            font_index, symbol_code = struct.unpack("<2H", run.get(SYMBOL) or run.get(FONT, b"\0\0") + b"\0\0")
+            font = file.fonts.get(font_index, "").lower()
+            if is_hidden or any(run.get(DOUBLE_STRIKE, b"")) or _is_run_illegible(run):
+                if is_hidden and "\x02" in file.text[indices.start : indices.stop]:
+                    raise ValueError("it has a hidden or deleted footnote; save it as .docx")
+                for index in indices:
+                    if file.text[index] not in STRUCTURE_CHARACTERS or (file.text[index] == "\r" and not is_visible):
+                        hidden_count += file.text[index] > " "
+                        file.write_character(index, OPTIONAL_HYPHEN)
+            elif symbol_code or font in SYMBOL_FONTS:
+                for index in (index for index in indices if (character := file.text[index]) > " "):
+                    symbol = decode_symbol(font, symbol_code or ord(character), "?" if symbol_code else character)
+                    file.write_character(
+                        index, symbol if file.is_wide[index] or symbol.isascii() else placeholders[symbol]
+                    )
+        if has_numbered_cells and file.text[span[-1]] == "\x07":  # Each cell becomes ordinary paragraphs.
+            file.write_character(span[-1], OPTIONAL_HYPHEN if ROW_END in paragraph else "\r")
+    for page in file.list_pages(0x102) if has_numbered_cells else ():
+        file.stream[page] = file.stream[page].replace(struct.pack("<HB", IN_TABLE, 1), struct.pack("<HB", IN_TABLE, 0))
+    file.container.write_stream("WordDocument", bytes(file.stream))
+    return output.getvalue(), hidden_count, {ord(key): symbol for symbol, key in placeholders.items() if key != "?"}
 
-    def find_values(pattern: bytes) -> set[bytes]:
-        return set(re.findall(pattern, content, re.DOTALL))
 
-    for description, pattern in UNSUPPORTED_PROPERTIES.items():
-        if find_values(pattern):
-            return description
-    # Word adds sprmCIco, the nearest indexed color, to each sprmCCv.
-    colors = [value.hex() for value in find_values(rb"\x70\x68(...)\0")]
-    indexed = [INDEXED_COLORS[value[0]] for value in find_values(rb"\x42\x2a([\0-\x10])(?!.{0,80}\x70\x68)")]
-    highlights = [INDEXED_COLORS[value[0]] for value in find_values(rb"\x0c\x2a([\0-\x10])")]  # sprmCHighlight
-    areas = {value[start : start + 10] for value in find_values(SHADINGS) for start in range(0, len(value), 10)}
-    shadings = [(area[:3] if area[8] == 1 else area[4:7]).hex() for area in areas if area[8] == 1 or not area[7]]
-    for value in find_values(rb"(?:\x66\x48|\x2d\x44)(.[\0\x01])") if not areas else ():  # sprmCShd80, sprmPShd80
-        shadings.append(INDEXED_COLORS[int.from_bytes(value, "little") >> 5] or "ffffff")
-    combinations = itertools.product({None, *colors, *indexed}, {None, *highlights}, {None, *shadings})
-    is_hidden = any(is_illegible(*combination, None) for combination in combinations)
-    return "text in the color of its background" if is_hidden else None
+def _get_shading(properties: Properties, name: int, indexed_name: int) -> str | None:
+    """A shading has a foreground color, a background color, and a pattern that is 1 if the first one fills it."""
+    if len(value := properties.get(name, b"")) == 10:
+        return value[:3].hex() if value[8] == 1 else None if value[7] else value[4:7].hex()
+    bits = int.from_bytes(properties.get(indexed_name, b""), "little")
+    return INDEXED_COLORS[(bits & 31 or 1) if bits >> 10 == 1 else bits >> 5 & 31]
+
+
+def _is_run_illegible(run: Properties) -> bool:
+    color, highlight = (INDEXED_COLORS[run.get(name, b"\0")[0]] for name in (INDEXED_COLOR, HIGHLIGHT))
+    if COLOR in run:
+        color = None if run[COLOR][3] else run[COLOR][:3].hex()
+    highlight = highlight or _get_shading(run, SHADING, INDEXED_SHADING)
+    shading = _get_shading(run, PARAGRAPH_SHADING, INDEXED_PARAGRAPH_SHADING)
+    shading = shading or _get_shading(run, CELL_SHADINGS, INDEXED_CELL_SHADINGS)
+    return is_illegible(color, highlight, shading, int.from_bytes(run.get(SIZE, b"\x14"), "little") / 2)
+
+
+class _WordFile:
+    """The text of a file, with the offset of each character in `stream`, by which its properties are found."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        self.container = olefile.OleFileIO(file, write_mode=True)
+        self.stream = bytearray(self.container.openstream("WordDocument").read())
+        if self.stream[:2] != b"\xec\xa5" or self.stream[11] & 1:
+            raise ValueError("it has a password, or is older than Word 97")
+        self._table = self.container.openstream(f"{self.stream[11] >> 1 & 1}Table").read()
+        self._data = self.container.openstream("Data").read() if self.container.exists("Data") else b""
+        pieces = self._read_table(0x1A2)  # Clx
+        count = (len(pieces) - 9) // 12
+        descriptors = list(struct.iter_unpack("<2xIH", pieces[-8 * count :])) if pieces[:1] == b"\2" else []
+        if not descriptors or any(modifier for _, modifier in descriptors):
+            raise ValueError("it was saved with Word's fast save; save it as .docx")
+        lengths = numpy.diff(numpy.frombuffer(pieces, "<u4", count + 1, 5))
+        self.text, self._offsets, self.is_wide = "", list[int](), list[bool]()
+        for (offset, _), length in zip(descriptors, lengths.tolist(), strict=True):
+            offset, width = ((offset - 2**30) // 2, 1) if offset >> 30 else (offset, 2)
+            codes = numpy.frombuffer(self.stream[offset : offset + width * length], f"<u{width}")
+            self.text += codes.astype("<u4").tobytes().decode("utf-32-le", "surrogatepass")
+            self._offsets += range(offset, offset + codes.nbytes, width)
+            self.is_wide += [width == 2] * len(codes)
+        fonts = _split_records(self._read_table(0x112)[4:], 1)  # SttbfFfn
+        self.fonts = dict(enumerate(font[39:].decode("utf-16-le", "ignore").partition("\0")[0] for font in fonts))
+        self._style_header, *self._styles = _split_records(self._read_table(0xA2), 2)  # STSH
+        self._runs = self._read_ranges(0xFA, is_paragraph=False)
+
+    def write_character(self, index: int, character: str) -> None:
+        struct.pack_into("<H" if self.is_wide[index] else "B", self.stream, self._offsets[index], ord(character))
+
+    def list_pages(self, header_offset: int) -> list[slice]:
+        table = self._read_table(header_offset)  # PlcBteChpx or PlcBtePapx
+        return [
+            slice(512 * page, 512 * page + 512) for (page,) in struct.iter_unpack("<I", table[len(table) // 2 + 2 :])
+        ]
+
+    def list_paragraphs(self) -> list[tuple[range, Properties]]:
+        """Returns the indices of each paragraph, and its properties with those of its style and its table cell."""
+        ranges, paragraphs = self._read_ranges(0x102, is_paragraph=True), []
+        rows: dict[bytes | None, list[list[Properties]]] = collections.defaultdict(lambda: [[]])
+        for match in re.finditer(r"[^\r\x07\x0c]*.", self.text):
+            _, own = self._find_range(ranges, match.end() - 1)
+            paragraphs.append((range(*match.span()), own := self._resolve_style(own.get(STYLE, b"\0\0")) | own))
+            if IN_TABLE in own:
+                (cells := rows[own.get(TABLE_DEPTH)])[-1].append(own)
+                cells += [[]] if match[0][-1] == "\x07" or INNER_CELL_END in own else []
+            for index, cell in enumerate(
+                rows.pop(own.get(TABLE_DEPTH), []) if {ROW_END, INNER_ROW_END} & own.keys() else ()
+            ):
+                for properties, (name, size) in itertools.product(
+                    cell, [(CELL_SHADINGS, 10), (INDEXED_CELL_SHADINGS, 2)]
+                ):
+                    properties[name] = own.get(name, b"")[index * size :][:size]
+        return paragraphs
+
+    def iterate_runs(self, span: range, paragraph: Properties) -> Iterator[tuple[range, Properties]]:
+        while span:
+            end, own = self._find_range(self._runs, span[0])
+            start = self._offsets[span[0]]
+            count = next(
+                (count for count, index in enumerate(span) if not start <= self._offsets[index] < end), len(span)
+            )
+            yield span[:count], paragraph | self._resolve_style(own.get(STYLE, b"\xff\xff")) | own
+            span = span[count:]
+
+    def _find_range(self, ranges: list[tuple[int, Properties]], index: int) -> tuple[int, Properties]:
+        return ranges[bisect.bisect(ranges, self._offsets[index], key=lambda item: item[0])]
+
+    def _read_table(self, header_offset: int) -> bytes:
+        offset, size = struct.unpack_from("<2I", self.stream, header_offset)
+        return self._table[offset : offset + size]
+
+    def _read_ranges(self, header_offset: int, is_paragraph: bool) -> list[tuple[int, Properties]]:
+        """Returns the end offset and the properties of each range of `stream` (ChpxFkp or PapxFkp)."""
+        ranges: list[tuple[int, Properties]] = []
+        for page in (bytes(self.stream[span]) for span in self.list_pages(header_offset)):
+            for index, end in enumerate(struct.unpack_from(f"<{page[511]}I", page, 4)):
+                offset = 2 * page[4 * (page[511] + 1) + index * (13 if is_paragraph else 1)]
+                content = page[offset + 1 :][: page[offset]]
+                if is_paragraph:
+                    content = (
+                        page[offset + 1 :][: 2 * page[offset] - 1]
+                        if content
+                        else page[offset + 2 :][: 2 * page[offset + 1]]
+                    )
+                    content = struct.pack("<H", STYLE) + content
+                ranges.append((end, self._parse_properties(content) if offset else {}))
+        return [*ranges, (2**32, {})]
+
+    def _resolve_style(self, index_bytes: bytes, depth: int = 0) -> Properties:
+        index = int.from_bytes(index_bytes, "little")
+        if index >= len(self._styles) or not (style := self._styles[index]) or depth > 16:
+            return {}
+        base_index, kind = divmod(int.from_bytes(style[2:4], "little"), 16)
+        name_offset = self._style_header[2]
+        groups = list(_split_records(style[name_offset + 2 * style[name_offset] + 4 :], 2))
+        own = self._parse_properties(groups[0][2:]) if kind == 1 else {}
+        return (
+            self._resolve_style(struct.pack("<H", base_index), depth + 1)
+            | own
+            | self._parse_properties(groups[kind == 1])
+        )
+
+    def _parse_properties(self, content: bytes) -> Properties:
+        properties, offset = Properties(), 0
+        while offset + 2 < len(content):
+            name, prefix_size = content[offset] | content[offset + 1] << 8, 0
+            if not (size := (1, 1, 2, 4, 2, 2, 0, 3)[name >> 13]):
+                prefix_size, size = (
+                    1,
+                    content[offset + 2] + (content[offset + 3] << 8 if name == TABLE_DEFINITION else 0),
+                )
+            offset += 2 + prefix_size + size
+            value = content[offset - size : offset]
+            if name in INDIRECT_PROPERTIES:
+                start = int.from_bytes(value, "little")
+                properties |= self._parse_properties(next(_split_records(self._data[start : start + 2**16], 2), b""))
+            elif len(value) == size and value != b"\x80":  # This value keeps the style's.
+                properties[name] = value
+        return properties
+
+
+def _split_records(content: bytes, prefix_size: int) -> Iterator[bytes]:
+    """Each record follows its size, and is padded to a multiple of `prefix_size`."""
+    offset = 0
+    while offset < len(content):
+        size = int.from_bytes(content[offset : (offset := offset + prefix_size)], "little")
+        yield content[offset : offset + size]
+        offset += size + size % prefix_size

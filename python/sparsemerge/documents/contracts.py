@@ -31,6 +31,7 @@ HIDDEN_MARKDOWN = re.compile(
     r"|<(del|s|strike|\w+(?=[^<>]*(?:[ :]hidden\b|display: *none|line-through)))\b[^<>]*>.*?</\1>",
     re.DOTALL,
 )
+SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
 RECORD_FORMS = 'a JSON object with the string "text", the strings "prompt" and "completion", or the list "messages"'
 
 
@@ -98,7 +99,7 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
             extraction = EXTRACTORS[path.suffix.lower()](path.read_bytes(), path)
             yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
             if extraction.text or not extraction.omissions:
-                text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", ""))
+                text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", "").replace(SYMBOL_BULLET, "•"))
                 contract = Contract(text, str(path), path.parent.name, has_linked_files=extraction.has_linked_files)
                 yield _check_contract(str(path), contract)
     except UnicodeDecodeError as error:

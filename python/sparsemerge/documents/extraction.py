@@ -52,7 +52,7 @@ def describe_hidden_text(character_count: int) -> dict[str, str]:
 def is_illegible(color: str | None, highlight: str | None, shading: str | None, size_points: float | None) -> bool:
     """Reports whether a word processor's text is tiny or lacks contrast. A color is hexadecimal, a name, or automatic.
 
-    The automatic text color is white on dark shading, but black under any highlight.
+    The automatic text color is white in a dark paragraph or cell, but black under a highlight or character shading.
     """
     text, marker, fill = (_parse_office_color(value or "") for value in (color, highlight, shading))
     background = marker or (text and fill) or (1, 1, 1)

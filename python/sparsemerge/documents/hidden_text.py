@@ -11,7 +11,7 @@ from lxml import etree
 
 from sparsemerge.documents.extraction import is_illegible, remove_own_text
 from sparsemerge.documents.list_counters import correct_list_counters, get_attribute
-from sparsemerge.documents.symbol_fonts import SYMBOL_FONTS, decode_symbol
+from sparsemerge.documents.symbol_fonts import decode_own_text, decode_symbol
 
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 REMOVED_TAG = "removed"
@@ -78,8 +78,9 @@ def _read_word_format(owner: etree._Element) -> Format:
             elif name in ("rStyle", "pStyle", "tblStyle"):
                 result["style"] = get_attribute(item, "val")
             elif name == "shd":
+                key = "character_shading" if _get_name(properties) == "rPr" else "shading"
                 fill = get_attribute(item, "color" if get_attribute(item, "val") == "solid" else "fill", default="auto")
-                result |= {} if fill == "auto" or get_attribute(item, "val") == "nil" else {"shading": fill}
+                result |= {} if fill == "auto" or get_attribute(item, "val") == "nil" else {key: fill}
             elif name == "textFill" and item.find("{*}noFill") is not None:
                 result["vanish"] = "1"
     return result
@@ -139,11 +140,12 @@ def _remove_word_text(roots: list[etree._Element]) -> Iterator[int]:
                 child.text = decode_symbol(
                     get_attribute(child, "font") or "", int(get_attribute(child, "char") or "0", 16)
                 )
-            elif name == "t" and font in SYMBOL_FONTS:
-                child.text = "".join(decode_symbol(font, ord(character), character) for character in child.text or "")
+            elif name == "t":
+                decode_own_text(child, font)
             if name in ("sym", "noBreakHyphen"):
                 child.tag, child.text = child.tag.removesuffix(name) + "t", child.text or "-"
-        if is_illegible(style.get("color"), style.get("highlight"), style.get("shading"), size_points):
+        highlight = style["highlight"] if style.get("highlight", "none") != "none" else style.get("character_shading")
+        if is_illegible(style.get("color"), highlight, style.get("shading"), size_points):
             yield from map(_remove_element, run.findall("{*}t"))
         if children and next(run.iterancestors("{*}del", "{*}moveFrom"), None) is None:
             used_paragraphs.update(run.iterancestors("{*}p"))
@@ -169,6 +171,8 @@ def _remove_open_document_text(roots: list[etree._Element]) -> Iterator[int]:
         result = dict(resolve_style(get_attribute(style, "parent-style-name"), depth + 1))
         for properties in style.iterchildren("{*}*"):
             values = {key.rpartition("}")[2]: value for key, value in properties.items() if value != "transparent"}
+            if _get_name(properties) == "text-properties" and "background-color" in values:
+                values["highlight"] = values.pop("background-color")
             result |= {"background-color": values.get("fill-color")} if values.get("fill") == "solid" else {}
             result |= values | ({"color": None} if values.get("use-window-font-color") == "true" else {})
         return result
@@ -184,8 +188,9 @@ def _remove_open_document_text(roots: list[etree._Element]) -> Iterator[int]:
         fields = element.iter("{*}hidden-paragraph") if _get_name(element) in ("p", "h") else ()
         if is_hidden or any(get_attribute(field, "is-hidden") != "false" for field in fields):
             yield _remove_element(element)
-        elif is_illegible(style.get("color"), None, style.get("background-color"), size_points):
+        elif is_illegible(style.get("color"), style.get("highlight"), style.get("background-color"), size_points):
             yield remove_own_text(element)
+        decode_own_text(element, style.get("font-name", "").rstrip("1"))  # LibreOffice numbers a font's variants.
         for child in element.iterchildren("{*}*"):
             yield from visit_element(child, style, size_points)
 

@@ -15,6 +15,7 @@ from turbohtml.etree import document_fromstring, to_lxml_html
 from sparsemerge.documents.extraction import Extraction, decode_text, describe_hidden_text, format_list_label
 from sparsemerge.documents.html_styles import compute_styles
 from sparsemerge.documents.html_visibility import remove_hidden_html_text
+from sparsemerge.documents.symbol_fonts import decode_own_text
 
 LIST_MARKERS = {"a": "lower_alpha", "A": "upper_alpha", "i": "lower_roman", "I": "upper_roman"}
 MAXIMUM_RESOURCE_BYTES = 16 << 20
@@ -71,6 +72,10 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
         omissions["partly hidden"] += (
             f", with the elements that {remote_urls[0]!r} may hide; save it as a complete page"
         )
+    fonts = {None: ""}
+    for element in root.iter("*"):
+        font = styles[element].get("font-family", "").partition(",")[0].strip("\"' ")
+        decode_own_text(element, fonts.setdefault(element, font or fonts[element.getparent()]))
     for ordered_list in root.findall(".//ol"):
         number = _parse_number(ordered_list.get("start", ""), 1)
         list_style = styles[ordered_list].get("list-style", "").partition(" ")[0]

@@ -21,7 +21,7 @@ MAXIMUM_VARIABLE_DEPTH, MAXIMUM_VALUE_LENGTH = 8, 1000
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
 PROPERTY_NAMES |= {"text-decoration-line": "text-decoration", "overflow-y": "overflow"}
-ATTRIBUTE_PROPERTIES = {"color": "color", "text": "color", "bgcolor": "background"}
+ATTRIBUTE_PROPERTIES = {"color": "color", "text": "color", "bgcolor": "background", "face": "font-family"}
 
 # Maps an element to the values that it does not inherit, in lowercase.
 Styles = collections.defaultdict[HtmlElement, dict[str, str]]

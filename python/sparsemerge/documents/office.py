@@ -1,28 +1,26 @@
 """Reads Word, OpenDocument and RTF files with anydoc, which resolves styles, automatic numbers and tracked changes."""
 
-import re
 from collections.abc import Iterator
 
 import anydoc
 
-from sparsemerge.documents.binary_word import find_unsupported_property
+from sparsemerge.documents.binary_word import prepare_binary_word
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_label
 from sparsemerge.documents.hidden_text import remove_hidden_elements
 from sparsemerge.documents.rtf import prepare_rtf
 
 COMPOUND_FILE_SIGNATURE = b"\xd0\xcf\x11\xe0"
-FONT_BULLET = re.compile("^[\uf020-\uf0ff](?= )", re.MULTILINE)
 
 
 def extract_office_text(content: bytes) -> Extraction:
     """Returns the visible body, followed by its notes. The format is that of `content`, as it is for Word."""
-    hidden_count = 0
+    hidden_count, symbols = 0, dict[int, str]()
     if content.startswith(b"PK"):
         content, hidden_count = remove_hidden_elements(content)
     elif not content.startswith(COMPOUND_FILE_SIGNATURE):
         content = prepare_rtf(content)
-    elif anydoc.format_from_bytes(content) == "doc" and (description := find_unsupported_property(content)):
-        return Extraction("", {"unsupported": f"this .doc file may have {description}; save it as .docx"})
+    elif anydoc.format_from_bytes(content) == "doc":
+        content, hidden_count, symbols = prepare_binary_word(content)
     document = anydoc.to_document(content)
     renderer = _TextRenderer()
     lines = list(renderer.render_blocks(document.blocks))
@@ -31,8 +29,9 @@ def extract_office_text(content: bytes) -> Extraction:
             lines.extend(renderer.render_blocks(note.blocks))
     if not lines and document.assets:
         return Extraction("", {"scanned": "it has images but no text; run OCR on it"})
+    text = "\n".join(lines)
     return Extraction(
-        FONT_BULLET.sub("-", "\n".join(lines)), describe_hidden_text(hidden_count + renderer.struck_count)
+        text.translate(symbols) if symbols else text, describe_hidden_text(hidden_count + renderer.struck_count)
     )
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import math
+import re
 import statistics
 from collections.abc import Iterator
 
@@ -20,7 +21,9 @@ from sparsemerge.documents.redaction import (
     iterate_annotations,
     list_redacted_areas,
 )
+from sparsemerge.documents.symbol_fonts import decode_symbol
 
+SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
 # PDFium puts U+FFFE or U+0002 in place of a hyphen and the line break after it.
 HYPHEN_MARKS = str.maketrans("\ufffe\x02", "--")
 # In units of the font size. Spaces in justified text are narrower, and gaps between columns are wider.
@@ -54,7 +57,8 @@ def extract_pdf_text(content: bytes) -> Extraction:
     if concealed_count:
         omissions["partly redacted"] = f"{concealed_count} redacted, covered or struck-through characters are skipped"
     remove_running_lines(pages)
-    return Extraction(join_hyphenated_words("\n".join(line for page in pages for line in order_lines(page))), omissions)
+    body = "\n".join(line for page in pages for line in order_lines(page))
+    return Extraction(join_hyphenated_words(body), omissions)
 
 
 def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> numpy.ndarray:
@@ -84,9 +88,15 @@ def _load_upright_text(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, 
 def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
     """Returns a string whose indices are PDFium's character indices."""
     text, count = text_page.get_text_range(), text_page.count_chars()
-    if len(text) == count:
-        return text
-    return "".join(chr(raw.FPDFText_GetUnicode(text_page, index) or ord(" ")) for index in range(count))
+    if len(text) != count:
+        text = "".join(chr(raw.FPDFText_GetUnicode(text_page, index) or ord(" ")) for index in range(count))
+
+    def decode_character(match: re.Match[str]) -> str:
+        raw.FPDFText_GetFontInfo(text_page, match.start(), name := ctypes.create_string_buffer(128), len(name), None)
+        font = re.sub(r".*\+|MT$|-.*", "", name.value.decode("latin-1")).replace("2", " 2")
+        return decode_symbol(font, ord(match[0]), match[0])
+
+    return SYMBOL_CODE.sub(decode_character, text)
 
 
 def _is_scanned(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
@@ -125,8 +135,10 @@ def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
     first, last = start_boxes[is_first], end_boxes[is_last]
     boxes = numpy.hstack([numpy.minimum(first, last)[:, :2], numpy.maximum(first, last)[:, 2:]]).tolist()
     for start, end, box in zip(text.starts[is_first].tolist(), text.ends[is_last].tolist(), boxes, strict=True):
-        content = " ".join((text.text[start:end] + text.text[end].translate(HYPHEN_MARKS)).split())
-        yield Fragment(content.encode("utf-16", "surrogatepass").decode("utf-16", "replace"), *box)
+        if "  " in (content := text.text[start : end + 1]) or not content.isprintable():
+            content = " ".join(content.translate(HYPHEN_MARKS).split())
+            content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+        yield Fragment(content, *box)
 
 
 def _read_form_fields(page: pypdfium2.PdfPage) -> Iterator[Fragment]:

@@ -141,22 +141,21 @@ class PageObjects:
         """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""
         clips = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, self.handles))
         counts = call_for_each(raw.FPDFClipPath_CountPaths, clips)
-        is_clipped = numpy.zeros(len(clips), bool)
-        for path_index in range(max(counts, default=0)):
-            get_segments = functools.partial(call_for_each, raw.FPDFClipPath_GetPathSegment)
-            path = itertools.repeat(path_index)
-            # Objects that share a path have the same address for its first segment, which is 0 without a path.
-            addresses = numpy.array(get_segments(clips, path, itertools.repeat(0)))
-            _, indices, inverse = numpy.unique(addresses, return_index=True, return_inverse=True)
-            distinct = [clips[index] for index in indices]
-            segments = (create_handles(get_segments(distinct, path, itertools.repeat(index))) for index in range(4))
-            points = numpy.stack([read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, items) for items in segments])
-            is_rectangle = numpy.array(call_for_each(raw.FPDFClipPath_CountPathSegments, distinct, path)) <= 5
-            is_rectangle &= (points == points[[1, 2, 3, 0]]).any(axis=2).all(axis=0)
-            margins = (self.boxes - numpy.hstack([points.min(axis=0), points.max(axis=0)])[inverse]) * OUTWARD
-            is_outside = ~is_rectangle[inverse] | (margins > MAXIMUM_CLIPPED_MARGIN).any(axis=1)
-            is_clipped |= (numpy.array(counts) > path_index) & is_outside
-        return is_clipped
+        if (maximum_count := max(counts, default=0)) < 1:
+            return numpy.zeros(len(clips), bool)
+        get_segments = functools.partial(call_for_each, raw.FPDFClipPath_GetPathSegment)
+        # Objects that share their paths have the same address for the first segment of the last one.
+        addresses = get_segments(clips, [count - 1 for count in counts], itertools.repeat(0))
+        _, indices, inverse = numpy.unique(addresses, return_index=True, return_inverse=True)
+        clips, limits = [clips[index] for index in indices], numpy.full((len(indices), 4), numpy.inf)
+        for path in map(itertools.repeat, range(maximum_count)):
+            segments = (create_handles(get_segments(clips, path, itertools.repeat(index))) for index in range(4))
+            points = numpy.array([read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, items) for items in segments])
+            lengths = numpy.array(call_for_each(raw.FPDFClipPath_CountPathSegments, clips, path))
+            boxes = numpy.hstack([points.min(axis=0), points.max(axis=0)])
+            numpy.minimum(limits, boxes * OUTWARD + MAXIMUM_CLIPPED_MARGIN, out=limits, where=lengths[:, None] > 0)
+            limits[(lengths > 5) | (points != points[[1, 2, 3, 0]]).all(axis=2).any(axis=0)] = -numpy.inf
+        return (self.boxes * OUTWARD > limits[inverse]).view("u4")[:, 0] != 0
 
     def _add_objects(self, container: Any, count_objects: Any, get_object: Any) -> None:
         (count,) = call_for_each(count_objects, [container])

@@ -32,9 +32,9 @@ def prepare_rtf(content: bytes) -> bytes:
     cell_shadings, cell_index, has_labels = [0], 0, False
 
     def is_hidden(state: dict[bytes, int]) -> bool:
-        color, highlight = (colors.get(state.get(word) or -1) for word in (b"cf", b"highlight"))
-        shadings = [*map(state.get, (b"chcbpat", b"cb", b"cbpat"))]
-        shadings += cell_shadings[cell_index : cell_index + (b"intbl" in state)]
+        color = colors.get(state.get(b"cf") or -1)
+        highlight = colors.get(state.get(b"highlight") or state.get(b"chcbpat") or state.get(b"cb") or -1)
+        shadings = [state.get(b"cbpat"), *cell_shadings[cell_index : cell_index + (b"intbl" in state)]]
         shading = colors.get(next(filter(None, shadings), -1))
         return any(map(state.get, HIDING_WORDS)) or is_illegible(color, highlight, shading, state.get(b"fs", 24) / 2)
 

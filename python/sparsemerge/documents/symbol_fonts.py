@@ -2,6 +2,8 @@
 
 import contextlib
 
+from lxml import etree
+
 SYMBOL = {
     **dict(enumerate(" !∀#∃%&∋()∗+,−./0123456789:;<=>?≅ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ[∴]⊥_", 0x20)),  # noqa: RUF001
     **dict(enumerate("‾αβχδεφγηιϕκλμνοπθρστυϖωξψζ{|}~", 0x60)),
@@ -21,3 +23,15 @@ def decode_symbol(font: str, code: int, default: str = "\N{REPLACEMENT CHARACTER
     with contextlib.suppress(KeyError):
         return SYMBOL_FONTS[font.lower()][code - 0xF000 if code >= 0xF000 else code]
     return default
+
+
+def decode_own_text(element: etree._Element, font: str) -> None:
+    """Converts the text that is not in a child of `element`, if `font` is a symbol font."""
+    if font.lower() in SYMBOL_FONTS:
+        for node, attribute in [(element, "text"), *((child, "tail") for child in element)]:
+            text = getattr(node, attribute) or ""
+            setattr(
+                node,
+                attribute,
+                "".join(item if item.isspace() else decode_symbol(font, ord(item), item) for item in text),
+            )
