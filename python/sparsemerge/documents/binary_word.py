@@ -149,7 +149,9 @@ class _WordFile:
             count = next(
                 (count for count, index in enumerate(span) if not start <= self._offsets[index] < end), len(span)
             )
-            yield span[:count], paragraph | self._resolve_style(own.get(STYLE, b"\xff\xff")) | own
+            style = paragraph | self._resolve_style(own.get(STYLE, b"\xff\xff"))
+            is_inverted = own.get(VANISH) == b"\x81" and any(style.get(VANISH, b""))
+            yield span[:count], style | own | ({VANISH: b""} if is_inverted else {})
             span = span[count:]
 
     def _find_range(self, ranges: list[tuple[int, Properties]], index: int) -> tuple[int, Properties]:
