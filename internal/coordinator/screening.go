@@ -13,7 +13,6 @@ import (
 func (c *coordinator) screenMembers(ctx context.Context) error {
 	var command *round.Screen
 	var parameterCount int
-	var hasCurrentFormat bool
 	var updates []screening.Update
 	c.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
@@ -22,7 +21,7 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
-		parameterCount, hasCurrentFormat = run.ParameterCount, state.HasCurrentFormat()
+		parameterCount = run.ParameterCount
 		for _, saved := range run.Retained.Payloads[command.Version] {
 			updates = append(updates, screening.Update{
 				Member: saved.Member, Weight: saved.Weight, IsFirst: run.Participants[saved.Member].SavedCount == 1,
@@ -42,10 +41,7 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
-	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
-	if !hasCurrentFormat {
-		command.State.NoiseSums = nil
-	}
+	c.machine.readState(func(state *round.State) { command.AddScores(state, scores) })
 	_, err = c.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

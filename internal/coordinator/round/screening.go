@@ -30,6 +30,14 @@ type Screen struct {
 	Suspensions []screening.Suspension `json:"suspensions,omitempty"`
 }
 
+// AddScores adds the evidence in scores to the command, without the fields that a replica of s could drop.
+func (c *Screen) AddScores(s *State, scores []screening.Score) {
+	c.State, c.Suspensions = screening.AccumulateEvidence(c.State, scores)
+	if !s.HasCurrentFormat() {
+		c.State.NoiseSums = nil
+	}
+}
+
 func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 	run := s.GetLastRun()
 	if run == nil || run.ID != c.Run || run.Screening.Revision != c.Revision {
