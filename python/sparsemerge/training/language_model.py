@@ -19,8 +19,8 @@ from sparsemerge.training.hardware import choose_attention, choose_device, confi
 from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
-from sparsemerge.training.precision import choose_dtype, predict_in_float32
-from sparsemerge.training.predictions import compute_predictions
+from sparsemerge.training.precision import choose_dtype
+from sparsemerge.training.quantization_check import check_quantization
 from sparsemerge.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
@@ -34,8 +34,6 @@ LOSS_ROWS_PER_THREAD = 4
 MAXIMUM_16_BIT_SUMMANDS = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
 LENGTH_MULTIPLE = 16
-# In nats. 4-bit weights change GPT-2 by 0.08 and SmolLM2-360M by 0.13, but Pythia-14M by 0.51.
-MAXIMUM_4_BIT_DIVERGENCE = 0.2
 
 
 @dataclasses.dataclass(frozen=True)
@@ -152,19 +150,11 @@ def load_trainer(
     tokens = encode_public_text(tokenizer, settings.sequence_length)
     dtype = choose_dtype(model, tokens, device) if options.precision == "auto" else getattr(torch, options.precision)
     if options.load_in_4bit:
-        expected = predict_in_float32(model, tokens[:1], device)
         del model
         quantization = BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_compute_dtype=dtype)
         placement = {"dtype": dtype, "device_map": {"": device}, "quantization_config": quantization}
         model = load_model(base_model, config, attn_implementation=attention, **placement)
-        with torch.no_grad():
-            divergence = expected.compute_divergence(compute_predictions(model, tokens[:1]))
-        if not divergence <= MAXIMUM_4_BIT_DIVERGENCE:
-            raise SparsemergeError(
-                f"4-bit quantization changes this model's predictions by {divergence:.3f} nats, more than "
-                f"{MAXIMUM_4_BIT_DIVERGENCE}, so it would train another model than the export; omit --load-in-4bit"
-            )
-        logger.info("4-bit quantization changes this model's predictions by %.3f nats", divergence)
+        check_quantization(model, tokens[:1], base_model, config.revision, "omit --load-in-4bit")
         fuse_linear_layers(model)
     else:
         prepare_model(model, device, dtype)
