@@ -59,3 +59,38 @@ settings and than 1 s, beside a punctual quorum, is still not saved; waiting for
 Longest streak in the long runs of `docs/guarantees.md`, with and without faults: 16 and 18 before; 5 and 7 afterwards on a heavily
 overloaded machine, where 7 fault-free rounds also closed empty; and 4 and 2 on a less loaded one. The extension alone took a run of 150
 rounds from 13 to 1. A client that trains on for a whole cycle after its round has closed still missed 10 rounds in an independent check.
+
+## One extension in four rounds
+
+Both exceptions above were open to a minority in every round: one silent member doubled a late quorum's lateness, and three that fell
+silent one after another made every short round last 1 s.
+
+| Option | Result |
+| --- | --- |
+| No exception | not built: it is the fixed expiry above, with streaks of 16 to 27. A slow honest member and one that delays on purpose send the same messages, so a rule that saves the first waits for the second |
+| Extend only for members that used their last extension | not built: a member that uploads at the last moment keeps it |
+| Extend every fifth round to 150% of the quorum's time, which is 10% on average | not built: an overloaded server spreads the arrivals evenly, and the last comes at 167% |
+| **Extend every fourth trained round, if an awaited member's last reservation expired** | chosen: members cannot change the period, and each has two such rounds before its tenth miss |
+
+In the state machine's tests, with a cycle of 60 s and the quorum at 100 s, three silent members make the mean round 108.5 s long in place
+of 134. The cost: when all members need 2 to 4 cycles, the longest streak is 3 in place of 2. A member beyond these limits is reported
+after five expired reservations; the agent's own backoff needs four.
+
+## A client that trains on after its round has closed
+
+0.1.0's protocol allowed that, and such a client regains only the slack of each reservation.
+
+| Option | Flaw |
+| --- | --- |
+| A minimum length of rounds | a full quorum would not close the round |
+| A reservation of two cycles | breaks the 10% bound |
+| Hide the open round from its view | a client that polls while it trains would drop a punctual update |
+| **After two expired reservations, defer its `stale` receipt until the next round opens** | chosen; it does not reach a client that never uploads a late update, which is reported instead |
+
+With 2.9 s of training in a cycle of 3 s, beside a quorum that uploads at once, the client is first saved in round 5 in place of round 8.
+
+## Round 1 without trainers
+
+It opened at once, so its target time had passed or nearly passed when the trainers arrived, and every ten minutes published an empty
+version. Staying in `waiting` would block released scripts, as above. The round therefore opens, but its clock starts with the first ready
+member, and it has no common target.
