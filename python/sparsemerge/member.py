@@ -140,7 +140,8 @@ class Member:
             self._model_changes.enter_context(watch_labels(model, settings.objective))
             if privacy:
                 check_private_tensors(layout)
-                self._model_changes.enter_context(privacy.start_run(self._agent, self.directory, run))
+                hook = privacy.start_run(self._agent, self.directory, run, settings.sequence_length)
+                self._model_changes.enter_context(hook)
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses
             yield from rounds

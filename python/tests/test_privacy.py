@@ -21,7 +21,7 @@ def release_sum(gradients, noise_multiplier, **options):
     mechanism = GaussianMechanism(parameters, **options)
     if len(gradients):
         mechanism.add_gradients(gradients.chunk(2, 1))
-    mechanism.release_gradients(noise_multiplier, 1)
+    mechanism.release_gradients(noise_multiplier)
     return torch.cat([parameter.grad for parameter in parameters])
 
 

@@ -52,7 +52,7 @@ func (r *Round) ListUpdates() []protocol.SavedUpdate {
 // if it has an update. It returns false if no round may open.
 func (s *State) GetNextRoundInput(run *Run) (recipe.RoundInput, bool) {
 	input := recipe.RoundInput{ParameterCount: run.ParameterCount, TrainedRoundCount: run.TrainedRoundCount, TotalRoundCount: run.Settings.Rounds}
-	input.PreviousGain = run.LastGain
+	input.PreviousGain, input.IsPrivate = run.LastGain, run.Settings.Privacy.IsRequired()
 	lastRound := run.GetVersion()
 	if run.Round != nil {
 		lastRound++

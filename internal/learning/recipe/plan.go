@@ -37,6 +37,8 @@ type RoundInput struct {
 	Members                            []Statistics
 	// PreviousGain is the gain of the last round, or 0.
 	PreviousGain float64
+	// IsPrivate is true if the run requires differential privacy.
+	IsPrivate bool
 }
 
 func (i RoundInput) hasEnoughReports(reportCount int) bool {

@@ -43,8 +43,12 @@ func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 	isControlled := state.Revision >= currentRevision
 	if p.Gain == 0 {
 		p.Gain = computeGain(len(input.Members), p.estimateCompression(input.ParameterCount), settings.Decay)
+		versionDivergence := defaultVersionDivergence
+		if input.IsPrivate && state.IsCalibrated && settings.LearningRate == 0 {
+			p.Gain, versionDivergence = computePrivateGain(p.Gain, len(input.Members)), privateVersionDivergence
+		}
 		if isControlled { // The newest reports describe the version before the last.
-			p.VersionDivergence = cmp.Or(settings.VersionDivergence, defaultVersionDivergence) * computeExcess(input.TrainedRoundCount-1)
+			p.VersionDivergence = cmp.Or(settings.VersionDivergence, versionDivergence) * computeExcess(input.TrainedRoundCount-1)
 			p.Gain = p.correctGain(input)
 		}
 	}

@@ -8,6 +8,7 @@ import torch
 from sparsemerge.agent.client import Task
 from sparsemerge.documents.corpus import PASSAGE_LENGTH, Corpus
 from sparsemerge.privacy.mechanism import GaussianMechanism
+from sparsemerge.privacy.step_size import choose_step_count
 from sparsemerge.privacy.training import PrivateTraining
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
 from sparsemerge.training.language_model import LanguageModelTrainer
@@ -34,30 +35,36 @@ class PrivateCorpusTraining(PrivateTraining):
         epsilon: float | None,
     ) -> None:
         contracts = corpus.list_contracts(is_held_out=False, objective=objective)
-        super().__init__(
-            trainer.optimizer, contracts, lambda key: self._compute_record_loss(corpus.get_record(key)), epsilon=epsilon
-        )
+        super().__init__(trainer.optimizer, contracts, self._backpropagate_passage, epsilon=epsilon)
+        self._corpus = corpus
         self._trainer = trainer
         self._encoder = encoder
         self._examples_per_step = examples_per_step
 
-    def _compute_record_loss(self, record: Record) -> torch.Tensor | None:
+    def _backpropagate_passage(self, passage: int | Record) -> torch.Tensor | None:
+        """Returns the loss of a record or a corpus key, and leaves its gradients in the parameters."""
+        record = passage if isinstance(passage, dict) else self._corpus.get_record(passage)
         example = self._encoder.encode_record(record, random.SystemRandom())
-        return self._trainer.compute_loss(example) / example.count_targets() if example else None
+        return self._trainer.accumulate_gradients([example], 1 / example.count_targets()) if example else None
 
-    def _choose_batch_size(self, task: Task, step_count: int) -> int:
-        if task.local_steps:
-            example_count = float(task.local_steps * self._examples_per_step)
-        else:
-            example_seconds = self._measure_example_seconds(CALIBRATION_TIME_FRACTION * task.training_seconds)
-            example_count = GRADIENT_TIME_FRACTION * task.training_seconds / example_seconds * count_processes()
-        return max(1, int(example_count / step_count))
+    def _get_gradients(self, loss: torch.Tensor) -> list[torch.Tensor]:
+        return self._take_gradients()
+
+    def _choose_batches(self, task: Task) -> tuple[int, int]:
+        example_count = task.local_steps * self._examples_per_step
+        if not task.local_steps:
+            seconds = self._measure_example_seconds(CALIBRATION_TIME_FRACTION * task.training_seconds)
+            example_count = max(1, int(GRADIENT_TIME_FRACTION * task.training_seconds / seconds * count_processes()))
+        plan = self._plan_steps(task, example_count, 1)
+        step_count = choose_step_count(task, self._sequence_length, self._compute_signal(plan)) if plan else 1
+        step_count = min(step_count, task.local_steps or example_count)
+        return example_count // step_count, step_count
 
     def _measure_example_seconds(self, duration_seconds: float) -> float:
         """Uses public text, because the batch size must not depend on the contracts."""
         mechanism, record = GaussianMechanism(self._parameters), {"text": read_public_text()[:PASSAGE_LENGTH]}
         start_time, example_count = time.monotonic(), 0
         while example_count < 2 or time.monotonic() - start_time < duration_seconds:
-            self._add_gradient(mechanism, self._compute_record_loss(record))
+            self._add_gradient(mechanism, record)
             example_count += 1
         return (time.monotonic() - start_time) / example_count

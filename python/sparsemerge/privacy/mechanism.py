@@ -8,8 +8,8 @@ import torch
 
 from sparsemerge.privacy.library import DPOptimizer
 
-# Far below any gradient's norm, so every contract contributes a vector of this length. AdamW ignores the scale, so no
-# threshold has to be tuned on private text.
+# Far below any gradient's norm, so every contract contributes a vector of this length. No threshold has
+# to be tuned on private text.
 CLIPPING_NORM = 1e-3
 NOISE_CHUNK_LENGTH = 1 << 20
 
@@ -47,12 +47,12 @@ class GaussianMechanism:
         for parameter in self._parameters:
             parameter.grad_sample = None
 
-    def release_gradients(self, noise_multiplier: float, expected_batch_size: float) -> None:
-        """Sets each parameter's `grad` to the noisy mean of unit vectors, also after an empty batch."""
+    def release_gradients(self, noise_multiplier: float) -> None:
+        """Sets each parameter's `grad` to the noisy sum of unit vectors, also after an empty batch."""
         for parameter in self._parameters:
             total = torch.zeros_like(parameter) if parameter.summed_grad is None else parameter.summed_grad
             parameter.grad, parameter.summed_grad = total.contiguous(), None
             for chunk in parameter.grad.view(-1).split(NOISE_CHUNK_LENGTH):
                 noise = torch.special.ndtri(draw_uniform(len(chunk), self._random_bytes).to(chunk.device))
                 # Rounding the float64 sum to float32 hides the gaps between the values that the noise can take.
-                chunk.copy_(noise.mul_(noise_multiplier).add_(chunk, alpha=1 / CLIPPING_NORM).div_(expected_batch_size))
+                chunk.copy_(noise.mul_(noise_multiplier).add_(chunk, alpha=1 / CLIPPING_NORM))

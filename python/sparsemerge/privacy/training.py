@@ -14,34 +14,18 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.accounting import DEFAULT_DELTA, Budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate, round_contract_count
+from sparsemerge.privacy.step_size import compute_learning_rate
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main, sum_gradients
 from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
-
-# Every step adds about the same noise whatever its batch size, so a round is one step with a large batch.
-DEFAULT_STEPS_PER_ROUND = 1
-# The run's derived rate suits many small steps. journal/differential-privacy.md has the measurements of both values.
-MAXIMUM_RATE_FACTOR = 10
-# Below this batch size per unit of noise multiplier, the factor falls in proportion: noise would damage the model.
-FULL_RATE_SIGNAL = 140
-
-
-def compute_learning_rate(task: Task, step_count: int, signal: float = 0) -> float:
-    """Returns the initial rate for `step_count` steps whose batch size is `signal` times their noise multiplier.
-
-    It is the task's if the operator has set it, if nothing would correct it, or if the other members may add no noise.
-    """
-    if not (task.privacy and task.local_divergence and task.coordinate_map_path):
-        return task.learning_rate
-    return task.learning_rate * max(1, MAXIMUM_RATE_FACTOR * min(1, signal / FULL_RATE_SIGNAL) / step_count**0.5)
 
 
 class PrivateTraining:
     """Takes differentially private steps. Pass it to Member.iterate_rounds, and call run_step once in each step.
 
     Args:
-        optimizer: Holds the model's trainable parameters. Its state is cleared when the rounds start.
+        optimizer: Holds the model's trainable parameters. Private steps are plain SGD, whatever its class.
         contracts: One sequence of examples per contract. All copies and drafts of a contract must be one entry.
         compute_loss: Returns the model's loss on one example, or None to skip it. It must use no other private data.
         batch_size: The expected number of contracts in a step, each of which contributes one example.
@@ -57,7 +41,7 @@ class PrivateTraining:
         compute_loss: Callable[[Any], torch.Tensor | None],
         *,
         batch_size: int = 256,
-        steps_per_round: int = DEFAULT_STEPS_PER_ROUND,
+        steps_per_round: int = 1,
         epsilon: float | None = None,
         delta: float = DEFAULT_DELTA,
     ) -> None:
@@ -76,7 +60,7 @@ class PrivateTraining:
         self._step_count = 0
 
     def run_step(self, learning_rate: float) -> torch.Tensor:
-        """Samples contracts, and applies the optimizer to the noisy mean of their clipped gradients.
+        """Samples contracts, and steps against the noisy sum of their clipped gradients.
 
         Returns this process's mean loss, or NaN for an empty batch. It has no noise and must not leave the member.
         """
@@ -88,22 +72,17 @@ class PrivateTraining:
         shard = range(get_rank(), len(self._contracts), count_processes())
         for index in mechanism.sample_indices(len(shard), self._plan.sample_rate):
             if len(examples := self._contracts[shard[index]]):
-                loss = self._compute_loss(examples[secrets.randbelow(len(examples))])
-                losses.append(self._add_gradient(mechanism, loss))
-        mechanism.release_gradients(0 if get_rank() else self._plan.noise_multiplier, self.batch_size)
+                losses.append(self._add_gradient(mechanism, examples[secrets.randbelow(len(examples))]))
+        mechanism.release_gradients(0 if get_rank() else self._plan.noise_multiplier)
         sum_gradients(self._parameters, torch.zeros((), device=self._parameters[0].device))
-        for group in self._optimizer.param_groups:
-            group["lr"] = learning_rate
-        self._is_stepping = True
-        self._optimizer.step()
-        self._is_stepping = False
-        self._optimizer.zero_grad()
+        for parameter, gradient in zip(self._parameters, self._take_gradients(), strict=True):
+            parameter.detach().sub_(gradient, alpha=learning_rate / self._plan.noise_multiplier)
         return torch.tensor(losses).nanmean()
 
     # Member.iterate_rounds calls the remaining methods.
 
-    def start_run(self, agent: SharedAgent, directory: Path, run: Run) -> RemovableHandle:
-        """Opens the ledger. Until the result is removed, the optimizer refuses steps outside run_step."""
+    def start_run(self, agent: SharedAgent, directory: Path, run: Run, sequence_length: int) -> RemovableHandle:
+        """Opens the ledger. Until the result is removed, the optimizer refuses to step."""
 
         def open_account() -> bool:
             self._account = BudgetAccount(directory, run, self._own_budget)
@@ -116,20 +95,16 @@ class PrivateTraining:
         self._agent, status = agent, agent.get_status()
         if run_on_main(open_account):
             self._leave_run(run.run_id)
-        self._optimizer.state.clear()  # It can hold gradients that no ledger entry covers.
-        self._is_stepping = False
-        return self._optimizer.register_step_pre_hook(self._check_optimizer_step)
+        self._sequence_length = sequence_length
+        return self._optimizer.register_step_pre_hook(_refuse_optimizer_step)
 
     def start_round(self, task: Task) -> None:
         """Plans the round. If the budget is used up, it withdraws the member and raises SparsemergeError."""
 
         def plan_round() -> tuple[int, RoundPlan | None]:
             self._account.check_ledger(status)
-            step_count = self._count_steps(task)
-            batch_size = self._choose_batch_size(task, step_count)
-            return batch_size, self._account.plan_round(
-                task, compute_sample_rate(batch_size, len(self._contracts)), step_count
-            )
+            batch_size, step_count = self._choose_batches(task)
+            return batch_size, self._plan_steps(task, batch_size, step_count)
 
         status = self._agent.get_status()
         self.batch_size, self._plan = run_on_main(plan_round)
@@ -139,9 +114,9 @@ class PrivateTraining:
 
     def get_learning_rate(self, task: Task) -> float:
         """Returns the rate that replaces the task's in the planned round."""
-        batch_size = min(self.batch_size, round_contract_count(len(self._contracts)))
-        signal = batch_size / self._plan.noise_multiplier if self._plan else 0
-        return compute_learning_rate(task, self._count_steps(task), signal)
+        assert self._plan
+        signal = self._compute_signal(self._plan)
+        return compute_learning_rate(task, self._sequence_length, self._plan.step_count, signal)
 
     def has_steps_left(self) -> bool:
         """Reports whether the round's plan allows another step."""
@@ -161,23 +136,30 @@ class PrivateTraining:
             )
         run_on_main(lambda: self._account.record_round(round_number, plan))
 
-    def _count_steps(self, task: Task) -> int:
-        return min(self._steps_per_round, task.local_steps or self._steps_per_round)
+    def _choose_batches(self, task: Task) -> tuple[int, int]:
+        """Returns the round's batch size and step count."""
+        return self.batch_size, min(self._steps_per_round, task.local_steps or self._steps_per_round)
 
-    def _choose_batch_size(self, task: Task, step_count: int) -> int:
-        return self.batch_size
+    def _plan_steps(self, task: Task, batch_size: int, step_count: int) -> RoundPlan | None:
+        return self._account.plan_round(task, compute_sample_rate(batch_size, len(self._contracts)), step_count)
 
-    def _add_gradient(self, mechanism: GaussianMechanism, loss: torch.Tensor | None) -> float:
+    def _compute_signal(self, plan: RoundPlan) -> float:
+        return plan.sample_rate * round_contract_count(len(self._contracts)) / plan.noise_multiplier
+
+    def _add_gradient(self, mechanism: GaussianMechanism, example: Any) -> float:
         """One backward pass per example is exact for every layer and for the coordinate map, unlike Opacus's hooks."""
-        if loss is None:
+        if (loss := self._compute_loss(example)) is None:
             return torch.nan
-        gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
-        mechanism.add_gradients([gradient.detach().contiguous()[None] for gradient in gradients])
+        mechanism.add_gradients([gradient.contiguous()[None] for gradient in self._get_gradients(loss)])
         return loss.item()
 
-    def _check_optimizer_step(self, *arguments: object) -> None:
-        if not self._is_stepping:
-            raise SparsemergeError("optimizer.step is not private; call only PrivateTraining.run_step")
+    def _get_gradients(self, loss: torch.Tensor) -> Sequence[torch.Tensor]:
+        return torch.autograd.grad(loss, self._parameters, materialize_grads=True)
+
+    def _take_gradients(self) -> list[torch.Tensor]:
+        gradients = [torch.zeros_like(item) if item.grad is None else item.grad for item in self._parameters]
+        self._optimizer.zero_grad()
+        return gradients
 
     def _leave_run(self, run_id: str) -> NoReturn:
         self._agent.withdraw_from_run(run_id, "its privacy budget is used up")
@@ -186,3 +168,7 @@ class PrivateTraining:
             f"the privacy budget is used up, so this member has left the run: {description}; "
             "only a higher --epsilon of its own lets it join a later run"
         )
+
+
+def _refuse_optimizer_step(*arguments: object) -> NoReturn:
+    raise SparsemergeError("optimizer.step is not private; call only PrivateTraining.run_step")

@@ -6,9 +6,11 @@ from typing import Any
 import numpy as np
 import torch
 
+from sparsemerge.agent.client import Task
 from sparsemerge.privacy.accounting import Budget, plan_noise
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.spending import compute_sample_rate, round_contract_count
+from sparsemerge.privacy.step_size import compute_learning_rate
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer
 from sparsemerge.simulation.options import SimulationOptions
@@ -27,7 +29,7 @@ class PrivateSampling:
 
     boundaries: np.ndarray
     stand_in_count: int | None
-    batch_size: int
+    step_count: int
     sample_rate: float
     noise_multiplier: float
 
@@ -40,18 +42,18 @@ class PrivateSampling:
         boundaries = member.rows.start + np.array([0, *starts, len(member.rows)])
         sample_rate = compute_sample_rate(options.batch_size, options.stand_in_contracts or len(boundaries) - 1)
         noise_multiplier, _ = plan_noise(Budget(**privacy), sample_rate, options.rounds * member.step_count)
-        return cls(boundaries, options.stand_in_contracts, options.batch_size, sample_rate, noise_multiplier)
+        return cls(boundaries, options.stand_in_contracts, member.step_count, sample_rate, noise_multiplier)
 
-    @property
-    def signal_to_noise_ratio(self) -> float:
-        """The expected number of sampled contracts over the noise multiplier."""
+    def get_learning_rate(self, task: Task, sequence_length: int) -> float:
+        """Returns the rate that replaces the task's."""
         contract_count = round_contract_count(self.stand_in_count or len(self.boundaries) - 1)
-        return self.sample_rate * contract_count / self.noise_multiplier
+        signal = self.sample_rate * contract_count / self.noise_multiplier
+        return compute_learning_rate(task, sequence_length, self.step_count, signal)
 
     def compute_gradient(
         self, trainer: BatchedTrainer, adapter: torch.Tensor, train: Examples, generator: np.random.Generator
     ) -> torch.Tensor:
-        """Returns one step's noisy gradient. Each example has its own row of adapters, and so its own gradient."""
+        """Returns one step's gradient, scaled to noise of variance 1. Each example has its own row of adapters."""
         parameter = adapter.detach().requires_grad_()
         mechanism = GaussianMechanism([parameter], generator.bytes)
         indices = mechanism.sample_indices(self.stand_in_count or len(self.boundaries) - 1, self.sample_rate)
@@ -64,9 +66,9 @@ class PrivateSampling:
             examples = train.select_rows(rows[start : start + part_length])
             gradients = trainer.compute_gradients(adapter.expand(len(examples), -1), Batch.from_examples(examples))
             mechanism.add_gradients([gradients])
-        mechanism.release_gradients(self.noise_multiplier, self.batch_size)
+        mechanism.release_gradients(self.noise_multiplier)
         assert parameter.grad is not None
-        return parameter.grad
+        return parameter.grad / self.noise_multiplier
 
 
 def describe_privacy(

@@ -15,7 +15,6 @@ import numpy as np
 from sparsemerge.agent.binary import stop_process
 from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.privacy.training import compute_learning_rate
 from sparsemerge.simulation.agents import POLL_INTERVAL_SECONDS, VERSION_TIMEOUT_SECONDS, SimulatedAgent
 from sparsemerge.simulation.attacks import FALSE_REPORTS
 from sparsemerge.simulation.canaries import CanaryAudit
@@ -147,7 +146,7 @@ class _SparseRun:
         controller = self.controllers[member.index]
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
-        learning_rate = compute_learning_rate(task, member.step_count, privacy.signal_to_noise_ratio if privacy else 0)
+        learning_rate = privacy.get_learning_rate(task, options.sequence_length) if privacy else task.learning_rate
         controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token)
         return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
 

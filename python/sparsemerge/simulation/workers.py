@@ -208,10 +208,12 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
     for step in range(jobs[0].member.step_count):
         count = sum(step < job.member.step_count for job in jobs)
         gradients = _compute_gradients(jobs[:count], adapters[:count], generators[:count])
-        states = [OptimizerState.from_vector(vector) for vector in vectors[:count]]
-        trainer.apply_gradients(
-            adapters[:count], states, gradients, [job.controller.learning_rate for job in jobs[:count]]
-        )
+        learning_rates = [job.controller.learning_rate for job in jobs[:count]]
+        if jobs[0].privacy:
+            adapters[:count] -= gradients * gradients.new_tensor(learning_rates)[:, None]
+        else:
+            states = [OptimizerState.from_vector(vector) for vector in vectors[:count]]
+            trainer.apply_gradients(adapters[:count], states, gradients, learning_rates)
         for job, change in zip(jobs[:count], changes, strict=False):
             if not job.privacy:
                 job.controller.add_tokens(options.batch_size * options.sequence_length)
