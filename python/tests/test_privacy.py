@@ -2,6 +2,7 @@
 
 import random
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import scipy.stats
@@ -85,15 +86,14 @@ def test_only_the_member_raises_its_budget(tmp_path):
     assert 3.2 < ledger.compute_spent_epsilon() < 6
 
 
-def test_crash_during_a_write_keeps_the_previous_ledger(tmp_path, monkeypatch):
-    def interrupt_call(descriptor):
-        raise KeyboardInterrupt
-
+@pytest.mark.parametrize(("completed_sync_count", "expected_sequence"), [(0, 1), (1, 2)])
+def test_crash_during_a_write_leaves_a_whole_ledger(tmp_path, completed_sync_count, expected_sequence):
     spend_rounds(tmp_path, "a", [1], 8)
-    monkeypatch.setattr("os.fsync", interrupt_call)
-    with pytest.raises(KeyboardInterrupt):
+    results = [None] * completed_sync_count + [KeyboardInterrupt]
+    with mock.patch("os.fsync", side_effect=results), pytest.raises(KeyboardInterrupt):
         spend_rounds(tmp_path, "a", [2], 8)
-    assert Ledger.read_file(tmp_path).sequence == 1
+    assert Ledger.read_file(tmp_path).sequence == expected_sequence
+    assert spend_rounds(tmp_path, "a", [2], 8)
 
 
 def test_altered_ledger_is_refused(tmp_path):

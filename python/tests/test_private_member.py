@@ -3,17 +3,19 @@
 import itertools
 import json
 import shutil
+from pathlib import Path
 
 import peft
 import pytest
 import torch
 from consortium import TIMEOUT_SECONDS, wait_until
 from tiny_models import create_model
-from transformers import AutoTokenizer
+from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger
+from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
 from sparsemerge.training.step_size import RateController
 
 PRIVATE_RUN = {"privacy.epsilon": 8}
@@ -133,3 +135,45 @@ def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_d
     with pytest.raises(sparsemerge.SparsemergeError, match="has no entry for the delta"):
         train_without_privacy()
     assert consortium.get_run()["version"] == 1
+
+
+def test_hugging_face_trainer_refuses_a_private_run(consortium, adapter_directory, base_directory, tmp_path):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)
+    trainer = Trainer(create_model(base_directory), TrainingArguments(str(tmp_path), use_cpu=True, report_to="none"))
+    with pytest.raises(sparsemerge.SparsemergeError, match="the run requires differential privacy"):
+        sparsemerge.train(trainer, member_directory=directory)
+
+
+def test_ledger_of_release_0_2_0_limits_the_next_run(consortium, adapter_directory, train_privately):
+    directory = consortium.enroll_member("firm")
+    shutil.copy(Path(__file__).parent / "testdata" / "privacy-ledger-0.2.0.json", directory / FILE_NAME)
+    stored = json.loads((directory / FILE_NAME).read_text())
+    status = consortium.run_command("member", "status", "--directory=firm")["privacy"]
+    assert status["spent_epsilon"] == stored["spent_epsilon"] and not status["is_lost"]
+    assert Ledger.read_file(directory).compute_spent_epsilon() == pytest.approx(stored["spent_epsilon"])
+
+    consortium.create_run(adapter_directory, rounds=2, **{"privacy.epsilon": 50})
+    train_privately(directory)
+    current = json.loads((directory / FILE_NAME).read_text())
+    assert current["spent_epsilon"] == pytest.approx(stored["epsilon"])
+    assert current["sequence"] == stored["sequence"] + 2
+    assert {run_id: current["runs"][run_id] for run_id in stored["runs"]} == stored["runs"]
+
+
+@pytest.mark.parametrize("batch_size", [128, 512])
+def test_step_along_the_gradient_does_not_grow_with_the_batch(
+    consortium, adapter_directory, base_directory, batch_size
+):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1, **{"privacy.epsilon": 100})
+    model = create_model(base_directory)
+    parameter = next(item for item in model.parameters() if item.requires_grad)
+    privacy = sparsemerge.PrivateTraining(
+        torch.optim.AdamW([parameter]), [[None]] * batch_size, lambda _: parameter[0, 0], batch_size=batch_size
+    )
+    with sparsemerge.Member(directory) as member:
+        rounds = member.iterate_rounds(model, privacy=privacy)
+        learning_rate, start = next(rounds).learning_rate, parameter[0, 0].item()
+        privacy.run_step(learning_rate)
+        assert start - parameter[0, 0].item() == pytest.approx(STABLE_STEP_SIZE / 32**0.5, rel=0.02)

@@ -1,5 +1,6 @@
 """Private training on a member's corpus, for `sparsemerge-train`."""
 
+import math
 import random
 import time
 
@@ -8,6 +9,7 @@ import torch
 from sparsemerge.agent.client import Task
 from sparsemerge.documents.corpus import PASSAGE_LENGTH, Corpus
 from sparsemerge.privacy.mechanism import GaussianMechanism
+from sparsemerge.privacy.spending import round_contract_count
 from sparsemerge.privacy.step_size import choose_step_count
 from sparsemerge.privacy.training import PrivateTraining
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
@@ -23,6 +25,9 @@ class PrivateCorpusTraining(PrivateTraining):
     """Sizes its batches so that a round reads about as many examples as one without privacy.
 
     `examples_per_step` is the size of a step without privacy, over all processes.
+
+    Attributes:
+        token_count: The tokens that this process has read in the round. It must not leave the member.
     """
 
     def __init__(
@@ -36,16 +41,23 @@ class PrivateCorpusTraining(PrivateTraining):
     ) -> None:
         contracts = corpus.list_contracts(is_held_out=False, objective=objective)
         super().__init__(trainer.optimizer, contracts, self._backpropagate_passage, epsilon=epsilon)
+        self.token_count = 0
         self._corpus = corpus
         self._trainer = trainer
         self._encoder = encoder
         self._examples_per_step = examples_per_step
 
+    def start_round(self, task: Task) -> None:
+        super().start_round(task)
+        self.token_count = 0
+
     def _backpropagate_passage(self, passage: int | Record) -> torch.Tensor | None:
         """Returns the loss of a record or a corpus key, and leaves its gradients in the parameters."""
         record = passage if isinstance(passage, dict) else self._corpus.get_record(passage)
-        example = self._encoder.encode_record(record, random.SystemRandom())
-        return self._trainer.accumulate_gradients([example], 1 / example.count_targets()) if example else None
+        if not (example := self._encoder.encode_record(record, random.SystemRandom())):
+            return None
+        self.token_count += len(example.input_ids) - 1
+        return self._trainer.accumulate_gradients([example], 1 / example.count_targets())
 
     def _get_gradients(self, loss: torch.Tensor) -> list[torch.Tensor]:
         return self._take_gradients()
@@ -58,7 +70,8 @@ class PrivateCorpusTraining(PrivateTraining):
         plan = self._plan_steps(task, example_count, 1)
         step_count = choose_step_count(task, self._sequence_length, self._compute_signal(plan)) if plan else 1
         step_count = min(step_count, task.local_steps or example_count)
-        return example_count // step_count, step_count
+        contract_count = math.ceil(round_contract_count(len(self._contracts)))
+        return min(example_count // step_count, contract_count), step_count
 
     def _measure_example_seconds(self, duration_seconds: float) -> float:
         """Uses public text, because the batch size must not depend on the contracts."""

@@ -76,7 +76,7 @@ def train_on_corpus(
             for _ in current_round.iterate_steps():
                 if privacy:
                     losses.append(privacy.run_step(current_round.learning_rate))
-                    token_count += privacy.batch_size * settings.sequence_length
+                    token_count = privacy.token_count * count_processes()
                     continue
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
@@ -87,7 +87,7 @@ def train_on_corpus(
             record.write_file(member.directory)
             curves.add_round(
                 current_round.number,
-                loss=torch.stack(losses).mean().item(),
+                loss=torch.stack(losses).nanmean().item(),
                 learning_rate=current_round.learning_rate,
                 steps=current_round.step_count,
                 tokens_per_second=token_count / seconds,
