@@ -161,19 +161,18 @@ def test_ledger_of_release_0_2_0_limits_the_next_run(consortium, adapter_directo
     assert {run_id: current["runs"][run_id] for run_id in stored["runs"]} == stored["runs"]
 
 
-@pytest.mark.parametrize("batch_size", [128, 512])
+@pytest.mark.parametrize("batch_size", [320, 640])
 def test_step_along_the_gradient_does_not_grow_with_the_batch(
     consortium, adapter_directory, base_directory, batch_size
 ):
     directory = consortium.enroll_member("firm")
-    consortium.create_run(adapter_directory, rounds=1, **{"privacy.epsilon": 100})
+    consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)
     model = create_model(base_directory)
-    parameter = next(item for item in model.parameters() if item.requires_grad)
+    parameter = torch.zeros(2000**2, requires_grad=True)  # Unlike in the tiny adapter, noise dominates its gradient.
     privacy = sparsemerge.PrivateTraining(
-        torch.optim.AdamW([parameter]), [[None]] * batch_size, lambda _: parameter[0, 0], batch_size=batch_size
+        torch.optim.AdamW([parameter]), [[None]] * batch_size, lambda _: parameter.sum(), batch_size=batch_size
     )
     with sparsemerge.Member(directory) as member:
         rounds = member.iterate_rounds(model, privacy=privacy)
-        learning_rate, start = next(rounds).learning_rate, parameter[0, 0].item()
-        privacy.run_step(learning_rate)
-        assert start - parameter[0, 0].item() == pytest.approx(STABLE_STEP_SIZE / 32**0.5, rel=0.02)
+        privacy.run_step(next(rounds).learning_rate)
+    assert -parameter.sum().item() / 2000 == pytest.approx(STABLE_STEP_SIZE / 32**0.5, rel=0.1)

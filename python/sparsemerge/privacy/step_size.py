@@ -1,10 +1,12 @@
 """The size and number of private steps. journal/private-step-size.md has the measurements behind the values.
 
-A private step is plain SGD: AdamW would divide by the noise alone, and its momentum adds to the residual's delay. As
-with AdamW, a learning rate is about the root mean square of a step, which here is that of the step's noise.
+A private step is normalized SGD, because AdamW's momentum would add to the residual's delay. As with AdamW, a learning
+rate is the root mean square of a step. That is nearly all noise, so a larger batch needs a lower rate.
 """
 
 import math
+
+import torch
 
 from sparsemerge.agent.client import Task
 
@@ -20,6 +22,12 @@ FULL_RATE_SIGNAL = 50
 EXPECTED_ROUND_NOISE = 0.015
 
 
+def normalize_gradients(gradients: list[torch.Tensor]) -> list[torch.Tensor]:
+    """Scales the noisy `gradients` in place to a joint root mean square of 1, and returns them."""
+    rms = torch.nn.utils.get_total_norm(gradients).item() / math.sqrt(sum(map(torch.numel, gradients)))
+    return [gradient.div_(rms or 1) for gradient in gradients]
+
+
 def compute_learning_rate(task: Task, sequence_length: int, step_count: int, signal: float) -> float:
     """Returns the rate for `step_count` steps whose batch size is `signal` times their noise multiplier.
 
@@ -30,7 +38,8 @@ def compute_learning_rate(task: Task, sequence_length: int, step_count: int, sig
     stable_rate = _compute_stable_rate(sequence_length, signal)
     if not task.privacy:
         return min(task.learning_rate, stable_rate / (ORDINARY_GAIN_RATIO * step_count))
-    return min(stable_rate, MAXIMUM_ROUND_NOISE * min(step_count**-0.5, signal / FULL_RATE_SIGNAL))
+    noise_limit = MAXIMUM_ROUND_NOISE * min(step_count**-0.5, signal / FULL_RATE_SIGNAL)
+    return min(stable_rate, max(task.learning_rate / math.sqrt(step_count), noise_limit))
 
 
 def choose_step_count(task: Task, sequence_length: int, signal: float) -> int:

@@ -14,7 +14,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.accounting import DEFAULT_DELTA, Budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate, round_contract_count
-from sparsemerge.privacy.step_size import compute_learning_rate
+from sparsemerge.privacy.step_size import compute_learning_rate, normalize_gradients
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main, sum_gradients
 from sparsemerge.training.shared_agent import SharedAgent
 
@@ -25,7 +25,7 @@ class PrivateTraining:
     """Takes differentially private steps. Pass it to Member.iterate_rounds, and call run_step once in each step.
 
     Args:
-        optimizer: Holds the model's trainable parameters. Private steps are plain SGD, whatever its class.
+        optimizer: Holds the model's trainable parameters. Private steps are normalized SGD, whatever its class.
         contracts: One sequence of examples per contract. All copies and drafts of a contract must be one entry.
         compute_loss: Returns the model's loss on one example, or None to skip it. It must use no other private data.
         batch_size: The expected number of contracts in a step, each of which contributes one example.
@@ -75,8 +75,8 @@ class PrivateTraining:
                 losses.append(self._add_gradient(mechanism, examples[secrets.randbelow(len(examples))]))
         mechanism.release_gradients(0 if get_rank() else self._plan.noise_multiplier)
         sum_gradients(self._parameters, torch.zeros((), device=self._parameters[0].device))
-        for parameter, gradient in zip(self._parameters, self._take_gradients(), strict=True):
-            parameter.detach().sub_(gradient, alpha=learning_rate / self._plan.noise_multiplier)
+        for parameter, gradient in zip(self._parameters, normalize_gradients(self._take_gradients()), strict=True):
+            parameter.detach().sub_(gradient, alpha=learning_rate)
         return torch.tensor(losses).nanmean()
 
     # Member.iterate_rounds calls the remaining methods.

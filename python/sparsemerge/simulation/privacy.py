@@ -10,7 +10,7 @@ from sparsemerge.agent.client import Task
 from sparsemerge.privacy.accounting import Budget, plan_noise
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.spending import compute_sample_rate, round_contract_count
-from sparsemerge.privacy.step_size import compute_learning_rate
+from sparsemerge.privacy.step_size import compute_learning_rate, normalize_gradients
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer
 from sparsemerge.simulation.options import SimulationOptions
@@ -53,7 +53,7 @@ class PrivateSampling:
     def compute_gradient(
         self, trainer: BatchedTrainer, adapter: torch.Tensor, train: Examples, generator: np.random.Generator
     ) -> torch.Tensor:
-        """Returns one step's gradient, scaled to noise of variance 1. Each example has its own row of adapters."""
+        """Returns one step's normalized noisy gradient. Each example has its own row of adapters."""
         parameter = adapter.detach().requires_grad_()
         mechanism = GaussianMechanism([parameter], generator.bytes)
         indices = mechanism.sample_indices(self.stand_in_count or len(self.boundaries) - 1, self.sample_rate)
@@ -68,7 +68,7 @@ class PrivateSampling:
             mechanism.add_gradients([gradients])
         mechanism.release_gradients(self.noise_multiplier)
         assert parameter.grad is not None
-        return parameter.grad / self.noise_multiplier
+        return normalize_gradients([parameter.grad])[0]
 
 
 def describe_privacy(
