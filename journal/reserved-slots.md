@@ -60,7 +60,7 @@ Longest streak in the long runs of `docs/guarantees.md`, with and without faults
 overloaded machine, where 7 fault-free rounds also closed empty; and 4 and 2 on a less loaded one. The extension alone took a run of 150
 rounds from 13 to 1. A client that trains on for a whole cycle after its round has closed still missed 10 rounds in an independent check.
 
-## One extension in four rounds
+## One extension in three rounds
 
 Both exceptions above were open to a minority in every round: one silent member doubled a late quorum's lateness, and three that fell
 silent one after another made every short round last 1 s.
@@ -70,10 +70,11 @@ silent one after another made every short round last 1 s.
 | No exception | not built: it is the fixed expiry above, with streaks of 16 to 27. A slow honest member and one that delays on purpose send the same messages, so a rule that saves the first waits for the second |
 | Extend only for members that used their last extension | not built: a member that uploads at the last moment keeps it |
 | Extend every fifth round to 150% of the quorum's time, which is 10% on average | not built: an overloaded server spreads the arrivals evenly, and the last comes at 167% |
-| **Extend every fourth trained round, if an awaited member's last reservation expired** | chosen: members cannot change the period, and each has two such rounds before its tenth miss |
+| Extend every fourth round | a streak of 7 in 150 overloaded rounds, against 4 before; one more missed extension would make it 11 |
+| **Extend every third trained round, if an awaited member's last reservation expired** | chosen: members cannot change the period, and each has two or three such rounds before its tenth miss |
 
-In the state machine's tests, with a cycle of 60 s and the quorum at 100 s, three silent members make the mean round 108.5 s long in place
-of 134. The cost: when all members need 2 to 4 cycles, the longest streak is 3 in place of 2. A member beyond these limits is reported
+In the state machine's tests, with a cycle of 60 s and the quorum at 100 s, three silent members make the mean round 111 s long in place
+of 134. When all members need 2 to 4 cycles, the longest streak is still 2. A member beyond these limits is reported
 after five expired reservations; the agent's own backoff needs four.
 
 ## A client that trains on after its round has closed

@@ -162,7 +162,7 @@ func TestTheDeadlineOfRoundOneCountsFromTheFirstReadyMember(t *testing.T) {
 
 func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *testing.T) {
 	t.Parallel()
-	const cycle = time.Second // Every fourth round may last this long with any cycle.
+	const cycle = time.Second // Every third round may last this long with any cycle.
 	f := startScheduledRun(t, 10, cycle)
 	for _, member := range f.members[8:] {
 		header := f.createHeader(member, 1)

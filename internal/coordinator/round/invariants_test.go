@@ -154,7 +154,7 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 		}
 		for member, participant := range s.run.Participants {
-			require.LessOrEqual(t, participant.LongestMissedStreak, 3, "seed %d, member %d", seed, member)
+			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
 		}
 	}
 }
@@ -176,11 +176,11 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 		require.True(t, current.Closed)
 		s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
 	}
-	require.Equal(t, 3, s.run.Participants[members[0]].LongestMissedStreak)
+	require.Equal(t, 2, s.run.Participants[members[0]].LongestMissedStreak)
 }
 
-// Round close: three members that fall silent one after another extend only every fourth round.
-func TestAMinorityExtendsAtMostEveryFourthRound(t *testing.T) {
+// Round close: three members that fall silent one after another extend only every third round.
+func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
 	for name, test := range map[string]struct{ cycle, quorumTime, ordinary, extended time.Duration }{
 		"punctual quorum": {time.Minute, time.Minute, 66 * time.Second, 66 * time.Second},
 		"late quorum":     {time.Minute, 100 * time.Second, 100 * time.Second, 134 * time.Second},
@@ -201,7 +201,7 @@ func TestAMinorityExtendsAtMostEveryFourthRound(t *testing.T) {
 				s.submitAt(elapsed, uploading, entryCounts)
 			}
 			expected := test.ordinary
-			if number%4 == 0 {
+			if number%3 == 0 {
 				expected = test.extended
 			}
 			require.InDelta(t, expected.Seconds(), current.Elapsed.Seconds(), 0.001, "%s, round %d", name, number)

@@ -18,9 +18,9 @@ const (
 	// reservation, which keeps a catch-up within 1.25 times the dense size; see journal/catch-up.md.
 	minimumCyclePercent = 200
 
-	// Only one in extensionPeriod trained rounds may extend its reservations. A member has two such rounds between its first
+	// Only one in extensionPeriod trained rounds may extend its reservations. A member has two or three such rounds between its first
 	// expired reservation and its tenth missed round.
-	extensionPeriod = 4
+	extensionPeriod = 3
 	// minimumExtendedReservation covers the fixed costs of a round, which a very short cycle omits.
 	minimumExtendedReservation = time.Second
 )
