@@ -9,6 +9,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -43,6 +44,13 @@ func startCatchUp(t *testing.T, linkMbit, slowestLinkMbit float64) *catchUpFixtu
 		}
 	}
 	f.returning.startAgent()
+	go func() { // Rounds wait only for a member with a trainer.
+		for wait.SleepForDuration(t.Context(), pollInterval) {
+			if f.returning.pollTask(waitTimeout) != nil {
+				return
+			}
+		}
+	}()
 	return f
 }
 
@@ -54,7 +62,7 @@ func isLinkReported(status member.Status) bool {
 	return strings.Contains(status.LastError, "lower slowest_link_mbit")
 }
 
-func isTaskReady(status member.Status) bool { return status.TaskReady }
+func hasTask(status member.Status) bool { return status.TaskID != "" }
 
 func (f *catchUpFixture) getStatus() member.Status {
 	status := f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
@@ -82,7 +90,7 @@ func (f *catchUpFixture) trainUntil(description string, condition func(member.St
 func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testing.T) {
 	t.Parallel()
 	f := startCatchUp(t, 2, 2)
-	f.trainUntil("the member has caught up", isTaskReady)
+	f.trainUntil("the member has caught up", hasTask)
 }
 
 func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {

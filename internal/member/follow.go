@@ -139,6 +139,7 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if err := a.detectLoss(view); err != nil {
 		return err
 	}
+	defer a.isCatchingUp.Store(false)
 	err := errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
 	if cause, isLinkSlow := errors.AsType[*model.SlowLinkError](err); isLinkSlow {
 		a.pauseDownloads(ctx, cause)

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// slowDeltaLimit is the number of consecutive downloads of deltas that may fail to reduce the lag.
-	slowDeltaLimit = 10
 	// A slow link is measured again after initialPauseRoundCount rounds, and then after pauses that grow by pauseGrowth.
 	initialPauseRoundCount = 16
 	pauseGrowth            = 4
@@ -29,14 +27,14 @@ func (a *agent) checkLag(startView *timedView, heldVersion, deltaCount uint32) e
 		return nil
 	}
 	publishedCount := view.Version - startView.Version
-	return a.link.deltaMonitor.RecordInterval(publishedCount, float64(publishedCount)/float64(max(1, deltaCount)), slowDeltaLimit)
+	return a.link.deltaMonitor.RecordInterval(publishedCount, float64(publishedCount)/float64(max(1, deltaCount)), model.ConclusiveIntervalCount)
 }
 
 // pauseDownloads reports a slow link, and returns once a round is long enough for it, the run stands still, or the pause ends.
 func (a *agent) pauseDownloads(ctx context.Context, cause *model.SlowLinkError) {
 	a.reportError(cause)
-	defer a.beginCatchUp()()
-	a.link = linkState{pause: max(pauseGrowth*a.link.pause, initialPauseRoundCount*max(cause.RoundTime, cause.DeltaTime))}
+	a.beginCatchUp()
+	a.link.pause = max(pauseGrowth*a.link.pause, initialPauseRoundCount*max(cause.RoundTime, cause.DeltaTime))
 	ctx, cancel := context.WithTimeout(ctx, a.link.pause)
 	defer cancel()
 	for isRoundShort := true; isRoundShort; {
@@ -47,9 +45,9 @@ func (a *agent) pauseDownloads(ctx context.Context, cause *model.SlowLinkError) 
 	}
 }
 
-// beginCatchUp makes rounds wait for the member until the returned function is called.
-func (a *agent) beginCatchUp() (endCatchUp func()) {
+// beginCatchUp makes rounds wait for the member until applyView returns.
+func (a *agent) beginCatchUp() {
+	a.link.deltaMonitor = model.LinkMonitor{}
 	a.isCatchingUp.Store(true)
 	a.readinessChanges.NotifySubscribers()
-	return func() { a.isCatchingUp.Store(false) }
 }

@@ -89,17 +89,22 @@ type markFile struct {
 	initialMark protocol.StateMark
 }
 
+// makePrivateDirectory refuses a path that another user has created.
+func makePrivateDirectory(path string) error {
+	if err := os.Mkdir(path, 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return fmt.Errorf("%s belongs to another user", path)
+	}
+	return err
+}
+
 func openMarkFile(memberDirectory string, joined Config) (file markFile, err error) {
 	directory := filepath.Join(cmp.Or(os.Getenv(config.RuntimeDirectoryVariable), os.TempDir()), fmt.Sprintf("sparsemerge-%d-marks", os.Getuid()))
-	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := makePrivateDirectory(directory); err != nil {
 		return file, err
-	}
-	info, err := os.Lstat(directory)
-	if err != nil {
-		return file, err
-	}
-	if int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
-		return file, fmt.Errorf("%s belongs to another user", directory)
 	}
 	name := digest.ComputeSHA256(fmt.Append(nil, joined.ClusterKey, joined.Member, memberDirectory))
 	file.path = filepath.Join(directory, fmt.Sprintf("%.32s.v%d.json", name, formatVersion))
@@ -115,7 +120,11 @@ func (a *agent) writeMarkFile(mark protocol.StateMark) {
 	if path == "" || !mark.IncludesMark(a.markFile.initialMark) {
 		return
 	}
-	if err := writeRecomputable(filepath.Dir(path), path, func(file *os.File) error { return json.NewEncoder(file).Encode(mark) }); err != nil {
+	err := makePrivateDirectory(filepath.Dir(path)) // The system deletes old temporary files.
+	if err == nil {
+		err = writeRecomputable(filepath.Dir(path), path, func(file *os.File) error { return json.NewEncoder(file).Encode(mark) })
+	}
+	if err != nil {
 		a.logger.Warn(markFileWarning, "error", err)
 	}
 }

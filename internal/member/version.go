@@ -100,7 +100,7 @@ func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource,
 			return next, err
 		}
 	}
-	defer a.beginCatchUp()()
+	a.beginCatchUp()
 	err := weights.CatchUp(ctx, source, filepath.Join(a.tensorDirectory, run.getPartialVersionName()), func(version uint32, valueCount int) {
 		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
 	})

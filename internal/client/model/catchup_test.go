@@ -152,8 +152,8 @@ func (r *simulatedRun) runCatchUp() error {
 
 func TestCatchUpCompletesWhileVersionsArePublished(t *testing.T) {
 	// A delta takes 0.28 of a round on the slowest link of the reference consortium.
-	// The schedule keeps that share below 0.51 on every supported link.
-	for deltaShare, expectedLimit := range map[float64]float64{0.01: 0.87, 0.28: 1.05, 0.51: 1.25} {
+	// The schedule keeps that share below 0.5 on every supported link.
+	for deltaShare, expectedLimit := range map[float64]float64{0.01: 0.87, 0.28: 1.05, 0.5: 1.25} {
 		for _, startFraction := range []float64{0, 0.3, 0.6, 0.9} {
 			run := newSimulatedRun(t, deltaShare)
 			run.startBytes = int(startFraction * float64(run.roundBytes))
@@ -232,5 +232,17 @@ func TestCatchUpStopsEarlyOnALinkThatDoesNotGainOnTheRun(t *testing.T) {
 		run.roundBytes = math.MaxInt
 		require.NoError(t, run.runCatchUp())
 		require.Less(t, float64(run.sentBytes), 1.25*denseSize)
+	}
+}
+
+func TestJitterAndOutagesDoNotMakeALinkSlow(t *testing.T) {
+	for name, deltaShares := range map[string][]float64{
+		"jitter": {0.8, 0.8, 0.7, 0.5, 1.1, 0.8, 0.9, 0.7, 0.8},
+		"outage": {0.5, 100, 0.5, 0.5, 100, 0.5, 0.5},
+	} {
+		var monitor LinkMonitor
+		for _, deltaShare := range deltaShares {
+			require.NoError(t, monitor.RecordInterval(1, deltaShare, slowIntervalLimit), name)
+		}
 	}
 }

@@ -5,12 +5,15 @@ import (
 	"time"
 )
 
-// maximumDeltaShare is the share of a round that one delta may take on the link. Above it a catch-up costs more than twice
-// the dense size, and from 1 on it cannot end; see journal/catch-up.md.
-const maximumDeltaShare = 0.9
-
-// shareCap keeps one interval with an outage from making a supported link count as slow.
-const shareCap = 1.2
+const (
+	// maximumDeltaShare is the share of a round that one delta may take on the link. Above it a catch-up costs more than
+	// twice the dense size, and from 1 on it cannot end; see journal/catch-up.md.
+	maximumDeltaShare = 0.9
+	// shareCap keeps one interval with an outage from making a supported link count as slow.
+	shareCap = 1.2
+	// ConclusiveIntervalCount is the number of intervals over which the jitter of their ends is negligible.
+	ConclusiveIntervalCount = 10
+)
 
 // SlowLinkError reports a link that does not gain on the run.
 type SlowLinkError struct {
@@ -26,26 +29,37 @@ func (e *SlowLinkError) Error() string {
 // LinkMonitor detects a slow link during a continuous download.
 type LinkMonitor struct {
 	intervalStart time.Time
-	// The other fields describe the latest intervals whose mean share has stayed above maximumDeltaShare.
-	slowCount int
-	shareSum  float64
-	fastest   *SlowLinkError
+	fastCount     int
+	slow          slowIntervals
+}
+
+// slowIntervals are the latest intervals whose mean share has stayed above maximumDeltaShare.
+type slowIntervals struct {
+	count, versionCount         int
+	shareSum                    float64
+	duration, shortestDeltaTime time.Duration
 }
 
 // RecordInterval ends an interval in which versionCount versions were published, whose deltas have deltaShare times the
-// received bytes. It returns a *SlowLinkError once slowLimit intervals are slow on average. The first call only starts one.
+// received bytes. The first call only starts one. It returns a *SlowLinkError once slowLimit intervals are slow on average.
+// Each earlier fast interval raises that limit, up to ConclusiveIntervalCount.
 func (m *LinkMonitor) RecordInterval(versionCount uint32, deltaShare float64, slowLimit int) error {
-	m.slowCount, m.shareSum = m.slowCount+1, m.shareSum+min(deltaShare, shareCap)
-	if m.intervalStart.IsZero() || versionCount == 0 || m.shareSum < maximumDeltaShare*float64(m.slowCount) {
-		*m = LinkMonitor{intervalStart: time.Now()}
+	start, slow := m.intervalStart, &m.slow
+	if m.intervalStart = time.Now(); start.IsZero() {
 		return nil
 	}
-	roundTime := time.Since(m.intervalStart) / time.Duration(versionCount)
-	if deltaTime := time.Duration(deltaShare * float64(roundTime)); m.fastest == nil || deltaTime < m.fastest.DeltaTime {
-		m.fastest = &SlowLinkError{DeltaTime: deltaTime, RoundTime: roundTime}
-	}
-	if m.intervalStart = time.Now(); m.slowCount < slowLimit {
+	slow.count, slow.shareSum = slow.count+1, slow.shareSum+min(deltaShare, shareCap)
+	if versionCount == 0 || slow.shareSum < maximumDeltaShare*float64(slow.count) {
+		m.fastCount, m.slow = m.fastCount+1, slowIntervals{}
 		return nil
 	}
-	return m.fastest
+	duration := m.intervalStart.Sub(start)
+	slow.duration, slow.versionCount = slow.duration+duration, slow.versionCount+int(versionCount)
+	if deltaTime := time.Duration(deltaShare * float64(duration) / float64(versionCount)); slow.count == 1 || deltaTime < slow.shortestDeltaTime {
+		slow.shortestDeltaTime = deltaTime
+	}
+	if slow.count < min(slowLimit+m.fastCount, ConclusiveIntervalCount) {
+		return nil
+	}
+	return &SlowLinkError{DeltaTime: slow.shortestDeltaTime, RoundTime: slow.duration / time.Duration(slow.versionCount)}
 }
