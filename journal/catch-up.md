@@ -37,3 +37,44 @@ small adapter the figures of a large one: 1.13 D at s = 0.5.
 version. It passed on the simulated link and failed on real sockets: the buffers took a whole small adapter at once, and
 the following deltas were deleted while it drained. The client now sizes each request to about a quarter of a round.
 Doubling the size after each request without a new version still overshot a retention of two rounds; a quarter more does not.
+
+## Shares above one half
+
+**No schedule of requests does better.** Let C = 0.84 D be the compressed vector; normal float32 values have an entropy of
+0.83 D. Consider any method that transfers exact values and delta entries, with deltas spread evenly over the vector. While it
+holds a fraction x of the newest version, keeping that part current takes s·x of the link, and a part that it lets fall behind
+needs the same deltas later, or its values again. So each received byte adds at most (1 - s·x) / C to x, and reaching x = 1 takes
+at least -C ln(1 - s) / s, give or take one delta. That is what the agent transfers, and it passes 1.25 D at s = 0.57. For s > 1,
+x stays below 1 / s. No other method can then follow the run either, because two successive versions reveal their delta.
+
+| Option | At s = 0.8 | |
+| --- | --- | --- |
+| Finish at a pinned version | 0.84 D for a version that gets no task, and 4.2 D until the newest | calculated |
+| Follow the run for 0.79 of the vector, then pin | 1.24 D and 1.9 D; needs old versions on the coordinators | calculated |
+| Mixed versions per partition, or the smaller of deltas and values | no gain: the bound includes them | |
+| Merge several deltas | not lossless, because each round has its own factor and rounding | |
+| **A cycle lasts at least twice its delta's download** | s ≤ 0.45 on every supported link | built |
+
+So the fix is in the schedule, and not in the download. The floor applies only if `training_seconds` and the upload together are
+shorter than the delta's download, and it depends on nothing that a member reports.
+
+Real processes, 1M parameters, 1.5 bits per parameter in a delta, no training time, `slowest_link_mbit = 2`, on a busy machine:
+
+| Link | Cycle | All bytes received |
+| --- | --- | --- |
+| 2 Mbit/s | no floor | above 1.25 D, where the test stops |
+| 2 Mbit/s | at least 1.8 downloads | 1.23 D (one run) |
+| 2 Mbit/s | **at least 2 downloads** | 1.09 D (three runs), and 1.18 D without a trainer |
+| 1.14 Mbit/s (s up to 0.8) | the same | 1.37 to 1.71 D (five runs) |
+| 0.5 Mbit/s, with `slowest_link_mbit = 1000` | | reported after 0.16 D; 1.02 D with the run's last version |
+
+## Links that cannot follow
+
+At s just above 1, the prefix converged to 1 / s and the agent downloaded forever without an error. It now compares the size of
+the published deltas with the bytes received, and pauses above s = 0.9. On the simulated link that takes 0.40, 0.27 and 0.19 D at
+s = 1, 1.5 and 3. The pauses grow fourfold, so the bytes grow with the logarithm of the run's length; a final stop would exclude
+a member for good after some minutes of congestion.
+
+**Wrong guesses.** Three slow rounds in a row took 0.73 D at s = 1, because whole segments make single rounds look fast; their
+mean does not. That mean then paused a real link at s = 0.8 in two of four runs, since socket buffers shift the end of a round by
+up to a quarter. The verdict now needs that margin, and more rounds once the download has gained.

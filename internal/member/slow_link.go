@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A slow link is measured again after initialPauseRoundCount rounds, and then after pauses that grow by pauseGrowth.
-	initialPauseRoundCount = 16
+	// A slow link is measured again after initialPauseDeltaCount delta times, and then after pauses that grow by pauseGrowth.
+	initialPauseDeltaCount = 16
 	pauseGrowth            = 4
 )
 
@@ -34,7 +34,7 @@ func (a *agent) checkLag(startView *timedView, heldVersion, deltaCount uint32) e
 func (a *agent) pauseDownloads(ctx context.Context, cause *model.SlowLinkError) {
 	a.reportError(cause)
 	a.beginCatchUp()
-	a.link.pause = max(pauseGrowth*a.link.pause, initialPauseRoundCount*max(cause.RoundTime, cause.DeltaTime))
+	a.link.pause = max(pauseGrowth*a.link.pause, initialPauseDeltaCount*cause.DeltaTime)
 	ctx, cancel := context.WithTimeout(ctx, a.link.pause)
 	defer cancel()
 	for isRoundShort := true; isRoundShort; {

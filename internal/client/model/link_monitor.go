@@ -11,19 +11,21 @@ const (
 	maximumDeltaShare = 0.9
 	// shareCap keeps one interval with an outage from making a supported link count as slow.
 	shareCap = 1.2
+	// jitterShare is the uncertainty of an interval's end, in rounds: a response in the network buffers hides a new version.
+	jitterShare = 0.25
 	// ConclusiveIntervalCount is the number of intervals over which the jitter of their ends is negligible.
 	ConclusiveIntervalCount = 10
 )
 
 // SlowLinkError reports a link that does not gain on the run.
 type SlowLinkError struct {
-	// DeltaTime is the transfer time of one delta, and RoundTime the time between two versions.
-	DeltaTime, RoundTime time.Duration
+	// DeltaTime is the transfer time of one delta.
+	DeltaTime time.Duration
 }
 
 func (e *SlowLinkError) Error() string {
-	return fmt.Sprintf("this link is too slow to reach the newest version: a delta takes %.3g s, and one is published every %.3g s",
-		e.DeltaTime.Seconds(), e.RoundTime.Seconds())
+	return fmt.Sprintf("this link is too slow to reach the newest version: a delta takes %.3g s, which is over %.0f%% of a round",
+		e.DeltaTime.Seconds(), 100*maximumDeltaShare)
 }
 
 // LinkMonitor detects a slow link during a continuous download.
@@ -35,9 +37,9 @@ type LinkMonitor struct {
 
 // slowIntervals are the latest intervals whose mean share has stayed above maximumDeltaShare.
 type slowIntervals struct {
-	count, versionCount         int
-	shareSum                    float64
-	duration, shortestDeltaTime time.Duration
+	count             int
+	shareSum          float64
+	shortestDeltaTime time.Duration
 }
 
 // RecordInterval ends an interval in which versionCount versions were published, whose deltas have deltaShare times the
@@ -54,12 +56,11 @@ func (m *LinkMonitor) RecordInterval(versionCount uint32, deltaShare float64, sl
 		return nil
 	}
 	duration := m.intervalStart.Sub(start)
-	slow.duration, slow.versionCount = slow.duration+duration, slow.versionCount+int(versionCount)
 	if deltaTime := time.Duration(deltaShare * float64(duration) / float64(versionCount)); slow.count == 1 || deltaTime < slow.shortestDeltaTime {
 		slow.shortestDeltaTime = deltaTime
 	}
-	if slow.count < min(slowLimit+m.fastCount, ConclusiveIntervalCount) {
+	if slow.count < min(slowLimit+m.fastCount, ConclusiveIntervalCount) || slow.shareSum < maximumDeltaShare*float64(slow.count)+jitterShare {
 		return nil
 	}
-	return &SlowLinkError{DeltaTime: slow.shortestDeltaTime, RoundTime: slow.duration / time.Duration(slow.versionCount)}
+	return &SlowLinkError{DeltaTime: slow.shortestDeltaTime}
 }
