@@ -96,7 +96,7 @@ func (s metricSink) addRun(run protocol.RunStatus) {
 	s.addGauge("trained_rounds", "Published rounds with at least one update.", float64(run.TrainedRoundCount))
 	s.addGauge("empty_rounds", "Published rounds without an update.", float64(int(run.Version)-run.TrainedRoundCount))
 	s.addCondition("loss_has_regressed", "1 while the members' median loss is clearly above that of an earlier version.", run.LossRegression != nil)
-	if run.CurrentLoss != nil {
+	if run.CurrentLoss != nil && run.CurrentLoss.Representative {
 		s.addGauge("held_out_loss", "Aggregate held-out loss of the newest version that half of the members evaluated.", run.CurrentLoss.Loss)
 	}
 	if round := run.Round; round != nil {
