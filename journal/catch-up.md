@@ -77,4 +77,7 @@ a member for good after some minutes of congestion.
 
 **Wrong guesses.** Three slow rounds in a row took 0.73 D at s = 1, because whole segments make single rounds look fast; their
 mean does not. That mean then paused a real link at s = 0.8 in two of four runs, since socket buffers shift the end of a round by
-up to a quarter. The verdict now needs that margin, and more rounds once the download has gained.
+up to a quarter. The verdict now needs that margin, and more rounds once the download has gained. At s = 0.9 it still gave up
+after as much as 1.16 D, so a download that is half done now stops only at s = 1. On the simulated link, s from 0.85 to 1.05 then
+either completes within 2.1 D or pauses within 0.61 D. On real sockets and a busy machine, with s near 1, the report came after
+0.2 to 2.3 D.

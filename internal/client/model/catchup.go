@@ -178,6 +178,8 @@ func (p *prefix) followVersion(ctx context.Context, version uint32) error {
 	deltaShare := float64(versionCount) * float64(p.deltaSize) / float64(max(1, p.receivedBytes))
 	if p.wasDiscarded {
 		deltaShare = max(1, deltaShare)
+	} else if p.length > len(p.model.Values)/2 { // This much is given up only if the download cannot end.
+		deltaShare *= maximumDeltaShare
 	}
 	if err := p.monitor.RecordInterval(versionCount, deltaShare, slowIntervalLimit); err != nil {
 		return err

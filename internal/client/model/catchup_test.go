@@ -214,7 +214,7 @@ func TestCatchUpDiscardsProgressThatIsTooOldOrDamaged(t *testing.T) {
 // journal/catch-up.md derives the minimum. These shares occur only on links below slowest_link_mbit.
 func TestCatchUpOnAnUnsupportedLinkTransfersTheMinimum(t *testing.T) {
 	const compressedFraction = 0.843
-	for _, deltaShare := range []float64{0.65, 0.8} {
+	for _, deltaShare := range []float64{0.65, 0.8, 0.9} {
 		run := newSimulatedRun(t, deltaShare)
 		require.NoError(t, run.runCatchUp())
 		t.Logf("delta share %.2f: %.3f times the dense size", deltaShare, float64(run.sentBytes)/denseSize)
