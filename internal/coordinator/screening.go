@@ -23,8 +23,9 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
 		parameterCount = run.ParameterCount
 		for _, saved := range run.Retained.Payloads[command.Version] {
+			participant := run.Participants[saved.Member]
 			updates = append(updates, screening.Update{
-				Member: saved.Member, Weight: saved.Weight, IsFirst: run.Participants[saved.Member].SavedCount == 1,
+				Member: saved.Member, Weight: saved.Weight, IsFirst: participant.SavedCount == 1, Norm: float64(participant.Statistics.Norm),
 				ReadPayload: func() ([]byte, error) { return c.readPayload(ctx, saved.Update) },
 			})
 		}

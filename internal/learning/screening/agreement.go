@@ -1,5 +1,5 @@
 // Package screening finds members whose updates stay inside the bounds but are empty, concentrated in a few entries,
-// opposed to those of most other members, or unrelated to them.
+// opposed to those of most other members, unrelated to them, or far larger.
 //
 // It never changes a merge: its results are a temporary suspension and a lower weight in later rounds. Only the leader
 // scores updates, after publication, and the results are replicated. docs/learning.md lists what it does and does not stop.
@@ -32,6 +32,8 @@ type Update struct {
 	Member, Weight uint32
 	// IsFirst is true for the member's first saved update of the run.
 	IsFirst bool
+	// Norm is the member's signed norm of its selection before clipping.
+	Norm float64
 	// ReadPayload returns the codec payload. It is called once.
 	ReadPayload func() ([]byte, error)
 }
@@ -40,6 +42,7 @@ type Update struct {
 type Score struct {
 	Member, Weight uint32
 	IsFirst        bool
+	Norm           float64
 	// EntryCount is the number of the update's entries in the sample, and LargeEntryCount that of those beyond level 1.
 	EntryCount, LargeEntryCount int
 	// Agreement is the sign agreement with the typical other update, in standard errors. Unrelated updates score about 0.
@@ -64,7 +67,7 @@ func ScoreUpdates(p *codec.Partitioning, random *rand.Rand, updates []Update) ([
 			return nil, fmt.Errorf("read the update of member %d: %w", update.Member, err)
 		}
 		scores[position] = Score{
-			Member: update.Member, Weight: update.Weight, IsFirst: update.IsFirst,
+			Member: update.Member, Weight: update.Weight, IsFirst: update.IsFirst, Norm: update.Norm,
 			EntryCount: len(sample.Indices), LargeEntryCount: countLargeLevels(sample.Levels),
 		}
 		if signs := layout.buildBitmap(sample); position < referenceLimit {

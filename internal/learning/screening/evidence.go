@@ -48,7 +48,7 @@ const ProbationVersionCount = 7
 type State struct {
 	// EvidenceSums holds the members whose cumulative evidence is above 0.
 	EvidenceSums map[uint32]float64 `json:"suspicions,omitempty"`
-	// NoiseSums holds the members whose cumulative evidence of unrelated updates is above 0. Release 0.2.0 drops it.
+	// NoiseSums holds the members whose cumulative evidence of unrelated or oversized updates is above 0. Release 0.2.0 drops it.
 	NoiseSums map[uint32]float64 `json:"noise_sums,omitempty"`
 }
 
@@ -104,7 +104,7 @@ func AccumulateEvidence(state State, scores []Score) (next State, suspensions []
 
 // roundSummary describes the typical update of a round.
 type roundSummary struct {
-	medianAgreement, medianEntryCount, medianWeight float64
+	medianAgreement, medianEntryCount, medianWeight, medianNorm float64
 	// lowAgreement is the agreement at conflictQuantile.
 	lowAgreement float64
 }
@@ -115,6 +115,7 @@ func summarizeRound(scores []Score) roundSummary {
 		medianAgreement:  computeQuantile(scores, 0.5, getAgreement),
 		medianEntryCount: computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.EntryCount) }),
 		medianWeight:     computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.Weight) }),
+		medianNorm:       computeQuantile(scores, 0.5, func(score Score) float64 { return score.Norm }),
 		lowAgreement:     computeQuantile(scores, conflictQuantile, getAgreement),
 	}
 }

@@ -251,6 +251,20 @@ func TestReturningMemberRegainsItsWeightOnlyByAgreeing(t *testing.T) {
 	}
 }
 
+func TestOversizedUpdatesLimitTheWeightAlthoughTheyAgree(t *testing.T) {
+	for norm, expected := range map[float64]bool{30: false, 10_000: true} {
+		state, suspensions := accumulateRounds(State{}, 2, func(member uint32) Score {
+			score := Score{Weight: 1, EntryCount: 5000, Agreement: 8, Norm: 1}
+			if member == 0 {
+				score.Norm = norm
+			}
+			return score
+		})
+		require.Empty(t, suspensions)
+		require.Equal(t, expected, state.IsWeightLimited(0), "norm %g", norm)
+	}
+}
+
 func TestScoresDependOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
 	p, err := codec.NewPartitioning(2500)
 	require.NoError(t, err)

@@ -19,6 +19,10 @@ const (
 	honestAgreementFraction = 0.7
 	// clearDependence is a dependence that random signs reach about once in 100 updates.
 	clearDependence = 2.5
+
+	// A selection with more than oversizeRatio times the median norm is almost entirely clipped. Its residual never drains,
+	// so the member repeats outdated entries at the norm bound, although their signs agree with the others' at first.
+	oversizeRatio = 100
 )
 
 // IsWeightLimited reports whether LimitWeights applies to member.
@@ -26,8 +30,8 @@ func (s State) IsWeightLimited(member uint32) bool {
 	return s.NoiseSums[member] > noiseLimit
 }
 
-// LimitWeights lowers, in roster, the weight of each member that was suspended or whose updates cannot be told from
-// noise, until its updates agree with the others'.
+// LimitWeights lowers, in roster, the weight of each member that was suspended or whose updates are oversized or cannot
+// be told from noise, until its updates have an ordinary size and agree with the others'.
 //
 // Every replica calls it, so a change to it, to noiseLimit or to weightLimitDivisor needs a new state format version.
 func (s State) LimitWeights(roster map[uint32]uint32) {
@@ -42,6 +46,9 @@ func (s State) LimitWeights(roster map[uint32]uint32) {
 // computeNoiseEvidence returns what score adds to its member's entry in NoiseSums. It is near 0 where an honest update
 // would show no agreement either: in a round with little common signal, and for an update with few entries.
 func (r roundSummary) computeNoiseEvidence(score Score) float64 {
+	if r.medianNorm > 0 && score.Norm > oversizeRatio*r.medianNorm {
+		return maximumNoiseEvidence
+	}
 	entryFraction := min(1, float64(score.EntryCount)/max(1, r.medianEntryCount))
 	expected := min(honestAgreementFraction*max(0, r.medianAgreement)*math.Sqrt(entryFraction), 2*clearAgreement)
 	// Opposition counts like no agreement: a light member opposes when it takes back a level that overshot its entry.
