@@ -136,3 +136,9 @@ def test_link_cycle_is_read_once(tmp_path):
 def test_missing_path_is_an_error(tmp_path):
     with pytest.raises(SparsemergeError, match="does not exist"):
         list(read_contracts(tmp_path / "absent"))
+
+
+def test_short_english_text_is_read_as_windows_1252(tmp_path):
+    text = "Fee: £100 \N{EN DASH} “net”"
+    (tmp_path / "a.txt").write_text(text, "cp1252")
+    assert [contract.text for contract in read_contracts(tmp_path)] == [text]

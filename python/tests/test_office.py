@@ -101,6 +101,17 @@ def test_text_near_the_color_of_its_cell_is_skipped():
     assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
 
 
+def test_word_file_with_a_rectangle_in_front_of_its_text_is_refused():
+    def create_file(is_behind):
+        shape = '<extent cx="900000" cy="150000"/><wrapNone/><wsp><spPr><prstGeom prst="rect"/></spPr></wsp>'
+        drawing = f'<w:r><w:drawing><anchor xmlns="urn:x" behindDoc="{is_behind:d}">{shape}</anchor></w:drawing></w:r>'
+        return create_word_file(format_paragraph(drawing, "Rent"))
+
+    assert extract_office_text(create_file(is_behind=True)).text == "Rent"
+    with pytest.raises(ValueError, match="may cover its text"):
+        extract_office_text(create_file(is_behind=False))
+
+
 def test_symbol_fonts_are_decoded():
     symbols = '<w:r><w:sym w:font="Wingdings" w:char="F0FE"/><w:sym w:font="Symbol" w:char="F0B3"/></w:r>'
     word = create_word_file(format_paragraph(symbols, "5 ", ("m", '<w:rFonts w:ascii="Symbol"/>'), "g"))

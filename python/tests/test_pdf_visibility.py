@@ -33,6 +33,7 @@ def test_partly_clipped_glyphs_are_kept():
     [
         "1 1 0.6 rg 50 690 200 30 re f {secret} 0 g {visible}",
         "0.8 g 50 690 200 30 re f 0.75 g {secret} 0 g {visible}",
+        "{visible} {secret} 10 0 0 10 0 0 cm 1.4 w 5 70.3 m 12 70.3 l S",
         "0.93 g {secret} 0 g {visible}",
         "q 1 0 0 1 0 40 cm {secret} Q 1 g 50 730 200 30 re f 0 g {visible}",
         "{visible} 0 0 m 595 0 l 595 842 l h W n 1 0 0 1 0 40 cm {secret}",

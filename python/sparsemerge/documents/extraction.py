@@ -12,6 +12,8 @@ TEXT_ENCODINGS = [
     *("ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"),
     *("cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"),
 ]
+# Otherwise the only £ of a short English text can be taken for the Ł of Windows-1250.
+PRIOR_CONFIDENCES: dict[str | None, float] = {"Windows-1252": 0.05}
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
 MINIMUM_CONTRAST = 40
@@ -77,7 +79,12 @@ def remove_own_text(element: etree._Element) -> int:
 
 def detect_encoding(content: bytes) -> str:
     """Returns the name of the codec for `content`, which may be a prefix of a file."""
-    encoding = chardet.detect(content, include_encodings=TEXT_ENCODINGS, max_bytes=len(content) + 1)["encoding"]
+    results = chardet.detect_all(
+        content, ignore_threshold=True, include_encodings=TEXT_ENCODINGS, max_bytes=len(content) + 1
+    )
+    encoding = max(results, key=lambda item: item["confidence"] + PRIOR_CONFIDENCES.get(item["encoding"], 0))[
+        "encoding"
+    ]
     return encoding if encoding and encoding != "ascii" else "utf-8"
 
 

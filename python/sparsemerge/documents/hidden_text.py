@@ -27,6 +27,8 @@ TEXT_BOX_FILL = etree.XPath(
     "../../@fillcolor | ancestor::*[local-name() = 'AlternateContent'][1]//@fillcolor"
     " | ../../*/*[local-name() = 'solidFill']/*[local-name() = 'srgbClr']/@val"
 )
+# A point has 12,700 units. Smaller shapes are check boxes and rules.
+MINIMUM_COVER_EXTENT = {"cx": 16 * 12700, "cy": 6 * 12700}
 FALSE_VALUES = ("0", "false", "off")
 
 Format = dict[str, Any]
@@ -122,10 +124,21 @@ def _compute_word_formats(roots: list[etree._Element]) -> dict[etree._Element, F
     return formats
 
 
+def _is_cover(anchor: etree._Element) -> bool:
+    """Reports whether a drawing is a filled rectangle without text, in front of text that does not avoid it."""
+    shape, extent = anchor.find(".//{*}wsp/{*}spPr/{*}prstGeom[@prst='rect']/.."), anchor.find("{*}extent")
+    if shape is None or shape.find("{*}noFill") is not None or anchor.find(".//{*}t") is not None:
+        return False
+    is_large = all(int(get_attribute(extent, name) or 0) >= size for name, size in MINIMUM_COVER_EXTENT.items())
+    return is_large and anchor.get("behindDoc", "0") in FALSE_VALUES and anchor.find("{*}wrapNone") is not None
+
+
 def _remove_word_text(roots: list[etree._Element]) -> Iterator[int]:
     """Yields numbers of removed characters. It also converts to text the characters that anydoc omits."""
     if any(next(root.iter("{*}altChunk"), None) is not None for root in roots):
         raise ValueError("it embeds another document; open it in Word and save it again")
+    if any(_is_cover(anchor) for root in roots for anchor in root.iterfind("{*}body//{*}anchor")):
+        raise ValueError("an opaque rectangle may cover its text; save it as PDF")
     formats, used_paragraphs = _compute_word_formats(roots), set()
     for run, style in ((element, style) for element, style in formats.items() if element.tag.endswith("}r")):
         if style.get("vanish", "0") not in FALSE_VALUES:

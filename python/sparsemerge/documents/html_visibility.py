@@ -63,7 +63,7 @@ def remove_hidden_html_text(root: HtmlElement, styles: Styles, hidden: set[HtmlE
             containers = (
                 item for item in element.iterancestors() if styles[item].get("position", "static") != "static"
             )
-            hidden.add(container := next(containers, root))
+            hidden.add(container := next(containers, element if (element.text or "").strip() else root))
             stack.append((container, color, background, opacity, size_points))
     return character_count
 
@@ -93,11 +93,11 @@ def _is_box_hidden(style: dict[str, str], size_points: float) -> bool:
 
 
 def _is_cover(element: HtmlElement, style: dict[str, str]) -> bool:
-    """Reports whether an opaque element is an empty box that may lie over any text of its containing block."""
+    """Reports whether an opaque element without children may lie over any text of its containing block."""
     if style.get("position") != "absolute" or style.get("z-index", "").startswith("-") or len(element):
         return False
     sizes = _parse_lengths(f"{style.get('width')} {style.get('height')}")
-    return not (element.text or "").strip() and min(sizes, default=DEFAULT_SIZE_POINTS) > DEFAULT_SIZE_POINTS / 2
+    return min(sizes, default=DEFAULT_SIZE_POINTS) > DEFAULT_SIZE_POINTS / 2
 
 
 def _resolve_size(style: dict[str, str], size_points: float) -> float:

@@ -24,7 +24,8 @@ RETENTION_DIRECTORY = _compile_patterns(
     [
         *("*recyclebin", "*recycle?bin", "recycler", "recycled", "[#@]recycle", "trash", "trashbox", "*trashbin*"),
         *("network trash folder", "deleted items", "deleted files", "lost+found", "dfsrprivate", "_gsdata_"),
-        *("[~#]snapshot", "@snapshots", "@gmt-*", "@recently-snapshot", "@sharesnap", "system volume information"),
+        *("snapshot", "snapshots", "[~#@_]snapshot", "[~#@_]snapshots"),
+        *("@gmt-*", "@recently-snapshot", "@sharesnap", "system volume information"),
         *("backups.backupdb", "files_versions", "filehistory", "preservationholdlibrary"),
     ]
 )

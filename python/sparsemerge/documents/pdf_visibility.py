@@ -14,9 +14,10 @@ from scipy.spatial import KDTree
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
 from sparsemerge.documents.pdf_objects import OUTWARD, PageObjects, PageText, call_for_each, has_overlap, read_for_each
 
-# In points. Thinner shapes are rules and underlines.
+# In points. Lower shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 3
 MAXIMUM_OVERLAP_DISTANCE = 10
+MAXIMUM_BORDER_SEGMENTS = 8
 RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
 SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
@@ -84,16 +85,19 @@ def _select_covers(objects: PageObjects) -> ndarray:
     is_cover = ~objects.is_text
     handles, boxes = objects.select_handles(is_cover), objects.read_boxes(is_cover)
     is_filled, is_stroked = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, handles).T != 0
-    is_thick = read_for_each(raw.FPDFPageObj_GetStrokeWidth, "f4", 1, handles)[:, 0] >= MINIMUM_COVER_SIZE
+    scales = abs(read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, handles)[:, :4]).max(axis=1)
+    is_thick = scales * read_for_each(raw.FPDFPageObj_GetStrokeWidth, "f4", 1, handles)[:, 0] >= MINIMUM_COVER_SIZE
+    is_thick |= numpy.array(call_for_each(raw.FPDFPath_CountSegments, handles)) > MAXIMUM_BORDER_SEGMENTS
     is_painted = is_filled | (is_stroked & is_thick) | (objects.kinds[is_cover] != raw.FPDF_PAGEOBJ_PATH)
-    is_cover[~objects.is_text] = is_painted & ((boxes[:, 2:] - boxes[:, :2]).min(axis=1) >= MINIMUM_COVER_SIZE)
+    is_cover[~objects.is_text] = is_painted & (boxes[:, 3] - boxes[:, 1] >= MINIMUM_COVER_SIZE)
     return is_cover
 
 
 def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes: ndarray) -> ndarray:
     """Reports which text objects may be invisible. Rendering a page takes several times as long as reading it."""
     colors = read_for_each(raw.FPDFPageObj_GetFillColor, "u4", 4, objects.handles).T.copy()
-    is_candidate = (colors[:3].min(axis=0) > 255 - MINIMUM_CONTRAST) | (colors[3] < 255)
+    is_candidate = colors[:3].min(axis=0) > 255 - MINIMUM_CONTRAST
+    is_candidate |= numpy.frombuffer(bytes(call_for_each(raw.FPDFPageObj_HasTransparency, objects.handles)), bool)
     is_candidate |= objects.is_in_form | objects.select_clipped()
     modes = objects.render_modes
     is_candidate |= (modes != raw.FPDF_TEXTRENDERMODE_FILL) & (modes != raw.FPDF_TEXTRENDERMODE_FILL_STROKE)

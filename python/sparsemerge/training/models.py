@@ -64,7 +64,13 @@ def load_checkpoint(model: PeftModel, name: str, revision: str | None, **options
     try:
         with torch.random.fork_rng(devices=[]):
             checkpoint, report = _load_pretrained(
-                model.get_base_model(), name, revision=revision, dtype="auto", output_loading_info=True, **options
+                model.get_base_model(),
+                name,
+                revision=revision,
+                dtype="auto",
+                output_loading_info=True,
+                ignore_mismatched_sizes=True,
+                **options,
             )
     finally:
         transformers.logging.set_verbosity(verbosity)

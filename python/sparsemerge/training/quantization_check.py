@@ -26,6 +26,9 @@ def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revisi
     """Refuses a quantized `model` whose predictions on `tokens` are far from those of `base_model`."""
     if not len(tokens) or model in _accepted_models or not list_quantized_modules(model):
         return
+    config = _read_local_config(model.name_or_path, revision)
+    if "quantization_config" in config and model.name_or_path == base_model:  # The export has these weights too.
+        return
     try:
         actual = _predict_without_adapter(model, tokens)
     except torch.OutOfMemoryError:
@@ -33,7 +36,7 @@ def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revisi
     except RuntimeError as error:
         logger.warning("the quantized model is not compared with %s, because it cannot run: %s", base_model, error)
         return
-    source = model.name_or_path if _has_unquantized_copy(model.name_or_path, revision) else base_model
+    source = model.name_or_path if config and "quantization_config" not in config else base_model
     checkpoint, _ = load_checkpoint(model, source, revision)
     with torch.no_grad():
         if list_quantized_modules(checkpoint):
@@ -63,9 +66,8 @@ def _predict_without_adapter(model: Any, tokens: torch.Tensor) -> Predictions:
             parameter.requires_grad_(False)
 
 
-def _has_unquantized_copy(name: str, revision: str | None) -> bool:
+def _read_local_config(name: str, revision: str | None) -> dict[str, Any]:
     try:
-        config, _ = PretrainedConfig.get_config_dict(name, revision=revision, local_files_only=True)
+        return PretrainedConfig.get_config_dict(name, revision=revision, local_files_only=True)[0]
     except OSError:
-        return False
-    return bool(config) and "quantization_config" not in config
+        return {}

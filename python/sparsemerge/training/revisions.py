@@ -42,15 +42,16 @@ def check_checkpoint(model: PeftModel, commit: str | None, samples: dict[str, li
         return
     try:
         checkpoint, random_names = load_checkpoint(model, name, commit, local_files_only=True)
-    except SparsemergeError:
-        logger.warning("%s is not in the default cache, so its checkpoint is not compared with the model", name)
+    except (SparsemergeError, TypeError):  # A custom class can need arguments.
+        logger.warning("%s cannot be loaded from the default cache, so only the members compare it", name)
         return
     if names := sorted(random_names & samples.keys()):
         raise SparsemergeError(
             f"the checkpoint {name!r} lacks {names[0]}, so it is random at each load and would differ between the "
             "members and the export; add its module to modules_to_save, or load the model without it"
         )
-    if tensor_name := find_changed_tensor(checkpoint, samples):
+    is_renumbered = getattr(model.active_peft_config, "layer_replication", None)
+    if not is_renumbered and (tensor_name := find_changed_tensor(checkpoint, samples)):
         raise SparsemergeError(
             f"tensor {tensor_name} differs from the checkpoint {name!r}, which the members and the export load; "
             "save the changed base model with save_pretrained, and create the adapter on that copy"
