@@ -58,10 +58,45 @@ Wrong guesses:
 - Searching the file's bytes for `/OCProperties` missed hidden layers in files with object streams.
 - A rule for headers that ignored the distance between pages removed a clause that opens a page of each of ten amendments.
 
+## Closing the remaining leaks
+
+The first version listed in its documentation the kinds of hidden text that it still read.
+
+**PDF.** Contrast inside a glyph's box cannot tell whose ink it is, so it kept text under a retyped replacement. The page is
+now rendered without text and with each group of non-overlapping candidates, and a glyph counts if it changes pixels. That
+one test covers clips, layers, covers and colors. Of 726 agreements it changed one, by 4,670 words of invisible text. Of
+pdfplumber's 62 test files it changed five.
+
+**HTML.**
+
+| Option | Result |
+| --- | --- |
+| A browser | The reference, but a member would have to install one and run its files' scripts. |
+| PlutoPrint, and then the PDF reader | Not run: it has no wheel for Linux on ARM, and no scripts. |
+| turbohtml's computed styles | Not run: it documents that it skips `@media` and `@import`. |
+| cssselect2 and our cascade, skipping what is undecided (chosen) | On 39 styled pages of Readability's tests it returned 96% of the words that Chromium lays out, and 0.3% others. |
+
+Wrong guesses: lxml's parser ends `<strike>` at a `<p>` inside it and puts `<main>` in the head, so turbohtml parses now.
+Treating each negative length as a displacement removed articles that `calc(100% - 600px)` centers. Word's own web pages
+have a script if they have comments.
+
+**`.doc`.** Extending the search for bytes to sizes, colors and symbols refused 30 of Apache POI's 159 files, and could not see
+that anydoc skips numbers in tables. Reading the properties at their positions takes about 220 lines and refuses 4, for fast saves.
+
+**Numbers.** RTF stores each displayed number, so we keep that instead of counting: 48 wrong became 0. The 34 in `.odt` were no
+error. LibreOffice's conversion had dropped them, and it displays none when it opens that file.
+
+**Speed.** On the agreements, PDFium alone takes 21 ms per file. Three alternating scans took 22 to 31 ms of CPU time per file in
+0.1.0, 55 to 61 in 0.2.0, and 48 to 53 now. Unchecked calls through `map` cost about 0.3 microseconds, but most of that gain pays
+for examining every object instead of one in eight. On LibreOffice's files, 3,060 took 12.8 to 15.2 s in 0.1.0 and take 23.7 to
+27.4 s. Allocator settings gained nothing. What is left is a native loop, or reading only a sample of the files, which would leave
+problems unreported.
+
 ## Encodings
 
 On CUAD's 510 contracts saved as Windows-1252, charset-normalizer misread 45, chardet 3, and chardet with only Unicode
-and Windows code pages none. Unrestricted, chardet also misread "Fee: £100".
+and Windows code pages none. Unrestricted, chardet also misread "Fee: £100". Restricted, it misread 34 of 1,800 English
+texts of 40 to 1,000 characters; a prior of 0.05 for Windows-1252 removed these errors.
 
 ## The sample
 

@@ -15,6 +15,8 @@ that differed from the export. A case is repaired if it has one right meaning, a
 | Which layers get LoRA | Those that a text input calls, less a state-space mixer's fused projections | A list of vision module names misses the next architecture. |
 | Base commit | Read from the cache; with several snapshots, the one whose weights match | transformers 5.27 no longer records it, and `main` may not be what was loaded. |
 | 16-bit base | Samples agree within 2^-7 | Equality after rounding fails when one side loaded float16 and the other bfloat16. |
+| Random or edited base tensor | Refused at creation, by loading the checkpoint again | The members found it only after the run had started. |
+| A program's own quantized model | Compared with the unquantized checkpoint on the probe tokens. NF4 gives 0.08 nats for GPT-2, 0.14 for DistilBERT, 0.18 for SmolLM2-360M and 0.47 for Pythia-14M. | Reference predictions in `sparsemerge.json` need a new format, and are wrong if the operator quantizes too. |
 | Declared contracts | At most 50 times the readable ones | The capped weight is known only once the member has reported ready, and the count is what the operator can correct. |
 
 **Found on the way.**
@@ -29,4 +31,5 @@ that differed from the export. A case is repaired if it has one right meaning, a
 
 **Check.** Tiny random models of 30 architectures (dense, mixture-of-experts, state-space, hybrid, RWKV, Gemma 3 and Qwen 3.5 with vision towers) were
 calibrated and trained for three steps. Every adapter tensor changed, and the logits equalled those of the saved adapter in stock PEFT within 1e-5
-(Qwen 3.5: 5e-4). LLaVA and Mistral 3 have no `AutoModelForCausalLM` class and are refused with that cause.
+(Qwen 3.5: 5e-4). LLaVA, Mistral 3 and Qwen2.5-VL load through
+`AutoModelForImageTextToText`; after two rounds on a cluster, the member's adapter and the export agreed within 1e-5.

@@ -88,6 +88,6 @@ def test_exclusion_survives_a_restart_without_the_flag(tmp_path):
 
 
 def test_parser_crash_affects_one_file(scan_files, monkeypatch, caplog):
-    monkeypatch.setitem(EXTRACTORS, ".pdf", lambda content: os._exit(1))
+    monkeypatch.setitem(EXTRACTORS, ".pdf", lambda content, path: os._exit(1))
     assert scan_files(["a.txt", "b.pdf", "c.txt"], "--print-text") == ["a.txt", "c.txt"]
     assert "b.pdf' is unreadable: its parser crashed" in caplog.text

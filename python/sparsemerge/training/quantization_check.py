@@ -46,12 +46,13 @@ def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revisi
     if expected.features is not None:  # A new head is random in each of the two.
         expected = dataclasses.replace(expected, logits=None)
     divergence = expected.compute_divergence(actual)
+    kind = "4-bit quantization" if getattr(model, "is_loaded_in_4bit", False) else "quantization"
+    message = f"{kind} changes this model's predictions by {divergence:.3f} nats"
     if not divergence <= MAXIMUM_DIVERGENCE:
         raise SparsemergeError(
-            f"quantization changes this model's predictions by {divergence:.3f} nats, more than {MAXIMUM_DIVERGENCE}, "
-            f"so it would train another model than the export; {advice}"
+            f"{message}, more than {MAXIMUM_DIVERGENCE}, so it would train another model than the export; {advice}"
         )
-    logger.info("quantization changes this model's predictions by %.3f nats", divergence)
+    logger.info("%s", message)
     _accepted_models.add(model)
 
 
