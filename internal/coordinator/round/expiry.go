@@ -71,7 +71,9 @@ func (r *Run) expireReservations() {
 	if !round.hasQuorumArrived() {
 		reservations.IsOverdue = true
 	} else if reservations.IsOverdue && !reservations.IsStrict && reservations.ExtendedUntil == 0 {
-		reservations.ExtendedUntil = min(2*round.Elapsed-reservations.Until, round.getLatestExpiry())
+		reservations.ExtendedUntil = min(2*round.Elapsed-reservations.Until+reservations.Slack, round.getLatestExpiry())
+	} else if reservations.Slack > 0 && reservations.ExtendedUntil == 0 {
+		reservations.ExtendedUntil = min(reservations.Until+reservations.Slack, round.getLatestExpiry())
 	}
 	if round.Elapsed < round.GetNextExpiry() {
 		return

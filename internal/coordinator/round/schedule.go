@@ -18,8 +18,8 @@ const (
 	// reservation, which keeps a catch-up within 1.25 times the dense size; see journal/catch-up.md.
 	minimumCyclePercent = 200
 
-	// Only one in extensionPeriod trained rounds may extend its reservations. A member has two or three such rounds between its first
-	// expired reservation and its tenth missed round.
+	// Only one in extensionPeriod trained rounds may extend its reservations, so members cannot take turns to extend
+	// every round. A member has two or three such rounds between its first expired reservation and its tenth missed round.
 	extensionPeriod = 3
 	// minimumExtendedReservation covers the fixed costs of a round, which a very short cycle omits.
 	minimumExtendedReservation = time.Second
@@ -40,7 +40,9 @@ type Reservations struct {
 	IsOverdue bool `json:"is_overdue,omitzero"`
 	// IsStrict makes overdue reservations expire as soon as the quorum of updates has arrived.
 	IsStrict bool `json:"is_strict,omitzero"`
-	// ExtendedUntil is the expiry in an overdue round, or 0 until its quorum of updates has arrived.
+	// Slack is added to the expiry in an extended round.
+	Slack time.Duration `json:"slack,omitzero"`
+	// ExtendedUntil is the expiry in an extended round, or 0 until its quorum of updates has arrived.
 	ExtendedUntil time.Duration `json:"extended_until,omitzero"`
 }
 
@@ -92,19 +94,13 @@ func (r *Run) scheduleRound(hasCurrentFormat bool) {
 	})
 	for _, member := range candidates[:min(len(candidates), round.Descriptor.QuorumCount)] {
 		round.Reservations.Awaited[member] = true
-		if r.needsExtension(r.Participants[member], hasCurrentFormat) {
+		switch expiredCount := r.Participants[member].ExpiredCount; {
+		case hasCurrentFormat && expiredCount > 0 && (r.TrainedRoundCount+1)%extensionPeriod == 0:
+			round.Reservations.IsStrict, round.Reservations.Slack = false, max(0, minimumExtendedReservation-duration)
+		case !hasCurrentFormat && expiredCount%9 >= 6: // The rule of ReservationFormatVersion, which must not change.
 			round.Reservations.Until = min(round.Elapsed+max(duration, minimumExtendedReservation), round.getLatestExpiry())
-			round.Reservations.IsStrict = false
 		}
 	}
-}
-
-// needsExtension depends on the count of trained rounds, so that members cannot take turns to extend every round.
-func (r *Run) needsExtension(participant Participant, hasCurrentFormat bool) bool {
-	if !hasCurrentFormat {
-		return participant.ExpiredCount%9 >= 6 // The rule of ReservationFormatVersion, which must not change.
-	}
-	return participant.ExpiredCount > 0 && (r.TrainedRoundCount+1)%extensionPeriod == 0
 }
 
 // needsReservation is true for a member in contact that missed the previous round. A member that has been too late
