@@ -27,6 +27,9 @@ type catchUpFixture struct {
 }
 
 func startCatchUp(t *testing.T, linkMbit, slowestLinkMbit float64) *catchUpFixture {
+	if testing.Short() {
+		t.Skip("a throttled link takes tens of seconds")
+	}
 	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
 	f.setLink(linkMbit)
 	f.parameterCount, f.returning = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL)
