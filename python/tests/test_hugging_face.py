@@ -117,8 +117,10 @@ def test_labels_must_match_the_objective(consortium, base_directory, tmp_path):
 
 
 def test_precision_that_changes_the_predictions_is_refused(consortium, base_directory, tmp_path):
-    model = create_model(base_directory)
+    model = create_model(base_directory).unload()
     model.transformer.h[0].attn.c_proj.bias.data += 100  # Layer normalization removes it, after bfloat16 has rounded.
+    model.save_pretrained(tmp_path / "changed")
+    model = create_model(tmp_path / "changed")
     member_directory = start_run(consortium, model, base_directory, rounds=1)
     for dtype, uses_autocast in [(torch.float32, True), (torch.bfloat16, False)]:
         trainer = Trainer(model.to(dtype), create_arguments(tmp_path), train_dataset=ROWS)
