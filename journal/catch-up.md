@@ -64,7 +64,7 @@ Real processes, 1M parameters, 1.5 bits per parameter in a delta, no training ti
 | --- | --- | --- |
 | 2 Mbit/s | no floor | above 1.25 D, where the test stops |
 | 2 Mbit/s | at least 1.8 downloads | 1.23 D (one run) |
-| 2 Mbit/s | **at least 2 downloads** | 1.09 D (three runs), and 1.18 D without a trainer |
+| 2 Mbit/s | **at least 2 downloads** | 1.09 to 1.19 D (seven runs) |
 | 1.14 Mbit/s (s up to 0.8) | the same | 1.37 to 1.71 D (five runs) |
 | 0.5 Mbit/s, with `slowest_link_mbit = 1000` | | reported after 0.16 D; 1.02 D with the run's last version |
 

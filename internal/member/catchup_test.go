@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
@@ -26,12 +25,12 @@ type catchUpFixture struct {
 	others    []*testMember
 }
 
-func startCatchUp(t *testing.T, linkMbit, slowestLinkMbit float64) *catchUpFixture {
+func startCatchUp(t *testing.T, slowestLinkMbit float64, limitLink func(*testProxy)) *catchUpFixture {
 	if testing.Short() {
 		t.Skip("a throttled link takes tens of seconds")
 	}
 	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
-	f.setLink(linkMbit)
+	limitLink(f.proxy)
 	f.parameterCount, f.returning = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL)
 	for _, name := range []string{"firm 1", "firm 2", "firm 3", "firm 4"} {
 		other := f.joinMember(name, "")
@@ -56,16 +55,6 @@ func startCatchUp(t *testing.T, linkMbit, slowestLinkMbit float64) *catchUpFixtu
 	}()
 	return f
 }
-
-func (f *catchUpFixture) setLink(linkMbit float64) {
-	f.proxy.downloadLimiter.SetLimit(rate.Limit(linkMbit * bytesPerMegabit))
-}
-
-func isLinkReported(status member.Status) bool {
-	return strings.Contains(status.LastError, "lower slowest_link_mbit")
-}
-
-func hasTask(status member.Status) bool { return status.TaskID != "" }
 
 func (f *catchUpFixture) getStatus() member.Status {
 	status := f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
@@ -92,18 +81,24 @@ func (f *catchUpFixture) trainUntil(description string, condition func(member.St
 
 func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, 2, 2)
-	f.trainUntil("the member has caught up", hasTask)
+	f := startCatchUp(t, 2, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(2 * bytesPerMegabit) })
+	f.trainUntil("the member has caught up", func(status member.Status) bool { return status.TaskID != "" })
 }
 
+// The link carries a third of a delta per round, however long this machine takes for a round.
 func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, 0.5, 1000)
-	reported := f.trainUntil("the link is reported", isLinkReported)
+	f := startCatchUp(t, 1000, func(proxy *testProxy) { proxy.downloadAllowance.Store(0) })
 	version := f.getVersion()
+	reported := f.trainUntil("the link is reported", func(status member.Status) bool {
+		for ; version < f.getVersion(); version++ {
+			f.proxy.downloadAllowance.Add(f.returning.getManifest(version+1).Delta.Size / 3)
+		}
+		return strings.Contains(status.LastError, "lower slowest_link_mbit")
+	})
+	f.proxy.downloadAllowance.Store(unlimitedAllowance)
 	later := f.trainUntil("5 rounds have passed", func(member.Status) bool { return f.getVersion() >= version+5 })
 	require.Less(t, later.BytesReceived-reported.BytesReceived, int64(denseSize/20))
-	f.setLink(1000) // This only shortens the test.
 	f.controlRun(protocol.ActionStop)
 	f.returning.checkVersion(f.returning.waitForTask())
 	t.Logf("%.3f times the dense size in all", float64(f.getStatus().BytesReceived)/denseSize)
