@@ -48,7 +48,7 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 	minimumCap, maximumCap := c.computeWeightCaps(descriptor)
 	countConcealingUpdates := func(weightCap uint32) (count int) {
 		for index, entryCount := range entryCounts {
-			isLight := c.config.WeightCapRatio > 0 && manifest.Updates[index].Weight < uint32(float64(weightCap)/c.config.WeightCapRatio*3/4)
+			isLight := c.config.WeightCapRatio > 0 && manifest.Updates[index].Weight < uint32(float64(weightCap)/max(1, c.config.WeightCapRatio)*3/4)
 			if !isLight && entryCount >= max(1, min(manifest.Plan.EntryLimit, manifest.Plan.ByteLimit)/nearlyEmptyDivisor) {
 				count++
 			}
@@ -73,8 +73,8 @@ func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, m
 	}
 	var minimumWeights, weights []float64
 	for _, member := range c.members {
-		minimumWeights = append(minimumWeights, min(c.config.WeightCapRatio*float64(member.getMinimumWeight()), math.MaxUint32))
-		weights = append(weights, min(c.config.WeightCapRatio*float64(member.Weight), math.MaxUint32))
+		minimumWeights = append(minimumWeights, float64(member.getMinimumWeight()))
+		weights = append(weights, float64(member.Weight))
 	}
 	slices.Sort(minimumWeights)
 	slices.Sort(weights)
@@ -83,5 +83,8 @@ func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, m
 		rosterCount = min(max(descriptor.RosterCount, 1), len(weights))
 		rank = min((rosterCount-1)/2, max(0, descriptor.QuorumCount-max(1, c.config.MinimumUpdates)))
 	}
-	return uint32(minimumWeights[rank]), uint32(weights[len(weights)-rosterCount+rank])
+	computeCap := func(roster []float64) float64 {
+		return min(max(c.config.WeightCapRatio*roster[rank], roster[0]), math.MaxUint32)
+	}
+	return uint32(min(computeCap(weights), max(1, c.config.WeightCapRatio)*minimumWeights[rank])), uint32(computeCap(weights[len(weights)-rosterCount:]))
 }
