@@ -50,6 +50,8 @@ type Score struct {
 	// Dependence is how far the typical agreement or opposition with one other update exceeds that of random signs, in
 	// standard errors. It is high for a member that agrees with some members and opposes others.
 	Dependence float64
+	// Similarity is a lower bound of the sign correlation with the closest other update, at the indices that both have.
+	Similarity float64
 }
 
 // ScoreUpdates scores each update, in random order. Members must not be able to predict random.
@@ -73,11 +75,11 @@ func ScoreUpdates(p *codec.Partitioning, random *rand.Rand, updates []Update) ([
 		if signs := layout.buildBitmap(sample); position < referenceLimit {
 			references = append(references, signs)
 		} else {
-			scores[position].setComparison(signs.computeZScores(references))
+			scores[position].setComparison(signs.compareSigns(references))
 		}
 	}
 	for position, signs := range references {
-		scores[position].setComparison(slices.Delete(signs.computeZScores(references), position, position+1))
+		scores[position].setComparison(slices.Delete(signs.compareSigns(references), position, position+1))
 	}
 	return scores, nil
 }
@@ -91,10 +93,16 @@ func countLargeLevels(levels []int32) (count int) {
 	return count
 }
 
-// setComparison sets Agreement and Dependence from the z-scores against the other updates, which it overwrites.
-func (s *Score) setComparison(zScores []float64) {
-	if len(zScores) < 2 {
+// setComparison sets Agreement, Dependence and Similarity from the overlaps with the other updates.
+func (s *Score) setComparison(overlaps []overlap) {
+	if len(overlaps) < 2 {
 		return
+	}
+	zScores := make([]float64, len(overlaps))
+	for index, pair := range overlaps {
+		deviation := math.Sqrt(float64(max(1, pair.sharedCount)))
+		zScores[index] = float64(pair.sharedCount-2*pair.opposedCount) / deviation
+		s.Similarity = max(s.Similarity, (zScores[index]-clearAgreement)/deviation)
 	}
 	s.Dependence = (computeQuantile(zScores, 0.5, math.Abs) - medianAbsoluteZScore) * math.Sqrt(float64(len(zScores))) / medianAbsoluteDeviation
 	s.Agreement = combineZScores(zScores)
@@ -130,9 +138,11 @@ func (l *bitmapLayout) buildBitmap(sample codec.Entries) signBitmap {
 	return signs
 }
 
-// computeZScores returns, for each reference, the z-score of the count of equal signs at the indices that both have.
-func (b signBitmap) computeZScores(references []signBitmap) []float64 {
-	zScores := make([]float64, len(references))
+// overlap counts the indices that two updates share, and those at which their signs differ.
+type overlap struct{ sharedCount, opposedCount int }
+
+func (b signBitmap) compareSigns(references []signBitmap) []overlap {
+	overlaps := make([]overlap, len(references))
 	for position, reference := range references {
 		var sharedCount, opposedCount int
 		for index := range min(len(b), len(reference)) {
@@ -140,9 +150,9 @@ func (b signBitmap) computeZScores(references []signBitmap) []float64 {
 			sharedCount += bits.OnesCount64(shared)
 			opposedCount += bits.OnesCount64(shared & (b[index].negative ^ reference[index].negative))
 		}
-		zScores[position] = float64(sharedCount-2*opposedCount) / math.Sqrt(float64(max(1, sharedCount)))
+		overlaps[position] = overlap{sharedCount, opposedCount}
 	}
-	return zScores
+	return overlaps
 }
 
 // combineZScores returns the interquartile mean of zScores over its standard error, estimated from the winsorized values.

@@ -22,6 +22,10 @@ const (
 	// If the agreement at conflictQuantile is negative, honest members oppose each other, and conflictFactor times that
 	// agreement is not evidence either.
 	conflictQuantile, conflictFactor = 1.0 / 3, 2
+	// An update belongs to a cohort if its similarity exceeds that at conflictQuantile by cohortMargin. Once the model has
+	// fitted a cohort's contracts, the cohort and the others undo each other's updates, as if it were a coalition. Its
+	// opposition therefore limits the weight and does not suspend.
+	cohortMargin = 0.2
 
 	// An update is empty if it has less than emptyFraction of the entries that are typical of its weight, and those
 	// are at least minimumExpectedEntries.
@@ -48,7 +52,7 @@ const ProbationVersionCount = 7
 type State struct {
 	// EvidenceSums holds the members whose cumulative evidence is above 0.
 	EvidenceSums map[uint32]float64 `json:"suspicions,omitempty"`
-	// NoiseSums holds the members whose cumulative evidence of unrelated or oversized updates is above 0. Release 0.2.0 drops it.
+	// NoiseSums holds the members whose cumulative evidence for a weight limit is above 0. Release 0.2.0 drops it.
 	NoiseSums map[uint32]float64 `json:"noise_sums,omitempty"`
 }
 
@@ -105,8 +109,8 @@ func AccumulateEvidence(state State, scores []Score) (next State, suspensions []
 // roundSummary describes the typical update of a round.
 type roundSummary struct {
 	medianAgreement, medianEntryCount, medianWeight, medianNorm float64
-	// lowAgreement is the agreement at conflictQuantile.
-	lowAgreement float64
+	// lowAgreement and lowSimilarity are the values at conflictQuantile.
+	lowAgreement, lowSimilarity float64
 }
 
 func summarizeRound(scores []Score) roundSummary {
@@ -116,6 +120,7 @@ func summarizeRound(scores []Score) roundSummary {
 		medianEntryCount: computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.EntryCount) }),
 		medianWeight:     computeQuantile(scores, 0.5, func(score Score) float64 { return float64(score.Weight) }),
 		medianNorm:       computeQuantile(scores, 0.5, func(score Score) float64 { return score.Norm }),
+		lowSimilarity:    computeQuantile(scores, conflictQuantile, func(score Score) float64 { return score.Similarity }),
 		lowAgreement:     computeQuantile(scores, conflictQuantile, getAgreement),
 	}
 }
@@ -133,10 +138,22 @@ func (r roundSummary) computeEvidence(score Score) (evidence float64, reason str
 		return shapeEvidence, fmt.Sprintf("the updates repeatedly had only a few large entries; the last had %d sampled entries, expected about %.0f",
 			score.EntryCount, expectedEntries)
 	}
-	toleratedAgreement := conflictFactor*min(0, r.lowAgreement) - evidenceAllowance
-	return min(toleratedAgreement-score.Agreement, maximumEvidence), fmt.Sprintf(
+	if evidence = r.computeOpposition(score); r.isInCohort(score) {
+		evidence = min(evidence, -evidenceAllowance)
+	}
+	return evidence, fmt.Sprintf(
 		"the updates opposed those of most other members; the last had a sign agreement of %.1f standard errors, and the round's median was %.1f",
 		score.Agreement, r.medianAgreement)
+}
+
+// computeOpposition returns by how much the agreement of score is below the lowest that is not evidence.
+func (r roundSummary) computeOpposition(score Score) float64 {
+	return min(conflictFactor*min(0, r.lowAgreement)-evidenceAllowance-score.Agreement, maximumEvidence)
+}
+
+// isInCohort is false for a first update, because the model cannot have fitted that member's contracts yet.
+func (r roundSummary) isInCohort(score Score) bool {
+	return !score.IsFirst && score.Similarity > r.lowSimilarity+cohortMargin
 }
 
 // computeQuantile interpolates linearly between the two nearest values.

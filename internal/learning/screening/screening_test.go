@@ -140,6 +140,14 @@ func TestClearlyOpposedFirstUpdateSuspendsItsMember(t *testing.T) {
 	require.Equal(t, []uint32{0, 1, 2, 3, 4, 5}, slices.Sorted(maps.Keys(reasons)))
 }
 
+// The members of an honest cohort that the model has fitted send the same updates as colluding sign flippers.
+func TestCohortThatComesToOpposeTheOthersIsLimitedButNotSuspended(t *testing.T) {
+	t.Parallel()
+	reasons, limitRounds := runRounds(t, 8, 6, delayAttack(2, func(c components) float64 { return -0.15*c.common + 0.7*c.cohort + 0.7*c.own }), getHonestValue)
+	require.Empty(t, reasons)
+	require.Equal(t, map[uint32]int{0: 5, 1: 5, 2: 5, 3: 5, 4: 5, 5: 5}, limitRounds)
+}
+
 func TestNoiseLimitsTheWeightButDoesNotSuspend(t *testing.T) {
 	t.Parallel()
 	for _, honestRoundCount := range []int{0, 3} {

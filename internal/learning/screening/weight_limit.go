@@ -30,8 +30,8 @@ func (s State) IsWeightLimited(member uint32) bool {
 	return s.NoiseSums[member] > noiseLimit
 }
 
-// LimitWeights lowers, in roster, the weight of each member that was suspended or whose updates are oversized or cannot
-// be told from noise, until its updates have an ordinary size and agree with the others'.
+// LimitWeights lowers, in roster, the weight of each member that was suspended, that opposes the others in a cohort, or
+// whose updates are oversized or cannot be told from noise, until its updates have an ordinary size and agree with the others'.
 //
 // Every replica calls it, so a change to it, to noiseLimit or to weightLimitDivisor needs a new state format version.
 func (s State) LimitWeights(roster map[uint32]uint32) {
@@ -48,6 +48,9 @@ func (s State) LimitWeights(roster map[uint32]uint32) {
 func (r roundSummary) computeNoiseEvidence(score Score) float64 {
 	if r.medianNorm > 0 && score.Norm > oversizeRatio*r.medianNorm {
 		return maximumNoiseEvidence
+	}
+	if opposition := r.computeOpposition(score); opposition > 0 && r.isInCohort(score) {
+		return opposition
 	}
 	entryFraction := min(1, float64(score.EntryCount)/max(1, r.medianEntryCount))
 	expected := min(honestAgreementFraction*max(0, r.medianAgreement)*math.Sqrt(entryFraction), 2*clearAgreement)
