@@ -64,3 +64,9 @@ more easily than in this model.
 
 A default that grows with the roster would keep promises 1 and 3, and was rejected too. It changes only rounds in which fewer than the
 minimum arrive in ten minutes, which no member can cause, and it would stop a consortium of which few members have started.
+
+## A quorum of nearly empty updates
+
+If every first delta is far below the assumed step, the pending statistics correct it, but only after the round had idled for its whole deadline.
+Closing as soon as a quorum is pending would let members that send nothing at once discard the others' updates. The round closes only when the
+remaining members in contact could not reach the minimum either. Deltas of 1e-7 are now saved in round 2.

@@ -125,3 +125,24 @@ func TestPrivateRunHasNoBestVersion(t *testing.T) {
 	c.createRun("initial", "privacy.epsilon=8")
 	c.expectError(4, "is private", "export", "exported", "--best")
 }
+
+func TestDeltasFarBelowTheFirstStepAreSavedInTheSecondRound(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "minimum_members=3", "minimum_updates=3")
+	for _, expected := range []int{0, len(firms)} {
+		for index, trained := range firms {
+			task := c.waitForTask(trained, run)
+			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
+			for position := range values {
+				values[position] *= 1e-4
+			}
+			c.submitValues(trained, task, values)
+		}
+		run.Version++
+		c.waitForTask(firms[0], run)
+		require.Equal(t, expected, c.getRun().LastPublication.SavedCount)
+	}
+}

@@ -38,6 +38,18 @@ func (r *Round) countMissingUpdates() int {
 	return count
 }
 
+// isMinimumUnreachable reports whether a quorum is pending, and the other members in contact are too few to reach
+// minimum_updates. The step is then too coarse, and only the next round's plan can correct it.
+func (r *Run) isMinimumUnreachable() bool {
+	missingCount := r.Round.countMissingUpdates()
+	for member, weight := range r.Round.Roster {
+		if _, isPending := r.Round.Pending[member]; !isPending && !r.Participants[member].IsAbsent && weight >= r.Round.ConcealingWeight {
+			missingCount--
+		}
+	}
+	return len(r.Round.Pending) >= r.Round.Descriptor.QuorumCount && missingCount > 0
+}
+
 // savePendingUpdates saves every pending update that has or finds a slot, and holds the others.
 func (r *Run) savePendingUpdates() {
 	for _, member := range slices.Sorted(maps.Keys(r.Round.Pending)) {

@@ -158,7 +158,7 @@ func (r *Run) IsAwaitingTrainers() bool {
 }
 
 // Tick commits the monotonic time that has elapsed in a round. It expires the reservations, and closes the round at
-// its deadline.
+// its deadline or once its quorum cannot be saved.
 type Tick struct {
 	Run     protocol.RunID `json:"run"`
 	Round   uint32         `json:"round"`
@@ -171,7 +171,7 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, nil
 	}
 	return newEffect(func(auditor) {
-		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline()
+		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || (s.HasCurrentFormat() && run.isMinimumUnreachable())
 		run.expireReservations()
 	}), nil
 }
