@@ -77,6 +77,11 @@ In the state machine's tests, with a cycle of 60 s and the quorum at 100 s, thre
 of 134. When all members need 2 to 4 cycles, the longest streak is still 2. A member beyond these limits is reported
 after five expired reservations; the agent's own backoff needs four.
 
+**A wrong guess:** that an extended round could simply expire after at least 1 s. The quorum's lateness then counted from that second, so the extension
+was shorter than before, and two real agents among 400 members on 2 cores missed 11 rounds. The load generator's streak omits agents, and showed 5. The
+difference to 1 s is now added to the doubled lateness. In one run of 150 rounds each, the longest streak is 5 for agents and 4 for simulated members,
+against 3 and 3 with an extension in every round. The mean round took 3.0 against 1.7 s, on cores whose other load varied, so no gain in time is shown there.
+
 ## A client that trains on after its round has closed
 
 0.1.0's protocol allowed that, and such a client regains only the slack of each reservation.

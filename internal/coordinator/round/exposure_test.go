@@ -68,7 +68,7 @@ func measureExposure(t *testing.T, memberCount int, weightCapRatio float64) floa
 // With -v, the test prints the table in docs/architecture.md.
 func TestTheDefaultWeightCapConcealsMostIndicesOfAHeavyMember(t *testing.T) {
 	for _, memberCount := range []int{4, 12, 100} {
-		for _, ratio := range []float64{1, 1.5, 2, 2.5, 3, 4, 8, 0} {
+		for _, ratio := range []float64{0.5, 1, 1.5, 2, 2.5, 3, 4, 8, 0} {
 			t.Logf("%d members, weight_cap_ratio %g: %.2f", memberCount, ratio, measureExposure(t, memberCount, ratio))
 		}
 		require.Less(t, measureExposure(t, memberCount, protocol.GetDefaultRunSettings().WeightCapRatio), 0.5)

@@ -31,14 +31,26 @@ func (s *State) GetNextRoster(run *Run) map[uint32]uint32 {
 	if len(roster)+suspendedCount < run.Settings.MinimumUpdates {
 		return nil
 	}
+	ratio := run.Settings.WeightCapRatio
+	run.capWeights(roster, ratio)
 	run.Screening.State.LimitWeights(roster)
-	if ratio := run.Settings.WeightCapRatio; ratio > 0 {
-		limit := ratio * float64(run.computeReferenceWeight(roster)) // A single product is rounded alike on every machine.
-		for member, weight := range roster {
-			roster[member] = uint32(min(float64(weight), limit))
-		}
+	if ratio > 0 {
+		run.capWeights(roster, max(1, ratio)) // Screening may have lowered the reference weight.
 	}
 	return roster
+}
+
+// capWeights caps at ratio times the reference weight unless ratio is 0. A cap below the smallest weight would only
+// scale all weights alike.
+func (r *Run) capWeights(roster map[uint32]uint32, ratio float64) {
+	if ratio == 0 {
+		return
+	}
+	smallest := slices.Min(slices.Collect(maps.Values(roster)))
+	limit := max(ratio*float64(r.computeReferenceWeight(roster)), float64(smallest)) // A single product is rounded alike on every machine.
+	for member, weight := range roster {
+		roster[member] = uint32(min(float64(weight), limit))
+	}
 }
 
 // computeReferenceWeight returns the lower median or, if that is less, the weight that minimum_updates members of every

@@ -73,7 +73,7 @@ type RunSettings struct {
 	SlowestLinkMbit float64 `json:"slowest_link_mbit" toml:"slowest_link_mbit"`
 	// WeightCap caps the contract count that becomes a member's weight.
 	WeightCap uint32 `json:"weight_cap" toml:"weight_cap"`
-	// WeightCapRatio caps a member's weight at this multiple of the roster's median weight; 0 disables the cap.
+	// WeightCapRatio caps a member's weight at this multiple of the roster's median weight, or at its smallest; 0 disables the cap.
 	WeightCapRatio float64 `json:"weight_cap_ratio,omitzero" toml:"weight_cap_ratio"`
 
 	CheckpointInterval uint32 `json:"checkpoint_interval" toml:"checkpoint_interval"`
@@ -91,12 +91,13 @@ func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
 		Rounds: 60, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
 		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: recipe.GetDefaultSettings(),
-		MinimumUpdates: 3, WeightCapRatio: 1, Privacy: Privacy{Delta: defaultPrivacyDelta},
+		MinimumUpdates: 3, WeightCapRatio: 0.5, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}
 }
 
 const (
 	maximumDeadlineSeconds = 30 * 24 * 3600
+	minimumWeightCapRatio  = 0.01
 	maximumWeightCapRatio  = 1e6
 )
 
@@ -130,8 +131,8 @@ func (s RunSettings) ValidateFields() error {
 	if s.MinimumMembers < s.MinimumUpdates {
 		return NewRefusal(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); raise minimum_members. Only %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
 	}
-	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= 1 && s.WeightCapRatio <= maximumWeightCapRatio) {
-		return NewRefusal(CodeMalformed, "weight_cap_ratio is %g, expected 1 to %g, or 0 for no cap", s.WeightCapRatio, maximumWeightCapRatio)
+	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= minimumWeightCapRatio && s.WeightCapRatio <= maximumWeightCapRatio) {
+		return NewRefusal(CodeMalformed, "weight_cap_ratio is %g, expected %g to %g, or 0 for no cap", s.WeightCapRatio, minimumWeightCapRatio, maximumWeightCapRatio)
 	}
 	if err := s.Learning.ValidateFields(); err != nil {
 		return NewRefusal(CodeMalformed, "learning settings: %v", err)
