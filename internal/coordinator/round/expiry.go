@@ -68,11 +68,13 @@ func (r *Run) expireReservations() {
 	if round.countReservedSlots() == 0 || round.Elapsed < reservations.Until {
 		return
 	}
-	if !round.hasQuorumArrived() {
+	switch {
+	case !round.hasQuorumArrived():
 		reservations.IsOverdue = true
-	} else if reservations.IsOverdue && !reservations.IsStrict && reservations.ExtendedUntil == 0 {
+	case reservations.IsStrict || reservations.ExtendedUntil > 0:
+	case reservations.IsOverdue:
 		reservations.ExtendedUntil = min(2*round.Elapsed-reservations.Until+reservations.Slack, round.getLatestExpiry())
-	} else if reservations.Slack > 0 && reservations.ExtendedUntil == 0 {
+	case reservations.Slack > 0:
 		reservations.ExtendedUntil = min(reservations.Until+reservations.Slack, round.getLatestExpiry())
 	}
 	if round.Elapsed < round.GetNextExpiry() {
