@@ -31,7 +31,7 @@ The other settings were compared with a cheaper surrogate: 4 real sequences with
 | Almost no noise | 4.563 |
 
 The last row shows that the surrogate is limited by its few steps and sequences, so it cannot rank ways of handling noise.
-Only the single step and the higher rate were kept. Larger batches and more rounds were not tried.
+Only the single step and the higher rate were kept, until [the search of the batch size](private-step-size.md) replaced both.
 
 A fixed tenfold rate was wrong: 20 members with batches of 4 took the test loss from 5.04 to 8.53. With the factor tied to
 the batch size per unit of noise, that run ends at 5.07.
@@ -50,4 +50,6 @@ adapter an area under the curve of 0.79, against 0.72 for any tokens.
 ## Time
 
 A second series, not alternated and under changing load, gave private-to-ordinary ratios of 1.3 to 1.8 on pythia-14m and 0.7 on
-distilgpt2, with up to 10% more memory. The documented ratios are therefore approximate.
+distilgpt2, with up to 10% more memory. The cause was not the pass per sequence, as we had assumed, but the coordinate map, which
+a private pass applied layer by layer. One sequence of 128 tokens on pythia-14m took 74 ms in an ordinary step, 112 ms in a
+private pass, 81 ms without the map, and 84 ms with the ordinary step's batched map, which is now used. Clipping adds 1.3 ms.
