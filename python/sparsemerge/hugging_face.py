@@ -14,6 +14,7 @@ from transformers import (
     ProgressCallback,
     Trainer,
     TrainerCallback,
+    TrainingArguments,
 )
 from transformers.trainer_utils import SaveStrategy
 
@@ -23,8 +24,10 @@ from sparsemerge.training.data_position import RepeatingLoader
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import check_precision
 from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS
 from sparsemerge.training.validation import check_labels
 
+DEFAULT_ADAM_BETAS = (TrainingArguments.adam_beta1, TrainingArguments.adam_beta2)
 # The run, not the Trainer, decides when training ends.
 UNLIMITED_STEP_COUNT = 2**31 - 1
 
@@ -77,6 +80,8 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
     evaluate = None if trainer.eval_dataset is None else lambda: trainer.evaluate()["eval_loss"]
     trainer.args.max_steps = UNLIMITED_STEP_COUNT
     trainer.args.save_strategy = SaveStrategy.NO
+    if (trainer.args.adam_beta1, trainer.args.adam_beta2) == DEFAULT_ADAM_BETAS:
+        trainer.args.adam_beta1, trainer.args.adam_beta2 = ROUND_ADAM_BETAS
     trainer.model_init = None  # The constructor has called it; Trainer.train would replace that model.
     if trainer.pop_callback(ProgressCallback):
         trainer.add_callback(PrinterCallback)

@@ -7,7 +7,7 @@ from tiny_models import create_model
 from transformers import EarlyStoppingCallback, Trainer, TrainerCallback, TrainingArguments
 
 import sparsemerge
-from sparsemerge.training.step_size import RateController
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
 
 ROWS = [{"input_ids": row, "labels": row} for row in TOKENS]
 # The first token identifies the row.
@@ -43,6 +43,7 @@ def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path,
     sparsemerge.train(trainer, member_directory=member_directory)
 
     assert trainer.state.global_step == 3 * 4
+    assert trainer.optimizer.param_groups[0]["betas"] == ROUND_ADAM_BETAS
     assert token_counts == [TOKENS.numel()] * 3 * 4
     assert compute_loss(model) < initial_loss
     check_equal_logits(model, load_export(consortium, base_directory))

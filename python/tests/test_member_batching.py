@@ -1,11 +1,12 @@
 import torch
 from tiny_models import VOCABULARY_SIZE, create_model
 
-from sparsemerge.simulation.member_batching import ADAM_BETAS, Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.shared_model import prepare_shared_model
 from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
 
+ADAM_BETAS = (0.7, 0.9)
 LEARNING_RATE = 1e-2
 
 
@@ -27,7 +28,7 @@ def test_batched_members_equal_separate_pytorch_training(base_directory):
     layout = AdapterLayout(shared_model)
     initial = layout.get_values()
     adapters = initial.repeat(4, 1)
-    states = [OptimizerState.from_vector(torch.zeros(2 * len(initial) + 1)) for _ in adapters]
+    states = [OptimizerState.from_vector(torch.zeros(2 * len(initial) + 1), ADAM_BETAS) for _ in adapters]
     for step_tokens in tokens:
         BatchedTrainer(shared_model, layout).run_step(adapters, states, Batch(step_tokens.flatten(0, 1)), LEARNING_RATE)
 

@@ -13,6 +13,8 @@ const (
 	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has
 	// reported. It is a low estimate, because too coarse a grid empties the updates; the bounds have initialMargin on top.
 	initialStepCount, initialMargin = 2, 4
+	// calibratedMargin replaces initialMargin where the estimate is close, because no screening precedes round 1.
+	calibratedMargin = 1.5
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
@@ -112,9 +114,12 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 		}
 	}
 	margin := 1.0
-	if input.hasEnoughReports(len(magnitudes)) {
+	switch {
+	case input.hasEnoughReports(len(magnitudes)):
 		magnitude, norm = computeMedian(magnitudes), computeMedian(norms)
-	} else {
+	case state.IsCalibrated && !input.IsPrivate:
+		margin = calibratedMargin
+	default:
 		margin = initialMargin
 	}
 	magnitude = clampValue(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)

@@ -75,7 +75,7 @@ func computeDivergencePerToken(input RoundInput) float64 {
 func computeExcess(round int) float64 { return 1 + firstRoundExcess/float64(max(1, round)) }
 
 // correctGain moves the previous gain towards the one at which the median of the members' reports is at the limit, but
-// not above p.Gain. Annealing makes the versions move less on purpose, so from then on the gain only falls.
+// not above p.Gain. Annealing makes the versions move less on purpose, so the gain rises only below the annealed limit.
 func (p Plan) correctGain(input RoundInput) float64 {
 	var divergences []float64
 	for _, member := range input.Members {
@@ -85,10 +85,9 @@ func (p Plan) correctGain(input RoundInput) float64 {
 	}
 	correction := unreportedCorrection
 	if input.hasEnoughReports(len(divergences)) {
-		correction = clampValue(math.Pow(p.VersionDivergence/computeMedian(divergences), correctionExponent), minimumCorrection, maximumCorrection)
-	}
-	if p.Anneal < 1 {
-		correction = min(correction, 1)
+		ratio := p.VersionDivergence / computeMedian(divergences)
+		ratio = min(ratio, max(1, ratio*p.Anneal*p.Anneal))
+		correction = clampValue(math.Pow(ratio, correctionExponent), minimumCorrection, maximumCorrection)
 	}
 	return clampValue(cmp.Or(input.PreviousGain, p.Gain)*correction, p.Gain*minimumRelativeGain, p.Gain)
 }

@@ -63,10 +63,14 @@ func TestGainFollowsAGrowingRosterWithoutReports(t *testing.T) {
 	require.InEpsilon(t, expected, input.PreviousGain, 1e-12)
 }
 
-func TestGainDoesNotUndoTheAnnealing(t *testing.T) {
-	input := createReports(1e-4)
-	input.TrainedRoundCount, input.PreviousGain = 55, 8
-	require.InEpsilon(t, 8, PlanRound(GetDefaultSettings(), calibrated, input).Gain, 1e-12)
+func TestGainRecoversDuringTheAnnealingButDoesNotUndoIt(t *testing.T) {
+	planGain := func(divergence float64) float64 {
+		input := createReports(divergence)
+		input.TrainedRoundCount, input.PreviousGain = 50, 4
+		return PlanRound(GetDefaultSettings(), calibrated, input).Gain
+	}
+	require.InEpsilon(t, 4, planGain(defaultVersionDivergence/3), 1e-12)
+	require.Greater(t, planGain(defaultVersionDivergence/100), 4.5)
 }
 
 func TestStepSizesIgnoreTheValuesOfVersion0(t *testing.T) {

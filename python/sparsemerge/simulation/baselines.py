@@ -11,7 +11,7 @@ from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
 from sparsemerge.simulation.workers import TrainingJob
-from sparsemerge.training.step_size import RateController
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,6 +27,8 @@ class BaselineSettings:
     anneal_fraction: float
     warmup_rounds: int
     local_divergence: float = 0.0
+    adam_beta1: float = 0.8
+    adam_beta2: float = 0.99
 
 
 # Tuned on the validation split of CUAD with the default base model and local steps (journal/learning-baselines.md).
@@ -34,10 +36,10 @@ class BaselineSettings:
 DEFAULT_SETTINGS = {
     "dense": BaselineSettings(0.011, server_step=2.0, momentum=0.0, anneal_fraction=0.2, warmup_rounds=4),
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
-    "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, anneal_fraction=0.2, warmup_rounds=1, local_divergence=0.1),
+    "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, 0.2, 1, 0.1, *ROUND_ADAM_BETAS),
 }
 # A run's defaults: the excess of round 1's set point, and weight_cap_ratio.
-FIRST_ROUND_EXCESS, WEIGHT_CAP_RATIO = 1.5, 1
+FIRST_ROUND_EXCESS, WEIGHT_CAP_RATIO = 1.5, 0.5
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
 SMALL_MEMBER_COUNT = 64
 SMALL_DENSE_SETTINGS = BaselineSettings(0.004, server_step=1.7, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4)
@@ -81,7 +83,12 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
             )
         jobs = [
             TrainingJob(
-                member, round_number, controllers[member.index], version_path, version_path.with_stem(member.name)
+                member,
+                round_number,
+                controllers[member.index],
+                version_path,
+                version_path.with_stem(member.name),
+                adam_betas=(settings.adam_beta1, settings.adam_beta2),
             )
             for member in members
         ]

@@ -15,7 +15,6 @@ from torch.optim.adamw import adamw
 
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.training.coordinate_map import CoordinateMap
-from sparsemerge.training.language_model import ADAM_BETAS
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import Predictions, compute_predictions
 
@@ -49,12 +48,13 @@ class OptimizerState:
     first_moment: torch.Tensor
     second_moment: torch.Tensor
     step_count: torch.Tensor
+    betas: tuple[float, float]
 
     @classmethod
-    def from_vector(cls, vector: torch.Tensor) -> "OptimizerState":
+    def from_vector(cls, vector: torch.Tensor, betas: tuple[float, float]) -> "OptimizerState":
         """Views a float32 vector of 2 * parameter_count + 1 elements. All zeros is the initial state."""
         first_moment, second_moment = vector[:-1].chunk(2)
-        return cls(first_moment, second_moment, vector[-1])
+        return cls(first_moment, second_moment, vector[-1], betas)
 
 
 class BatchedTrainer:
@@ -102,8 +102,8 @@ class BatchedTrainer:
                 [state.step_count],
                 fused=True,
                 amsgrad=False,
-                beta1=ADAM_BETAS[0],
-                beta2=ADAM_BETAS[1],
+                beta1=state.betas[0],
+                beta2=state.betas[1],
                 lr=learning_rate,
                 weight_decay=0.0,
                 eps=ADAM_EPSILON,

@@ -7,7 +7,7 @@ from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember, compute_held_out_weights
-from sparsemerge.training.adaptation import adapt_version, count_adaptation_steps, train_alone
+from sparsemerge.training.adaptation import STANDALONE_ADAM_BETAS, adapt_version, count_adaptation_steps, train_alone
 
 MODEL_NAMES = ("base", "alone", "consortium", "adapted")
 EVALUATION_TOKENS_PER_PASS = 256
@@ -33,7 +33,8 @@ class MemberLearner:
         return [self._compute_loss(values, self.dataset.test) for values in (initial, alone, final, adapted)]
 
     def train_adapter(self, start: torch.Tensor, learning_rates: list[float]) -> torch.Tensor:
-        adapter, state = start.clone(), OptimizerState.from_vector(start.new_zeros(2 * len(start) + 1))
+        adapter = start.clone()
+        state = OptimizerState.from_vector(start.new_zeros(2 * len(start) + 1), STANDALONE_ADAM_BETAS)
         generator = np.random.default_rng([self.options.seed, self.member.index, self.options.rounds + 1])
         for learning_rate in learning_rates:
             rows = generator.integers(self.member.rows.start, self.member.rows.stop, self.options.batch_size)

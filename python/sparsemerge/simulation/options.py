@@ -64,6 +64,8 @@ class SimulationOptions:
     baseline_local_divergence: float | None = define_option(
         None, "overrides the set point of its learning rate; 0 fixes the rate", 0, type=float
     )
+    baseline_adam_beta1: float | None = define_option(None, "overrides its AdamW beta1", 0, type=float)
+    baseline_adam_beta2: float | None = define_option(None, "overrides its AdamW beta2", 0, type=float)
     baseline_report: Path | None = define_option(None, "take the baselines from this earlier report", type=Path)
 
     workers: int | None = define_option(None, "training processes (default: one per core, or 4 per GPU)", 1, type=int)

@@ -23,7 +23,7 @@ from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
 from sparsemerge.simulation.privacy import PrivateSampling
 from sparsemerge.simulation.workers import TrainingJob
-from sparsemerge.training.step_size import RateController
+from sparsemerge.training.step_size import RateController, compute_hand_over_factor
 
 logger = logging.getLogger(__name__)
 
@@ -157,6 +157,9 @@ class _SparseRun:
 
         def submit_delta(agent: SimulatedAgent) -> None:
             assert agent.task is not None
+            factor = compute_hand_over_factor(version_divergence, agent.task.version_divergence)
+            if factor < 1 and not jobs[agent].attack:
+                np.memmap(agent.task.result_path, np.float32, "r+")[:] *= factor
             report = FALSE_REPORTS.get(jobs[agent].attack or "", version_divergence)
             agent.client.submit_delta(
                 agent.task, agent.member.step_count, report if agent.task.version_divergence else 0

@@ -31,7 +31,7 @@ from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.saved_adapter import read_coordinate_map
-from sparsemerge.training.step_size import RateController
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
@@ -49,6 +49,7 @@ class TrainingJob:
     result_path: Path
     attack: str | None = None
     privacy: PrivateSampling | None = None
+    adam_betas: tuple[float, float] = ROUND_ADAM_BETAS
 
 
 @dataclasses.dataclass(frozen=True)
@@ -203,6 +204,7 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
     ]
     shared_vectors = [_state.optimizer_vectors[job.member.index] for job in jobs]
     vectors = [vector.to(trainer.device) for vector in shared_vectors]
+    states = [OptimizerState.from_vector(vector, job.adam_betas) for vector, job in zip(vectors, jobs, strict=True)]
     generators = [np.random.default_rng([options.seed, job.member.index, job.round]) for job in jobs]
 
     for step in range(jobs[0].member.step_count):
@@ -212,8 +214,7 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         if jobs[0].privacy:
             adapters[:count] -= gradients * gradients.new_tensor(learning_rates)[:, None]
         else:
-            states = [OptimizerState.from_vector(vector) for vector in vectors[:count]]
-            trainer.apply_gradients(adapters[:count], states, gradients, learning_rates)
+            trainer.apply_gradients(adapters[:count], states[:count], gradients, learning_rates)
         for job, change in zip(jobs[:count], changes, strict=False):
             if not job.privacy:
                 job.controller.add_tokens(options.batch_size * options.sequence_length)

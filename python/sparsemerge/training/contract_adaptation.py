@@ -16,13 +16,13 @@ from tqdm import tqdm
 
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.adaptation import adapt_version, count_adaptation_steps, train_alone
+from sparsemerge.training.adaptation import STANDALONE_ADAM_BETAS, adapt_version, count_adaptation_steps, train_alone
 from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.contract_training import iterate_training_examples
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
-from sparsemerge.training.language_model import ADAM_BETAS, LanguageModelTrainer, ModelOptions, load_trainer
+from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.saved_adapter import read_coordinate_map, read_plain_values
@@ -52,7 +52,9 @@ class CorpusLearner:
             for name, (tensor, part) in zip(self.layout.names, self.layout.split_values(start), strict=True)
             if tensor.requires_grad
         ]
-        optimizer = torch.optim.AdamW([offset for *_, offset in entries], betas=ADAM_BETAS, weight_decay=0, fused=True)
+        optimizer = torch.optim.AdamW(
+            [offset for *_, offset in entries], betas=STANDALONE_ADAM_BETAS, weight_decay=0, fused=True
+        )
         for learning_rate in tqdm(learning_rates, "training", unit="step", leave=False, disable=None):
             self.trainer.compute_gradients(list(itertools.islice(self.training_examples, self.batch_size)))
             for name, tensor, _, offset in entries:

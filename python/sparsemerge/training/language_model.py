@@ -22,10 +22,10 @@ from sparsemerge.training.models import check_sequence_length, list_blocks, load
 from sparsemerge.training.precision import choose_dtype
 from sparsemerge.training.quantization_check import check_quantization
 from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS
 
 logger = logging.getLogger(__name__)
 
-ADAM_BETAS = (0.8, 0.99)
 # More tokens in one pass need more memory, and do not make a core faster.
 PASS_TOKENS_PER_THREAD = 256
 # The temporary tensors of the loss over this many positions stay in the cache.
@@ -64,7 +64,7 @@ class LanguageModelTrainer:
         self.batch_size = batch_size
         self.parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         self.device = self.parameters[0].device
-        self.optimizer = torch.optim.AdamW(self.parameters, betas=ADAM_BETAS, weight_decay=0, fused=True)
+        self.optimizer = torch.optim.AdamW(self.parameters, betas=ROUND_ADAM_BETAS, weight_decay=0, fused=True)
         self._factor_modules = list_fused_factors(model)
         self._dtype = model.get_input_embeddings().weight.dtype
         self._position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", None)

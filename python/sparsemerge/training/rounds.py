@@ -23,7 +23,7 @@ from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.step_control import LOCAL_PASS_COUNT, SharedProbes
-from sparsemerge.training.step_size import RateController
+from sparsemerge.training.step_size import RateController, compute_hand_over_factor
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
 
 if TYPE_CHECKING:
@@ -34,7 +34,8 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_SECONDS = 0.5
 # A loss scaler skips its first steps, which can be all those of one short round.
 MAXIMUM_UNCHANGED_ROUNDS = 1
-# A member whose version probe takes more than this share of a round probes only one pair of versions per interval.
+# A member whose version probe takes more than this share of a round probes only one pair of versions per interval,
+# unless the last version exceeded the limit.
 MAXIMUM_PROBE_SHARE, SLOW_PROBE_INTERVAL = 0.05, 8
 # A late member that evaluates starts the next round late too, so it may skip this many versions in a row.
 MAXIMUM_SKIPPED_EVALUATIONS = 3
@@ -148,6 +149,7 @@ class RoundLoop:
         self._is_overlapping = self._is_round_discarded = False
         self._round_start_time = self._step_start_time = self._longest_training_seconds = 0.0
         self._unchanged_round_count = self._skipped_evaluation_count = self._token_count = 0
+        self._hand_over_factor = 1.0
         self._base_loss: float | None = None
 
     def __iter__(self) -> Iterator[Round]:
@@ -231,7 +233,7 @@ class RoundLoop:
         """Returns whether this member reports the divergence of the task's version."""
         is_fast = self._probes.pass_seconds <= MAXIMUM_PROBE_SHARE * self._longest_training_seconds
         is_requested = self._has_probes and self.task.version_divergence > 0
-        return is_requested and (is_fast or self.task.version % SLOW_PROBE_INTERVAL < 2)
+        return is_requested and (is_fast or self._hand_over_factor < 1 or self.task.version % SLOW_PROBE_INTERVAL < 2)
 
     def _measure_version(self) -> float:
         if not run_on_main(self._is_probe_due):
@@ -246,9 +248,10 @@ class RoundLoop:
             self._privacy.record_round(current_round.number, current_round.step_count)
         self._report_tokens()
         self._controller.finish_round(self._probes, max(1, current_round.step_count))
+        version_divergence = self._measure_version()
+        self._hand_over_factor = compute_hand_over_factor(version_divergence, self.task.version_divergence)
         run_on_main(lambda: self._write_delta(current_round))
         is_late = run_on_main(self._schedule.is_round_closed)
-        version_divergence = 0 if is_late else self._measure_version()
         is_accepted = self._agent.submit_delta(self.task, current_round.step_count, version_divergence)
         self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
         self._is_overlapping &= not self._privacy  # A private round is planned from its task.
@@ -291,7 +294,8 @@ class RoundLoop:
             if self._unchanged_round_count > MAXIMUM_UNCHANGED_ROUNDS:
                 raise SparsemergeError(message)
             logger.warning("%s", message)
-        write_tensors(Path(self.task.result_path), self._layout.iterate_changes(self._reference))
+        changes = (change * self._hand_over_factor for change in self._layout.iterate_changes(self._reference))
+        write_tensors(Path(self.task.result_path), changes)
 
     def _evaluate_version(self) -> None:
         """Loads the task's version into the model, and reports its loss if there is an `evaluate`."""

@@ -6,10 +6,12 @@ from typing import Protocol
 
 from sparsemerge.errors import SparsemergeError
 
+# More momentum overshoots within a round, which the gain amplifies (journal/oscillation.md).
+ROUND_ADAM_BETAS = (0.5, 0.95)
 # A change is scaled back once its divergence exceeds this multiple of the set point.
 LIMIT_RATIO = 3.0
 # In the first round all members move the same way, so the merge averages nothing away and the gain would overshoot.
-FIRST_LIMIT_RATIO = 0.6
+FIRST_LIMIT_RATIO = 1.5
 # A change that is scaled by less than this is measured again, but rounding noise can keep it above the limit for ever.
 UNVERIFIED_FACTOR, SCALING_ATTEMPT_COUNT = 0.5, 4
 # A smaller divergence cannot be told from the rounding noise of bfloat16.
@@ -100,6 +102,14 @@ class RateController:
     def _compute_set_point(self, progress: float) -> float:
         token_limit = self.divergence_per_token * self.token_count / progress if progress else 0
         return max(MINIMUM_DIVERGENCE, min(self.set_point, token_limit or math.inf))
+
+
+def compute_hand_over_factor(version_divergence: float, limit: float) -> float:
+    """Returns the share of its change that a member hands over, after a version that moved by `version_divergence`.
+
+    Beyond `limit`, local training mostly reverses that version, and the gain would amplify the oscillation.
+    """
+    return limit / version_divergence if 0 < limit < version_divergence else 1.0
 
 
 def _limit_change(change: LocalChange, limit: float) -> float:
