@@ -147,13 +147,13 @@ type gatedRound struct {
 func (f fixture) startGatedRound() gatedRound {
 	round := gatedRound{fixture: f, permits: make(chan struct{}, protocol.MaximumMemberCount), start: f.Workload.GetProgress()}
 	readyContext, reportReady := context.WithCancel(f.t.Context())
-	const concealingContractCount = 240_000
+	const halfMedianContractCount = 160_000
 	var releasedCount atomic.Int64
 	minimumReleased := make(chan struct{})
 	round.wait = f.runInBackground(func() error {
 		defer reportReady()
 		return f.Workload.RunRound(f.t.Context(), func(ctx context.Context, index int) bool {
-			if reportReady(); f.Workload.GetContractCount(index) < concealingContractCount {
+			if reportReady(); f.Workload.GetContractCount(index) < halfMedianContractCount {
 				select {
 				case <-minimumReleased:
 				case <-ctx.Done():
