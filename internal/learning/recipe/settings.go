@@ -50,7 +50,7 @@ type Settings struct {
 // GetDefaultSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultSettings() Settings {
 	return Settings{
-		Decay: defaultDecay, StepAhead: 0.6, AnnealFraction: 0.5,
+		Decay: defaultDecay, StepAhead: 0.6, AnnealFraction: 0.4,
 		StepRatio: 1, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 // journal/step-size-control.md has the measurements behind these values.
 const (
-	// The members' set point and the versions' limit, in nats per token.
-	defaultLocalDivergence, defaultVersionDivergence = 0.09, 0.07
+	// The members' set point at up to smallMemberCount members, and the versions' limit, in nats per token.
+	defaultLocalDivergence, defaultVersionDivergence, smallMemberCount = 0.09, 0.08, 4
 	// tokenDivergence is Plan.DivergencePerToken at a gain equal to the member count, in a run of referenceRoundCount rounds.
 	tokenDivergence, referenceRoundCount = 3.5e-6, 20
 	// The same learning rate changes the predictions this much more in round 1, where all steps point the same way.
@@ -20,8 +20,7 @@ const (
 	// fullModuleRateFactor applies to State.HasFullModules without a map, where a classifier collapses at the full rate.
 	fullModuleRateFactor = 0.2
 
-	// referenceGain suits referenceMemberCount members at defaultCompression and defaultDecay. A gain 1.4 times as high
-	// oscillates in the directions in which local training converges, whatever the learning rate.
+	// referenceGain suits referenceMemberCount members at defaultCompression and defaultDecay.
 	referenceGain, referenceMemberCount = 5.8, 20
 	memberExponent, compressionExponent = 0.22, 0.6
 	// minimumLossRate keeps the gain above 0 at decay 1.
@@ -56,12 +55,21 @@ func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 		p.LearningRate = computeLearningRate(state)
 		if isControlled {
 			excess := computeExcess(input.TrainedRoundCount + 1)
-			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
+			p.LocalDivergence = cmp.Or(settings.LocalDivergence, computeLocalDivergence(input)) * excess
 			if settings.LocalDivergence == 0 {
 				p.DivergencePerToken = computeDivergencePerToken(input) * excess
 			}
 		}
 	}
+}
+
+// computeLocalDivergence returns the members' set point. More members average more of its noise away.
+func computeLocalDivergence(input RoundInput) float64 {
+	if input.IsPrivate {
+		return defaultLocalDivergence
+	}
+	memberCount := clampValue(float64(len(input.Members)), smallMemberCount, maximumGainMemberCount)
+	return defaultLocalDivergence * math.Pow(memberCount/smallMemberCount, memberExponent)
 }
 
 // computeDivergencePerToken gives one token the same effect on a version in a consortium of any size. A longer run can
