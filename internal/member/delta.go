@@ -53,6 +53,10 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if err != nil {
 		return err
 	}
+	exclusions, err := checkExclusions(a.directory, a.state.Load())
+	if err != nil {
+		return err
+	}
 	delta, err := openDelta(a.getPath(run, kindDelta, task.Sequence), run.ParameterCount)
 	if err != nil {
 		return err
@@ -79,7 +83,8 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 
 	next := *a.state.Load()
 	next.Run.AcceptedSequence, next.Run.Residual, next.Run.Update = task.Sequence, residual, update
-	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
+	next.Exclusions = exclusions
+	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence, ExclusionCount: exclusions.AddedCount})
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
 		Decay: plan.Decay, Gain: plan.Gain * plan.Anneal,

@@ -20,10 +20,13 @@ type state struct {
 	// IsRecreated is set from the discovery that the database is missing until that loss has been declared.
 	IsRecreated bool `json:"is_recreated,omitempty"`
 	// PrivacySequence is the privacy ledger's sequence at the last accepted delta. It reveals a lost or older ledger.
-	// With Generation and Nonce, it is the state's protocol.StateMark.
+	// With Generation, Nonce and ExclusionCount, it is the state's protocol.StateMark.
 	PrivacySequence uint64 `json:"privacy_sequence,omitempty"`
 	Generation      uint64 `json:"generation,omitempty"`
 	Nonce           uint32 `json:"nonce,omitempty"`
+	// ExclusionCount exceeds Exclusions.AddedCount, which is that of the last accepted delta, if a rollback lost patterns.
+	ExclusionCount uint64           `json:"exclusion_count,omitempty"`
+	Exclusions     exclusionHistory `json:"exclusions,omitzero"`
 
 	BytesSent     int64 `json:"bytes_sent"`
 	BytesReceived int64 `json:"bytes_received"`

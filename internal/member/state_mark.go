@@ -23,13 +23,14 @@ import (
 // machine, and the mark file covers a delta that is accepted without the cluster.
 
 func (s *state) getMark() protocol.StateMark {
-	return protocol.StateMark{Generation: s.Generation, Nonce: s.Nonce, PrivacySequence: s.PrivacySequence}
+	return protocol.StateMark{Generation: s.Generation, Nonce: s.Nonce, PrivacySequence: s.PrivacySequence, ExclusionCount: s.ExclusionCount}
 }
 
 // advanceMark gives the state a new mark that includes its current one and others.
 func (s *state) advanceMark(others ...protocol.StateMark) {
 	for _, other := range others {
 		s.Generation, s.PrivacySequence = max(s.Generation, other.Generation), max(s.PrivacySequence, other.PrivacySequence)
+		s.ExclusionCount = max(s.ExclusionCount, other.ExclusionCount)
 	}
 	s.Generation, s.Nonce = s.Generation+1, rand.Uint32()
 }

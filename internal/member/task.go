@@ -116,6 +116,9 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	if err := readPrivacyStatus(a.directory, current).checkCompleteness(); err != nil {
 		return nil, err
 	}
+	if _, err := checkExclusions(a.directory, current); err != nil {
+		return nil, err
+	}
 	if err := a.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}

@@ -11,9 +11,12 @@ type StateMark struct {
 	Nonce uint32 `json:"nonce"`
 	// PrivacySequence is the count of hand-overs that the privacy ledger must have, or 0.
 	PrivacySequence uint64 `json:"privacy_sequence"`
+	// ExclusionCount is the count of exclusion patterns that the member has ever added.
+	ExclusionCount uint64 `json:"exclusion_count,omitempty"`
 }
 
 // IncludesMark reports whether a disk with mark m has everything that a disk with mark other had.
 func (m StateMark) IncludesMark(other StateMark) bool {
-	return (m.Generation > other.Generation || (m.Generation == other.Generation && m.Nonce == other.Nonce)) && m.PrivacySequence >= other.PrivacySequence
+	return (m.Generation > other.Generation || (m.Generation == other.Generation && m.Nonce == other.Nonce)) &&
+		m.PrivacySequence >= other.PrivacySequence && m.ExclusionCount >= other.ExclusionCount
 }
