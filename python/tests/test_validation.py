@@ -101,6 +101,17 @@ def test_base_model_that_its_checkpoint_does_not_reproduce_is_refused_at_creatio
     check_model(create_classifier(modules_to_save=["pooler"]), None, "text", specification)
 
 
+def test_quantized_model_that_cannot_be_compared_does_not_train(base_directory, tmp_path):
+    config, quantization = create_lora_config(4, "CAUSAL_LM"), transformers.BitsAndBytesConfig(load_in_4bit=True)
+    specification = create_specification(load_model(base_directory, config), base_directory, tmp_path)
+    model = load_model(base_directory, config, quantization_config=quantization, dtype=torch.float32)
+    head = model.get_output_embeddings()
+    head.weight = torch.nn.Parameter(head.weight.bfloat16(), requires_grad=False)  # It now runs only with autocast.
+    check_model(model, None, "text", specification)
+    with pytest.raises(SparsemergeError, match=r"cannot be compared.*dtype"), torch.autocast("cpu"):
+        model(TOKENS)
+
+
 def test_quantized_model_with_other_predictions_is_refused(base_directory, tmp_path):
     base_model = AutoModelForCausalLM.from_pretrained(base_directory)
     for (

@@ -34,7 +34,8 @@ def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revisi
     except torch.OutOfMemoryError:
         raise
     except RuntimeError as error:
-        logger.warning("the quantized model is not compared with %s, because it cannot run: %s", base_model, error)
+        cause = f"the quantized model cannot be compared with {base_model}, because its forward pass raises: {error}"
+        _refuse_forward_passes(model, f"{cause}; it must run without autocast, or else {advice}")
         return
     source = model.name_or_path if config and "quantization_config" not in config else base_model
     checkpoint, _ = load_checkpoint(model, source, revision)
@@ -54,6 +55,15 @@ def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revisi
         )
     logger.info("%s", message)
     _accepted_models.add(model)
+
+
+def _refuse_forward_passes(model: Any, message: str) -> None:
+    """A model that cannot run may receive a version, but its first training step or evaluation raises."""
+
+    def raise_error(*_: object) -> None:
+        raise SparsemergeError(message)
+
+    model.get_input_embeddings().register_forward_pre_hook(raise_error)
 
 
 def _predict_without_adapter(model: Any, tokens: torch.Tensor) -> Predictions:
