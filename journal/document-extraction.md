@@ -98,6 +98,20 @@ On CUAD's 510 contracts saved as Windows-1252, charset-normalizer misread 45, ch
 and Windows code pages none. Unrestricted, chardet also misread "Fee: £100". Restricted, it misread 34 of 1,800 English
 texts of 40 to 1,000 characters; a prior of 0.05 for Windows-1252 removed these errors.
 
+The prior is the only logic around the detector, and we tried again to remove it. On 600 new short English texts it misread none,
+`chardet.detect` alone 3, and turbohtml's detector 39. With a hint for Western Europe, turbohtml misread none of them, but 2 of 150 whole contracts
+and the Polish, Czech and Turkish samples. The prior stays, because "Ł100" for "£100" is a silent wrong result.
+
+## Pictures and shapes in front of text
+
+Without a layout, a floating signature looks like a pasted black box. Refusing every such picture would refuse signed contracts, and
+testing its pixels would miss a "REDACTED" stamp. A picture therefore removes the paragraphs within its vertical reach, at 10 points per line, and only
+a filled shape refuses the file. Of about 460 readable public word-processor files, one is now refused and five lose paragraphs; none of the six is a contract.
+We wrongly took every floating shape of a `.doc` for a cover: Word stores inline drawings so too, which refused three more.
+
+Pages printed by Chromium showed three faults that the agreements had not: a header 4 points above the body, U+2010 as the hyphen, and a footer that is
+drawn first, which moved the right column before the left.
+
 ## The sample
 
 Keeping the k smallest digests cannot stay uniform after a removal without reading every file again. The limit is now a

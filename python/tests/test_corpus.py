@@ -16,7 +16,9 @@ def database_path(tmp_path):
 
 
 def list_texts(corpus):
-    return {corpus.get_passage(key) for is_held_out in (False, True) for key in corpus.list_passages(is_held_out)}
+    return {
+        corpus.get_record(key)["text"] for is_held_out in (False, True) for key in corpus.list_passages(is_held_out)
+    }
 
 
 def write_records(path, indices, padding=""):
@@ -82,7 +84,7 @@ def test_drafts_are_one_contract_in_one_split(tmp_path, database_path):
     corpus = Corpus(database_path)
     assert corpus.scan_files(tmp_path) == CorpusSummary(600, {}, duplicate_count=200, near_duplicate_count=200)
     held_out, training = (
-        [{corpus.get_passage(key).split()[0] for key in keys} for keys in corpus.list_contracts(is_held_out)]
+        [{corpus.get_record(key)["text"].split()[0] for key in keys} for keys in corpus.list_contracts(is_held_out)]
         for is_held_out in (True, False)
     )
     assert 2 < len(held_out) < 25

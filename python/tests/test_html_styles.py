@@ -42,6 +42,7 @@ from sparsemerge.documents.html import extract_html_text
         ("", "<script>function msoCommentShow(c){c.style.top=0}</script>kept<div class=msocomtxt>secret</div>"),
         ("", "<details><summary>kept</summary>sec<p>ret</details>"),
         ("p{position:relative} i{position:absolute;inset:0;background:#000}", "<p>secret<i></i><p>kept"),
+        ("img{position:absolute;width:9em}", "<p>secret<img src=a.png></p><img src=logo.png><p>kept"),
         ("@import url(https://example.invalid/a.css);", "<p class=a>secret<p>kept"),
     ],
 )

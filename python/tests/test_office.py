@@ -80,6 +80,7 @@ def test_word_text_that_is_not_displayed_is_skipped(is_strict):
 def test_illegible_text_is_skipped():
     white = '<w:color w:val="FFFFFF"/>'
     runs = [("secret", style) for style in (white, '<w:highlight w:val="black"/>', '<w:sz w:val="2"/>')]
+    runs.append(("secret", '<w:sz w:val="0.5mm"/>'))
     word = create_word_file(format_paragraph(*runs, ("Rent", white + '<w:shd w:fill="000080"/>')))
     rtf = rb"{\rtf1{\colortbl;\red255\green255\blue255;\red0\green0\blue0;}\cf1 secret\highlight2 Rent\cf0 secret\par}"
     assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
@@ -99,17 +100,6 @@ def test_text_near_the_color_of_its_cell_is_skipped():
     rtf = rb"{\rtf1{\colortbl;\red250\green250\blue250;\red0\green0\blue128;}\trowd\clcbpat2\cellx900\cellx1800"
     rtf += rb"\pard\intbl\cf1 Rent\cell secret\cell\row}"
     assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
-
-
-def test_word_file_with_a_rectangle_in_front_of_its_text_is_refused():
-    def create_file(is_behind):
-        shape = '<extent cx="900000" cy="150000"/><wrapNone/><wsp><spPr><prstGeom prst="rect"/></spPr></wsp>'
-        drawing = f'<w:r><w:drawing><anchor xmlns="urn:x" behindDoc="{is_behind:d}">{shape}</anchor></w:drawing></w:r>'
-        return create_word_file(format_paragraph(drawing, "Rent"))
-
-    assert extract_office_text(create_file(is_behind=True)).text == "Rent"
-    with pytest.raises(ValueError, match="may cover its text"):
-        extract_office_text(create_file(is_behind=False))
 
 
 def test_symbol_fonts_are_decoded():

@@ -1,6 +1,7 @@
 import pytest
 from document_files import PAGE_IMAGE, create_pdf, draw_lines
 
+from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.pdf import extract_pdf_text
 
 COLUMNS = [
@@ -39,6 +40,20 @@ def test_table_keeps_its_rows():
 def test_blocks_that_are_drawn_out_of_order():
     page = draw_lines(*COLUMNS[2], left=320, top=680) + draw_lines(*COLUMNS[1], left=320) + draw_lines(*COLUMNS[0])
     assert read_lines(page) == COLUMNS[0] + COLUMNS[1] + COLUMNS[2]
+
+
+def test_note_that_is_drawn_first_does_not_reorder_the_columns():
+    page = draw_lines("Draft", left=320, top=60) + draw_lines(*COLUMNS[0]) + draw_lines(*COLUMNS[2], top=600)
+    assert read_lines(page + draw_lines(*COLUMNS[1], left=320)) == [*COLUMNS[0], *COLUMNS[2], *COLUMNS[1], "Draft"]
+
+
+def test_small_header_close_to_the_body_is_removed():
+    pages = ["BT /C 7 Tf 60 755 Td (York Lease) Tj ET\n" + draw_lines(*lines) for lines in COLUMNS[:2]]
+    assert read_lines(*pages) == COLUMNS[0] + COLUMNS[1]
+
+
+def test_unicode_hyphen_is_joined():
+    assert join_hyphenated_words("termi\N{HYPHEN}\nnation") == "termination"
 
 
 @pytest.mark.parametrize("rotation", [0, 90, 180, 270])

@@ -84,7 +84,7 @@ def test_exclusion_survives_a_restart_without_the_flag(tmp_path):
     for patterns in (["withheld*"], []):
         arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=patterns, scan_only=False)
         with open_corpus(arguments) as corpus:
-            assert list(map(corpus.get_passage, corpus.list_passages(is_held_out=False))) == ["shared"]
+            assert list(map(corpus.get_record, corpus.list_passages(is_held_out=False))) == [{"text": "shared"}]
 
 
 def test_parser_crash_affects_one_file(scan_files, monkeypatch, caplog):

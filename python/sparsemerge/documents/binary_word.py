@@ -1,4 +1,4 @@
-"""Prepares a binary Word file for anydoc, which would return hidden text and lose symbols and numbers in tables.
+"""Prepares a binary Word file for anydoc, which would return hidden text and lose symbols, numbers and text boxes.
 
 The offsets, and the names in comments, are those of [MS-DOC].
 """
@@ -14,6 +14,7 @@ from collections.abc import Iterator
 import numpy
 import olefile
 
+from sparsemerge.documents.covers import mark_office_art
 from sparsemerge.documents.extraction import is_illegible
 from sparsemerge.documents.symbol_fonts import SYMBOL_FONTS, decode_symbol
 
@@ -23,6 +24,7 @@ COLOR, INDEXED_COLOR, HIGHLIGHT, SHADING, INDEXED_SHADING = 0x6870, 0x2A42, 0x2A
 PARAGRAPH_SHADING, INDEXED_PARAGRAPH_SHADING, CELL_SHADINGS, INDEXED_CELL_SHADINGS = 0xC64D, 0x442D, 0xD612, 0xD609
 LIST, IN_TABLE, TABLE_DEPTH, ROW_END, INNER_CELL_END, INNER_ROW_END = 0x460B, 0x2416, 0x6649, 0x2417, 0x244B, 0x244C
 TABLE_DEFINITION, INDIRECT_PROPERTIES = 0xD608, (0x6646, 0x646B)
+SHAPE_PROPERTIES = {0x4104: "pib", 0x80: "shptxt", 0x182: "fillOpacity"}
 INDEXED_COLORS = [None, "black", "blue", "cyan", "lime", "magenta", "red", "yellow", "white"]
 INDEXED_COLORS += ["navy", "teal", "green", "purple", "maroon", "olive", "gray", "silver"] + [None] * 239
 OPTIONAL_HYPHEN = "\x1f"  # anydoc omits it.
@@ -36,10 +38,11 @@ Properties = dict[int, bytes]
 def prepare_binary_word(content: bytes) -> tuple[bytes, int, dict[int, str]]:
     """Returns the edited file, the number of hidden characters, and a translation of placeholders to symbols."""
     file = _WordFile(output := io.BytesIO(content))
-    paragraphs, hidden_count = file.list_paragraphs(), 0
-    unused = (character for character in PLACEHOLDERS if character not in file.text)
-    placeholders: dict[str, str] = collections.defaultdict(lambda: next(unused, "?"))
+    paragraphs, hidden_count, has_hidden_anchor = file.list_paragraphs(), 0, False
     has_numbered_cells = any(any(own.get(IN_TABLE, b"")) and any(own.get(LIST, b"")) for _, own in paragraphs)
+    for index, shape in file.iterate_shapes():
+        if marker := mark_office_art(shape):
+            file.write_text(index, marker)
     for span, paragraph in paragraphs:
         is_visible = False
         for indices, run in file.iterate_runs(span, paragraph):
@@ -51,21 +54,28 @@ def prepare_binary_word(content: bytes) -> tuple[bytes, int, dict[int, str]]:
                 if is_hidden and "\x02" in file.text[indices.start : indices.stop]:
                     raise ValueError("it has a hidden or deleted footnote; save it as .docx")
                 for index in indices:
+                    has_hidden_anchor |= is_hidden and file.text[index] == "\x08"
                     if file.text[index] not in STRUCTURE_CHARACTERS or (file.text[index] == "\r" and not is_visible):
                         hidden_count += file.text[index] > " "
-                        file.write_character(index, OPTIONAL_HYPHEN)
+                        file.write_text(index, OPTIONAL_HYPHEN)
             elif symbol_code or font in SYMBOL_FONTS:
                 for index in (index for index in indices if (character := file.text[index]) > " "):
                     symbol = decode_symbol(font, symbol_code or ord(character), "?" if symbol_code else character)
-                    file.write_character(
-                        index, symbol if file.is_wide[index] or symbol.isascii() else placeholders[symbol]
-                    )
+                    file.write_text(index, symbol)
         if has_numbered_cells and file.text[span[-1]] == "\x07":  # Each cell becomes ordinary paragraphs.
-            file.write_character(span[-1], OPTIONAL_HYPHEN if ROW_END in paragraph else "\r")
+            file.write_text(span[-1], OPTIONAL_HYPHEN if ROW_END in paragraph else "\r")
     for page in file.list_pages(0x102) if has_numbered_cells else ():
         file.stream[page] = file.stream[page].replace(struct.pack("<HB", IN_TABLE, 1), struct.pack("<HB", IN_TABLE, 0))
+    # The text consists of the body, footnotes, headers, macros, comments, endnotes and text boxes (FibRgLw97).
+    ends = list(itertools.accumulate(struct.unpack_from("<7I", file.stream, 0x4C)))
+    if has_hidden_anchor:
+        hidden_count += ends[6] - ends[5]
+    elif ends[6] > ends[5]:  # All of it becomes the body.
+        for index in range(ends[1], ends[4]):
+            file.write_text(index, OPTIONAL_HYPHEN)
+        struct.pack_into("<I24x", file.stream, 0x4C, ends[6])
     file.container.write_stream("WordDocument", bytes(file.stream))
-    return output.getvalue(), hidden_count, {ord(key): symbol for symbol, key in placeholders.items() if key != "?"}
+    return output.getvalue(), hidden_count, {ord(key): symbol for symbol, key in file.placeholders.items()}
 
 
 def _get_shading(properties: Properties, name: int, indexed_name: int) -> str | None:
@@ -113,15 +123,36 @@ class _WordFile:
         self.fonts = dict(enumerate(font[39:].decode("utf-16-le", "ignore").partition("\0")[0] for font in fonts))
         self._style_header, *self._styles = _split_records(self._read_table(0xA2), 2)  # STSH
         self._runs = self._read_ranges(0xFA, is_paragraph=False)
+        unused = (character for character in PLACEHOLDERS if character not in self.text)
+        self.placeholders: dict[str, str] = collections.defaultdict(lambda: next(unused, ""))
 
-    def write_character(self, index: int, character: str) -> None:
+    def write_text(self, index: int, text: str) -> None:
+        character = text if len(text) == 1 and (self.is_wide[index] or text.isascii()) else self.placeholders[text]
+        if not character:
+            raise ValueError("it has too many different symbols and floating pictures; save it as .docx")
         struct.pack_into("<H" if self.is_wide[index] else "B", self.stream, self._offsets[index], ord(character))
 
     def list_pages(self, header_offset: int) -> list[slice]:
         table = self._read_table(header_offset)  # PlcBteChpx or PlcBtePapx
-        return [
-            slice(512 * page, 512 * page + 512) for (page,) in struct.iter_unpack("<I", table[len(table) // 2 + 2 :])
-        ]
+        pages = struct.iter_unpack("<I", table[len(table) // 2 + 2 :])
+        return [slice(512 * page, 512 * page + 512) for (page,) in pages]
+
+    def iterate_shapes(self) -> Iterator[tuple[int, dict[str, int]]]:
+        """Yields the anchor's index and the properties of each floating shape of the body."""
+        table = self._read_table(0x1DA)  # PlcfSpa
+        records = struct.iter_unpack("<4s4iH4x", table[4 * (count := len(table) // 30) + 4 :])
+        for index, (shape_id, *box, flags) in zip(struct.unpack_from(f"<{count}I", table), records, strict=True):
+            offset = self._table.find(b"\x0a\xf0\x08\0\0\0" + shape_id)  # OfficeArtFSP, then OfficeArtFOPT
+            if offset < 0 or self._table[offset + 10] & 1 or self.text[index + 1] == "\x01":  # A group, or inline.
+                continue
+            kind, size = (value >> 4 for value in struct.unpack_from("<H14xH", self._table, offset - 2))
+            values = dict(struct.iter_unpack("<HI", self._table[offset + 22 : offset + 22 + 6 * size]))
+            shape = {name: values[key] for key, name in SHAPE_PROPERTIES.items() if key in values}
+            shape |= zip(("shpleft", "shptop", "shpright", "shpbottom"), box, strict=True)
+            shape |= {"shapeType": kind, "posrelv": flags >> 3 & 3, "shpwr": flags >> 5 & 15}
+            shape["fBehindDocument"] = flags >> 14 & 1 or values.get(0x3BF, 0) & 0x20
+            shape["fFilled"] = values.get(0x1BF, 0) & 0x100010 != 0x100000
+            yield index, shape
 
     def list_paragraphs(self) -> list[tuple[range, Properties]]:
         """Returns the indices of each paragraph, and its properties with those of its style and its table cell."""
@@ -133,22 +164,17 @@ class _WordFile:
             if IN_TABLE in own:
                 (cells := rows[own.get(TABLE_DEPTH)])[-1].append(own)
                 cells += [[]] if match[0][-1] == "\x07" or INNER_CELL_END in own else []
-            for index, cell in enumerate(
-                rows.pop(own.get(TABLE_DEPTH), []) if {ROW_END, INNER_ROW_END} & own.keys() else ()
-            ):
-                for properties, (name, size) in itertools.product(
-                    cell, [(CELL_SHADINGS, 10), (INDEXED_CELL_SHADINGS, 2)]
-                ):
+            row = rows.pop(own.get(TABLE_DEPTH), []) if {ROW_END, INNER_ROW_END} & own.keys() else []
+            for index, properties in ((index, properties) for index, cell in enumerate(row) for properties in cell):
+                for name, size in (CELL_SHADINGS, 10), (INDEXED_CELL_SHADINGS, 2):
                     properties[name] = own.get(name, b"")[index * size :][:size]
         return paragraphs
 
     def iterate_runs(self, span: range, paragraph: Properties) -> Iterator[tuple[range, Properties]]:
         while span:
             end, own = self._find_range(self._runs, span[0])
-            start = self._offsets[span[0]]
-            count = next(
-                (count for count, index in enumerate(span) if not start <= self._offsets[index] < end), len(span)
-            )
+            offsets = range(self._offsets[span[0]], end)
+            count = next((count for count, index in enumerate(span) if self._offsets[index] not in offsets), len(span))
             style = paragraph | self._resolve_style(own.get(STYLE, b"\xff\xff"))
             is_inverted = own.get(VANISH) == b"\x81" and any(style.get(VANISH, b""))
             yield span[:count], style | own | ({VANISH: b""} if is_inverted else {})
@@ -167,14 +193,9 @@ class _WordFile:
         for page in (bytes(self.stream[span]) for span in self.list_pages(header_offset)):
             for index, end in enumerate(struct.unpack_from(f"<{page[511]}I", page, 4)):
                 offset = 2 * page[4 * (page[511] + 1) + index * (13 if is_paragraph else 1)]
-                content = page[offset + 1 :][: page[offset]]
-                if is_paragraph:
-                    content = (
-                        page[offset + 1 :][: 2 * page[offset] - 1]
-                        if content
-                        else page[offset + 2 :][: 2 * page[offset + 1]]
-                    )
-                    content = struct.pack("<H", STYLE) + content
+                size, content = page[offset], page[offset + 1 :]
+                paragraph_content = content[: 2 * size - 1] if size else content[1 : 1 + 2 * content[0]]
+                content = struct.pack("<H", STYLE) + paragraph_content if is_paragraph else content[:size]
                 ranges.append((end, self._parse_properties(content) if offset else {}))
         return [*ranges, (2**32, {})]
 
@@ -186,22 +207,17 @@ class _WordFile:
         name_offset = self._style_header[2]
         groups = list(_split_records(style[name_offset + 2 * style[name_offset] + 4 :], 2))
         own = self._parse_properties(groups[0][2:]) if kind == 1 else {}
-        return (
-            self._resolve_style(struct.pack("<H", base_index), depth + 1)
-            | own
-            | self._parse_properties(groups[kind == 1])
-        )
+        inherited = self._resolve_style(struct.pack("<H", base_index), depth + 1)
+        return inherited | own | self._parse_properties(groups[kind == 1])
 
     def _parse_properties(self, content: bytes) -> Properties:
         properties, offset = Properties(), 0
         while offset + 2 < len(content):
-            name, prefix_size = content[offset] | content[offset + 1] << 8, 0
+            name = content[offset] | content[offset + 1] << 8
             if not (size := (1, 1, 2, 4, 2, 2, 0, 3)[name >> 13]):
-                prefix_size, size = (
-                    1,
-                    content[offset + 2] + (content[offset + 3] << 8 if name == TABLE_DEFINITION else 0),
-                )
-            offset += 2 + prefix_size + size
+                size = content[offset + 2] + (content[offset + 3] << 8 if name == TABLE_DEFINITION else 0)
+                offset += 1
+            offset += 2 + size
             value = content[offset - size : offset]
             if name in INDIRECT_PROPERTIES:
                 start = int.from_bytes(value, "little")

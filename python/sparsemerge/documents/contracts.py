@@ -146,9 +146,7 @@ def _parse_record(location: str, line: str) -> Contract | Problem:
     try:
         record = json.loads(line)
         objective, text = _encode_record(record)
-        fields = {
-            name: str(record[name]) for name in ("id", "type", "label", "contract") if record.get(name) is not None
-        }
+        fields = {key: str(record[key]) for key in ("id", "type", "label", "contract") if record.get(key) is not None}
         identifier, kind = fields.get("id") or location, fields.get("type", "")
         contract = Contract(text, identifier, kind, fields.get("label"), objective, fields.get("contract"))
         return _check_contract(location, contract)

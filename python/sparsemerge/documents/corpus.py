@@ -109,9 +109,8 @@ class Corpus:
     def scan_files(self, root: Path, exclusions: Sequence[str] = ()) -> CorpusSummary:
         """Reads new and changed files, and forgets removed and excluded ones. An interrupted scan resumes."""
         scan = self._query_number("SELECT max(scan) FROM files") + 1
-        self._passage_count = self._query_number("SELECT sum(passage_count) FROM contracts")
         with self._database:
-            self._update_key_limit()
+            self._remove_unreferenced_contracts()
             items = list_files_with_progress(root.resolve(), exclusions, self._directory)
             self._add_files((item for item in items if not self._keep_unchanged_file(item, scan)), scan)
             self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
@@ -138,7 +137,7 @@ class Corpus:
 
     def count_contracts(self, objective: str = "text") -> int:
         """Returns the number of distinct contracts that were read, whether or not they are in the sample."""
-        return self._database.execute("SELECT count(*) FROM contracts WHERE objective = ?", [objective]).fetchone()[0]
+        return self._query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
 
     def count_passages(self) -> dict[str, int]:
         """Returns the number of passages of each objective that has any."""
@@ -162,17 +161,13 @@ class Corpus:
         rows = self._database.execute(query, [is_held_out, objective])
         return [[key for _, key in group] for _, group in itertools.groupby(rows, lambda row: row[0])]
 
-    def get_passage(self, key: int) -> str:
-        """Returns the text of a passage."""
-        return self._database.execute("SELECT text FROM samples WHERE key = ?", [key]).fetchone()[0]
-
     def get_record(self, key: int) -> dict[str, Any]:
         """Returns a passage as {"text"}, or a whole record as {"prompt", "completion"} or {"messages"}."""
         query = "SELECT objective, text FROM samples JOIN contracts ON id = contract WHERE key = ?"
         return decode_record(*self._database.execute(query, [key]).fetchone())
 
-    def _query_number(self, query: str) -> int:
-        return self._database.execute(query).fetchone()[0] or 0
+    def _query_number(self, query: str, *parameters: object) -> int:
+        return self._database.execute(query, parameters).fetchone()[0] or 0
 
     def _keep_unchanged_file(self, item: Path | Problem, scan: int) -> bool:
         if isinstance(item, Problem):
@@ -210,9 +205,7 @@ class Corpus:
             else:
                 contract_count += 1
                 signature = None if result.contract.has_linked_files else signature  # Each scan reads it again.
-                self._database.execute(
-                    "INSERT OR IGNORE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)]
-                )
+                self._database.execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)])
         query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
         self._database.execute(query, [contract_count, signature, file_id])
 
@@ -224,9 +217,7 @@ class Corpus:
             query = "INSERT INTO contracts VALUES (NULL, ?, ?, ?, ?)"
             self._database.execute(query, [indexed.digest, contract.objective, len(passages), omitted_key])
             self._passage_count += len(passages)
-        (contract_id,) = self._database.execute(
-            "SELECT id FROM contracts WHERE digest = ?", [indexed.digest]
-        ).fetchone()
+        contract_id = self._query_number("SELECT id FROM contracts WHERE digest = ?", indexed.digest)
         rows = [(contract_id, key, text) for key, text in passages.items() if key < self._key_limit]
         if rows and self._database.executemany("INSERT OR IGNORE INTO samples VALUES (?, ?, ?)", rows).rowcount:
             group_key = _compute_key(ascii(contract.group), "group") if contract.group else indexed.digest
@@ -256,18 +247,14 @@ class Corpus:
         source = "FROM contracts JOIN sketches ON contract = id ORDER BY digest"
         rows = self._database.execute(f"SELECT id, group_key {source}")
         contract_ids, group_keys = numpy.fromiter(rows, numpy.dtype((numpy.int64, 2))).T
-        sketches = bytearray()
-        for (sketch,) in self._database.execute(f"SELECT sketch {source}"):
-            sketches += sketch
+        sketches = b"".join(sketch for (sketch,) in self._database.execute(f"SELECT sketch {source}"))
         labels = group_sketches(sketches, group_keys)
         units = numpy.full(len(labels), LARGEST_KEY)
         numpy.minimum.at(units, labels, group_keys)
         is_small = numpy.bincount(labels)[labels] <= MAXIMUM_HELD_OUT_GROUP_SIZE
         columns = (contract_ids, units[labels], is_small & (units[labels] % HELD_OUT_PERIOD == 0))
         self._database.execute("DELETE FROM units")
-        self._database.executemany(
-            "INSERT INTO units VALUES (?, ?, ?)", (row.tolist() for row in numpy.stack(columns, 1))
-        )
+        self._database.executemany("INSERT INTO units VALUES (?, ?, ?)", numpy.stack(columns, 1).tolist())
 
 
 def _open_database(path: Path) -> sqlite3.Connection:
@@ -296,9 +283,7 @@ def _index_contract(contract: Contract) -> _IndexedContract:
 def _get_compared_text(contract: Contract) -> str:
     """Omits system messages, which unrelated conversations share."""
     if contract.objective == "chat":
-        return " ".join(
-            message["content"] for message in contract.training_record["messages"] if message["role"] != "system"
-        )
+        return " ".join(turn["content"] for turn in contract.training_record["messages"] if turn["role"] != "system")
     return " ".join(contract.training_record.values())
 
 

@@ -2,25 +2,24 @@
 
 import dataclasses
 import functools
+import re
+from collections.abc import Callable
 
 import chardet
 from lxml import etree
 from tinycss2.color3 import RGBA, parse_color
 
 # DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
-TEXT_ENCODINGS = [
-    *("ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"),
-    *("cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"),
-]
+TEXT_ENCODINGS = ["ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"]
+TEXT_ENCODINGS += ["cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"]
 # Otherwise the only £ of a short English text can be taken for the Ł of Windows-1250.
 PRIOR_CONFIDENCES: dict[str | None, float] = {"Windows-1252": 0.05}
+POINTS_PER_UNIT = {"": 0.75, "px": 0.75, "pt": 1, "mm": 2.83, "cm": 28.3, "in": 72, "vw": 9.6, "vh": 6, "%": 9.6}
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
 MINIMUM_CONTRAST = 40
-ROMAN_NUMERALS = {
-    **{1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"},
-    **{10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"},
-}
+ROMAN_NUMERALS = {1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"}
+ROMAN_NUMERALS |= {10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -67,25 +66,33 @@ def _parse_office_color(value: str) -> tuple[float, ...] | None:
     return color[:3] if isinstance(color, RGBA) and color.alpha else None
 
 
-def remove_own_text(element: etree._Element) -> int:
-    """Removes the text that is not in a child of `element`, and returns the number of its characters."""
+def get_attribute(element: etree._Element | None, name: str, default: str | None = None) -> str | None:
+    """Ignores the namespace, which differs between Strict and Transitional Open XML."""
+    items = () if element is None else element.items()
+    return next((value for key, value in items if key.rpartition("}")[2] == name), default)
+
+
+def parse_length(value: str | None, default_unit_points: float = 0.75) -> float:
+    """Converts a length such as "2cm" to points."""
+    match = re.fullmatch(r"(-?\d*\.?\d+)([a-z]+)?", value or "")
+    return float(match[1]) * POINTS_PER_UNIT.get(match[2], default_unit_points) if match else 0
+
+
+def replace_own_text(element: etree._Element, convert: Callable[[str], str] = lambda _: "") -> int:
+    """Converts, or by default removes, the text that is not in a child of `element`. Returns its previous length."""
     character_count = 0
     for node, attribute in [(element, "text"), *((child, "tail") for child in element)]:
-        if text := (getattr(node, attribute) or "").strip():
-            character_count += len(text)
-            setattr(node, attribute, "")
+        if (text := getattr(node, attribute) or "").strip():
+            character_count += len(text.strip())
+            setattr(node, attribute, convert(text))
     return character_count
 
 
 def detect_encoding(content: bytes) -> str:
     """Returns the name of the codec for `content`, which may be a prefix of a file."""
-    results = chardet.detect_all(
-        content, ignore_threshold=True, include_encodings=TEXT_ENCODINGS, max_bytes=len(content) + 1
-    )
-    encoding = max(results, key=lambda item: item["confidence"] + PRIOR_CONFIDENCES.get(item["encoding"], 0))[
-        "encoding"
-    ]
-    return encoding if encoding and encoding != "ascii" else "utf-8"
+    results = chardet.detect_all(content, ignore_threshold=True, include_encodings=TEXT_ENCODINGS, max_bytes=2**31)
+    name = max(results, key=lambda item: item["confidence"] + PRIOR_CONFIDENCES.get(item["encoding"], 0))["encoding"]
+    return name if name and name != "ascii" else "utf-8"
 
 
 def decode_text(content: bytes) -> str:

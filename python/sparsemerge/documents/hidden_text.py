@@ -9,8 +9,9 @@ from typing import Any
 
 from lxml import etree
 
-from sparsemerge.documents.extraction import is_illegible, remove_own_text
-from sparsemerge.documents.list_counters import correct_list_counters, get_attribute
+from sparsemerge.documents.covers import OPEN_DOCUMENT_SHAPES, mark_open_document_drawing, mark_word_drawing
+from sparsemerge.documents.extraction import get_attribute, is_illegible, parse_length, replace_own_text
+from sparsemerge.documents.list_counters import number_open_document_items, share_word_counters
 from sparsemerge.documents.symbol_fonts import decode_own_text, decode_symbol
 
 MAXIMUM_EXPANDED_BYTES = 512 << 20
@@ -27,11 +28,14 @@ TEXT_BOX_FILL = etree.XPath(
     "../../@fillcolor | ancestor::*[local-name() = 'AlternateContent'][1]//@fillcolor"
     " | ../../*/*[local-name() = 'solidFill']/*[local-name() = 'srgbClr']/@val"
 )
-# A point has 12,700 units. Smaller shapes are check boxes and rules.
-MINIMUM_COVER_EXTENT = {"cx": 16 * 12700, "cy": 6 * 12700}
+ALTERNATIVE_TEXT_TAGS = "{urn:oasis:names:tc:opendocument:xmlns:svg-compatible:1.0}*"
 FALSE_VALUES = ("0", "false", "off")
 
 Format = dict[str, Any]
+
+
+def _get_name(element: etree._Element) -> str:
+    return element.tag.rpartition("}")[2]
 
 
 def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
@@ -47,7 +51,8 @@ def remove_hidden_elements(content: bytes) -> tuple[bytes, int]:
             raise ValueError(f"it has a password or is damaged: {error}") from error
         remove_text = _remove_open_document_text if "content.xml" in roots else _remove_word_text
         character_count = sum(remove_text(list(roots.values())))
-        correct_list_counters(list(roots.values()))
+        correct_counters = number_open_document_items if "content.xml" in roots else share_word_counters
+        correct_counters(list(roots.values()))
         output = io.BytesIO()
         with zipfile.ZipFile(output, "w") as result:
             for name in dict.fromkeys(archive.namelist()):
@@ -63,10 +68,6 @@ def _remove_element(element: etree._Element) -> int:
     element.clear(keep_tail=True)
     element.tag = REMOVED_TAG
     return character_count
-
-
-def _get_name(element: etree._Element) -> str:
-    return element.tag.rpartition("}")[2]
 
 
 def _read_word_format(owner: etree._Element) -> Format:
@@ -124,35 +125,22 @@ def _compute_word_formats(roots: list[etree._Element]) -> dict[etree._Element, F
     return formats
 
 
-def _is_cover(anchor: etree._Element) -> bool:
-    """Reports whether a drawing is a filled rectangle without text, in front of text that does not avoid it."""
-    shape, extent = anchor.find(".//{*}wsp/{*}spPr/{*}prstGeom[@prst='rect']/.."), anchor.find("{*}extent")
-    if shape is None or shape.find("{*}noFill") is not None or anchor.find(".//{*}t") is not None:
-        return False
-    is_large = all(int(get_attribute(extent, name) or 0) >= size for name, size in MINIMUM_COVER_EXTENT.items())
-    return is_large and anchor.get("behindDoc", "0") in FALSE_VALUES and anchor.find("{*}wrapNone") is not None
-
-
 def _remove_word_text(roots: list[etree._Element]) -> Iterator[int]:
     """Yields numbers of removed characters. It also converts to text the characters that anydoc omits."""
     if any(next(root.iter("{*}altChunk"), None) is not None for root in roots):
         raise ValueError("it embeds another document; open it in Word and save it again")
-    if any(_is_cover(anchor) for root in roots for anchor in root.iterfind("{*}body//{*}anchor")):
-        raise ValueError("an opaque rectangle may cover its text; save it as PDF")
     formats, used_paragraphs = _compute_word_formats(roots), set()
     for run, style in ((element, style) for element, style in formats.items() if element.tag.endswith("}r")):
         if style.get("vanish", "0") not in FALSE_VALUES:
             yield from (_remove_element(child) for child in run.findall("{*}*") if _get_name(child) != "fldChar")
             continue
         size, width, font = style.get("sz", "24"), style.get("w", "100"), style.get("rFonts", "").lower()
-        size_points = float(size[:-2]) if size.endswith("pt") else float(size) / 2
-        size_points *= float(width.rstrip("%")) / 100 or 1
+        size_points = parse_length(size, default_unit_points=0.5) * (float(width.rstrip("%")) / 100 or 1)
         children = [child for child in run.iterchildren("{*}*") if not child.tag.endswith("}rPr")]
         for child in children:
             if (name := _get_name(child)) == "sym":
-                child.text = decode_symbol(
-                    get_attribute(child, "font") or "", int(get_attribute(child, "char") or "0", 16)
-                )
+                code = int(get_attribute(child, "char") or "0", 16)
+                child.text = decode_symbol(get_attribute(child, "font") or "", code)
             elif name == "t":
                 decode_own_text(child, font)
             if name in ("sym", "noBreakHyphen"):
@@ -170,6 +158,10 @@ def _remove_word_text(roots: list[etree._Element]) -> Iterator[int]:
                 yield _remove_element(paragraph)
     for root in roots:
         yield from map(_remove_element, root.findall(".//{*}trPr/{*}del/../.."))
+        for drawing in root.findall("{*}body//{*}drawing/*") + root.findall("{*}body//{*}r/{*}pict/*"):
+            if next(drawing.iterancestors("{*}del"), None) is None and (marker := mark_word_drawing(drawing)):
+                run = next(drawing.iterancestors("{*}r"))
+                etree.SubElement(run, run.tag.removesuffix("r") + "t").text = marker
 
 
 def _remove_open_document_text(roots: list[etree._Element]) -> Iterator[int]:
@@ -195,18 +187,22 @@ def _remove_open_document_text(roots: list[etree._Element]) -> Iterator[int]:
         style, size = inherited | own, own.get("font-size", "")
         if size.endswith(("pt", "%")):
             size_points = float(size.rstrip("pt%")) * (size_points / 100 if "%" in size else 1)
-        is_hidden = _get_name(element) in ("annotation", "hidden-text") or any(
-            value in ("none", "condition", "false") for value in (own.get("display"), get_attribute(element, "display"))
-        )
+        is_hidden = _get_name(element) in ("annotation", "hidden-text")
+        is_hidden |= bool({"none", "condition", "false"} & {own.get("display"), get_attribute(element, "display")})
         fields = element.iter("{*}hidden-paragraph") if _get_name(element) in ("p", "h") else ()
         if is_hidden or any(get_attribute(field, "is-hidden") != "false" for field in fields):
             yield _remove_element(element)
         elif is_illegible(style.get("color"), style.get("highlight"), style.get("background-color"), size_points):
-            yield remove_own_text(element)
+            yield replace_own_text(element)
         decode_own_text(element, style.get("font-name", "").rstrip("1"))  # LibreOffice numbers a font's variants.
         for child in element.iterchildren("{*}*"):
             yield from visit_element(child, style, size_points)
+        if marker := mark_open_document_drawing(element, own):
+            element.tail = marker + (element.tail or "")
+        for paragraph in element.findall("{*}p") if _get_name(element) in OPEN_DOCUMENT_SHAPES else ():
+            paragraph.text, paragraph.tail = f" {paragraph.text or ''}", " "  # anydoc reads these as spans.
 
     pages = (page for root in roots for page in root.iter("{*}page-layout-properties"))
     for body in roots[-1].iterfind("{*}body"):
+        etree.strip_elements(body, ALTERNATIVE_TEXT_TAGS, with_tail=False)
         yield from visit_element(body, {"background-color": get_attribute(next(pages, None), "background-color")}, 12)

@@ -35,8 +35,6 @@ DISPLAY_CHANGE = re.compile(
 
 def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     """Returns one line per paragraph or table row. Of what `markup` refers to, only files beside `path` are loaded."""
-    if not markup.strip():
-        return Extraction("")
     # lxml's own parser ends an inline element such as <s> at a paragraph inside it, and a browser's does not.
     markup = EMPTY_XML_ELEMENT.sub(r"<\1\2></\1>", markup) if markup.startswith("<?xml") else markup
     root: Any = to_lxml_html(document_fromstring(markup))
@@ -69,9 +67,7 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     undecided = set(root.xpath("//body//*[@class or @id]") if remote_urls else ())
     omissions = describe_hidden_text(remove_hidden_html_text(root, styles, undecided))
     if undecided and omissions:
-        omissions["partly hidden"] += (
-            f", with the elements that {remote_urls[0]!r} may hide; save it as a complete page"
-        )
+        omissions["partly hidden"] += f", with what {remote_urls[0]!r} may hide; save it as a complete page"
     fonts = {None: ""}
     for element in root.iter("*"):
         font = styles[element].get("font-family", "").partition(",")[0].strip("\"' ")

@@ -1,6 +1,7 @@
 """Applies the CSS cascade to an HTML document, as a desktop browser with a light theme does."""
 
 import collections
+import contextlib
 import functools
 import re
 from collections.abc import Callable, Iterator
@@ -21,7 +22,7 @@ MAXIMUM_VARIABLE_DEPTH, MAXIMUM_VALUE_LENGTH = 8, 1000
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
 PROPERTY_NAMES |= {"text-decoration-line": "text-decoration", "overflow-y": "overflow"}
-ATTRIBUTE_PROPERTIES = {"color": "color", "text": "color", "bgcolor": "background", "face": "font-family"}
+STYLE_ATTRIBUTES = {"color": "color", "text": "color", "bgcolor": "background", "face": "font-family"}
 
 # Maps an element to the values that it does not inherit, in lowercase.
 Styles = collections.defaultdict[HtmlElement, dict[str, str]]
@@ -45,7 +46,8 @@ def compute_styles(root: HtmlElement, read_resource: Callable[[str], str]) -> St
             children = tinycss2.parse_blocks_contents(rule.content or [])
             if rule.type == "qualified-rule":
                 nested = ",".join(part if "&" in part else f"& {part}" for part in SELECTOR_SEPARATOR.split(prelude))
-                add_rules(children, url, layer, _expand_selectors(nested, selectors) if selectors else prelude)
+                nested = ",".join(nested.replace("&", parent.strip()) for parent in SELECTOR_SEPARATOR.split(selectors))
+                add_rules(children, url, layer, nested if selectors else prelude)
             elif rule.lower_at_keyword == "import" and (match := IMPORT.match(prelude)):
                 if _matches_media(prelude[match.end() :]):
                     add_sheet(urljoin(url, match[1] or match[2]), layer)
@@ -67,9 +69,7 @@ def compute_styles(root: HtmlElement, read_resource: Callable[[str], str]) -> St
         matches = [payload for _, _, pseudo_element, payload in matcher.match(wrapper) if not pseudo_element]
         matches.sort(key=lambda match: match[0] or len(layers))
         declarations = [item for _, block in matches for item in block] + _parse_attribute(element.get("style", ""))
-        values = {
-            name: _add_number_sign(element.get(key)) for key, name in ATTRIBUTE_PROPERTIES.items() if element.get(key)
-        }
+        values = {name: _add_number_sign(text) for key, name in STYLE_ATTRIBUTES.items() if (text := element.get(key))}
         values |= {name: value for _, name, value in sorted(declarations, key=lambda item: item[0])}
         own, inherited = {name: values[name] for name in values if name[:2] == "--"}, variables[element.getparent()]
         scope = variables[element] = inherited | own if own else inherited
@@ -98,17 +98,11 @@ def _parse_attribute(style: str) -> Declarations:
     return _list_declarations(tinycss2.parse_blocks_contents(style))
 
 
-def _expand_selectors(nested: str, parents: str) -> str:
-    return ",".join(nested.replace("&", parent.strip()) for parent in SELECTOR_SEPARATOR.split(parents))
-
-
 def _compile_selectors(selectors: str) -> Iterator[Any]:
     """A pseudo-class that cssselect2 does not know must not invalidate the other selectors of its list."""
     for selector in SELECTOR_SEPARATOR.split(selectors):
-        try:
+        with contextlib.suppress(cssselect2.SelectorError):
             yield from cssselect2.compile_selector_list(selector)
-        except cssselect2.SelectorError:
-            continue
 
 
 def _matches_media(queries: str) -> bool:

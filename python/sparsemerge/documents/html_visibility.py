@@ -7,7 +7,7 @@ import tinycss2
 from lxml.html import HtmlElement
 from tinycss2.color4 import Color, parse_color
 
-from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS, MINIMUM_CONTRAST, remove_own_text
+from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS, MINIMUM_CONTRAST, POINTS_PER_UNIT, replace_own_text
 from sparsemerge.documents.html_styles import Styles
 
 HIDDEN_ELEMENTS = (
@@ -22,13 +22,11 @@ HIDING_DECLARATION = re.compile(
 )
 LENGTH = re.compile(r"(?<![\w.#])([-+]?\d*\.?\d+(?:e\d+)?)([a-z%]*)")
 DEFAULT_SIZE_POINTS = 12.0
-POINTS_PER_UNIT = {"": 0.75, "px": 0.75, "pt": 1, "mm": 2.83, "cm": 28.3, "in": 72, "vw": 9.6, "vh": 6, "%": 9.6}
 # The displacements in points that leave a box on the page. A list's hanging indent is negative.
 OFFSET_RANGES: dict[str, tuple[float, float]] = {
-    **dict.fromkeys(["left", "right", "inset", "text-indent", "margin", "margin-left"], (-500, 959)),
+    **dict.fromkeys(["left", "right", "bottom", "inset", "text-indent", "margin", "margin-left"], (-500, 959)),
     **dict.fromkeys(["transform", "translate", "margin-inline-start", "inset-inline-start"], (-500, 959)),
     **dict.fromkeys(["top", "margin-top"], (-500, float("inf"))),
-    "bottom": (-500, 959),
 }
 SIZE_PROPERTIES = ("width", "height", "max-width", "max-height")
 INSETS = ("left", "right", "top", "bottom")
@@ -39,8 +37,10 @@ BLACK, WHITE, TRANSPARENT = (0.0, 0.0, 0.0, 1.0), (1.0, 1.0, 1.0, 1.0), (0.0, 0.
 
 def remove_hidden_html_text(root: HtmlElement, styles: Styles, hidden: set[HtmlElement]) -> int:
     """Removes `hidden`, and hidden, struck-through and illegible text. Returns the number of removed characters."""
-    character_count = sum(map(remove_own_text, root.xpath("//details[not(@open)]")))
+    character_count = sum(map(replace_own_text, root.xpath("//details[not(@open)]")))
     hidden = hidden | set(root.xpath(HIDDEN_ELEMENTS))
+    pictures = root.xpath("//body//*[text()[normalize-space()] or self::p or self::span]/*[self::img or self::svg]")
+    hidden |= {picture.getparent() for picture in pictures if _is_cover(styles[picture])}
     stack: list[tuple[HtmlElement, Rgba, Rgba, float, float]] = [(root, BLACK, WHITE, 1, DEFAULT_SIZE_POINTS)]
     while stack:
         element, color, background, opacity, size_points = stack.pop()
@@ -57,13 +57,11 @@ def remove_hidden_html_text(root: HtmlElement, styles: Styles, hidden: set[HtmlE
         opacity *= _parse_factor(style.get("opacity", ""))
         contrast = 255 * opacity * color[3] * max(abs(color[index] - background[index]) for index in range(3))
         if contrast < MINIMUM_CONTRAST or size_points <= MAXIMUM_TINY_POINTS:
-            character_count += remove_own_text(element)
+            character_count += replace_own_text(element)
         stack += [(child, color, background, opacity, size_points) for child in element.iterchildren("*")]
-        if fill[3] * opacity > 0.8 and _is_cover(element, style):
-            containers = (
-                item for item in element.iterancestors() if styles[item].get("position", "static") != "static"
-            )
-            hidden.add(container := next(containers, element if (element.text or "").strip() else root))
+        if fill[3] * opacity > 0.8 and not len(element) and _is_cover(style):
+            blocks = (item for item in element.iterancestors() if styles[item].get("position", "static") != "static")
+            hidden.add(container := next(blocks, element if (element.text or "").strip() else root))
             stack.append((container, color, background, opacity, size_points))
     return character_count
 
@@ -92,9 +90,9 @@ def _is_box_hidden(style: dict[str, str], size_points: float) -> bool:
     return False
 
 
-def _is_cover(element: HtmlElement, style: dict[str, str]) -> bool:
-    """Reports whether an opaque element without children may lie over any text of its containing block."""
-    if style.get("position") != "absolute" or style.get("z-index", "").startswith("-") or len(element):
+def _is_cover(style: dict[str, str]) -> bool:
+    """Reports whether an opaque element may lie over any text of its containing block."""
+    if style.get("position") != "absolute" or style.get("z-index", "").startswith("-"):
         return False
     sizes = _parse_lengths(f"{style.get('width')} {style.get('height')}")
     return min(sizes, default=DEFAULT_SIZE_POINTS) > DEFAULT_SIZE_POINTS / 2

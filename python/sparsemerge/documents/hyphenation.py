@@ -9,17 +9,12 @@ LINE_END_HYPHEN = re.compile(r"-\n(?<=\w-\n)(?=\w)(?!(?:and|or)\b)")
 WORD = re.compile(r"\w+")
 MAXIMUM_WORD_LENGTH = 64
 
-
-@functools.cache
-def _load_dictionary() -> SpellChecker:
-    return SpellChecker("en")
+_load_dictionary = functools.cache(lambda: SpellChecker("en"))
 
 
 def join_hyphenated_words(text: str) -> str:
     """Removes the line break after each hyphen, and the hyphen too if the document or English spells the word so."""
-    pieces = LINE_END_HYPHEN.split(text.replace("\N{SOFT HYPHEN}\n", ""))
-    if len(pieces) == 1:
-        return pieces[0]
+    pieces = LINE_END_HYPHEN.split(text.replace("\N{SOFT HYPHEN}\n", "").replace("\N{HYPHEN}", "-"))
     lowercase = text.lower()
     heads = [WORD.findall(piece[-MAXIMUM_WORD_LENGTH:])[-1].lower() for piece in pieces[:-1]]
     tails = [WORD.findall(piece[:MAXIMUM_WORD_LENGTH])[0].lower() for piece in pieces[1:]]

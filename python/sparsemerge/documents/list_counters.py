@@ -2,23 +2,10 @@
 
 from lxml import etree
 
-
-def get_attribute(element: etree._Element | None, name: str, default: str | None = None) -> str | None:
-    """Ignores the namespace, which differs between Strict and Transitional Open XML."""
-    if element is None:
-        return None
-    return next((value for key, value in element.items() if key.rpartition("}")[2] == name), default)
+from sparsemerge.documents.extraction import get_attribute
 
 
-def correct_list_counters(roots: list[etree._Element]) -> None:
-    """Modifies the parts of one Word or OpenDocument package."""
-    _share_word_counters(roots)
-    if any(root.tag.endswith("}document-content") for root in roots):
-        _number_open_document_items(roots)
-        _disable_outline_numbers(roots)
-
-
-def _share_word_counters(roots: list[etree._Element]) -> None:
+def share_word_counters(roots: list[etree._Element]) -> None:
     """Word continues the count across lists that have one definition and no override. anydoc counts each by itself."""
     lists = {
         get_attribute(item, "numId"): (get_attribute(item.find("{*}abstractNumId"), "val"), len(item) > 1)
@@ -39,7 +26,7 @@ def _set_attribute(element: etree._Element, name: str, value: str) -> None:
     element.set(etree.QName(etree.QName(element).namespace, name), value)
 
 
-def _number_open_document_items(roots: list[etree._Element]) -> None:
+def number_open_document_items(roots: list[etree._Element]) -> None:
     """A list that resumes at a deeper level is nested in items that take no number, but anydoc would count them."""
     starts = {
         (get_attribute(level.getparent(), "name"), get_attribute(level, "level")): get_attribute(level, "start-value")
@@ -66,10 +53,7 @@ def _number_open_document_items(roots: list[etree._Element]) -> None:
             counters = by_id.get(get_attribute(item_list, "continue-list", default=""), counters)
             by_style[style] = by_id[get_attribute(item_list, "id")] = counters
             number_items(item_list, style, counters, 0)
-
-
-def _disable_outline_numbers(roots: list[etree._Element]) -> None:
-    """A heading has no outline number if it is in a list, or if its style sets an empty list style."""
+    # A heading has no outline number if it is in a list, or if its style sets an empty list style.
     styles = (style for root in roots for style in root.iter("{*}style"))
     unnumbered = {get_attribute(style, "name") for style in styles if get_attribute(style, "list-style-name") == ""}
     for heading in (heading for root in roots for heading in root.iter("{*}h")):

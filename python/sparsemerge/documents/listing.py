@@ -62,10 +62,8 @@ def check_exclusions(root: Path, exclusions: Sequence[str], own_directory: Path)
             if not path_filter.unmatched:
                 return
         if path_filter.unmatched == unmatched:
-            raise SparsemergeError(
-                f"--exclude {', '.join(map(repr, sorted(unmatched)))} matches nothing that would be read below {root}; "
-                "correct or remove the pattern"
-            )
+            message = f"--exclude {', '.join(map(repr, sorted(unmatched)))} matches nothing that would be read"
+            raise SparsemergeError(f"{message} below {root}; correct or remove the pattern")
         unmatched = path_filter.unmatched
 
 
@@ -99,30 +97,25 @@ def _walk_files(root: Path, path_filter: "_PathFilter", own_directory: Path | No
 class _PathFilter:
     def __init__(self, root: Path, exclusions: Sequence[str]) -> None:
         self._root = root if root.is_dir() else root.parent
-        self._resolved_root = self._root.resolve()
+        self._real_root = self._root.resolve()
         self._exclusions = {pattern: self._compile_exclusion(pattern) for pattern in exclusions}
         self.unmatched = set(exclusions)
 
     def check_path(self, path: Path) -> Problem | None:
         """Returns the reason to skip `path`, whose parent directories are not skipped."""
-        candidates = [self._resolved_root / path.relative_to(self._root) if self._exclusions else path]
+        candidates = [self._real_root / path.relative_to(self._root) if self._exclusions else path]
         if path.is_symlink():
             target = Path(os.path.realpath(path))
-            candidates += [item for item in (target, *target.parents) if not self._resolved_root.is_relative_to(item)]
+            candidates += [item for item in (target, *target.parents) if not self._real_root.is_relative_to(item)]
         for candidate in candidates:
-            text = (
-                unicodedata.normalize("NFC", os.path.relpath(candidate, self._resolved_root))
-                if self._exclusions
-                else ""
-            )
+            text = unicodedata.normalize("NFC", os.path.relpath(candidate, self._real_root)) if self._exclusions else ""
             if patterns := [pattern for pattern, expression in self._exclusions.items() if expression.match(text)]:
                 self.unmatched.difference_update(patterns)
                 return Problem(str(path), "excluded", f"it matches --exclude {patterns[0]!r}")
             if RETENTION_DIRECTORY.match(candidate.name) or (candidate.name.startswith(".") and candidate.is_dir()):
                 return Problem(str(path), "skipped", f"{candidate.name!r} can hold deleted files or earlier versions")
-        if (match := PAGE_DIRECTORY.fullmatch(path.name)) and any(
-            path.with_name(match[1] + suffix).exists() for suffix in (".htm", ".html")
-        ):
+        match = PAGE_DIRECTORY.fullmatch(path.name)
+        if match and any(path.with_name(match[1] + suffix).exists() for suffix in (".htm", ".html")):
             return Problem(str(path), "skipped", "it holds the frames, headers and images of a saved web page")
         return None
 
@@ -130,6 +123,6 @@ class _PathFilter:
         """The pattern may be relative to the root or to the working directory, absolute, or a name with brackets."""
         normalized = os.path.normpath(unicodedata.normalize("NFC", pattern).replace("\\", "/"))
         forms = {normalized, normalized.replace("**/", ""), normalized.lstrip("/")}
-        forms.add(os.path.relpath(os.path.realpath(normalized), self._resolved_root))
+        forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
         forms |= {form.replace("[", "[[]") for form in forms}
         return _compile_patterns([*forms, *(f"*/{form}" for form in forms)])

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import anydoc
 
 from sparsemerge.documents.binary_word import prepare_binary_word
+from sparsemerge.documents.covers import remove_covered_lines
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_label
 from sparsemerge.documents.hidden_text import remove_hidden_elements
 from sparsemerge.documents.rtf import prepare_rtf
@@ -25,14 +26,11 @@ def extract_office_text(content: bytes) -> Extraction:
     renderer = _TextRenderer()
     lines = list(renderer.render_blocks(document.blocks))
     for note in document.notes:
-        if note.id in renderer.note_ids:
-            lines.extend(renderer.render_blocks(note.blocks))
-    if not lines and document.assets:
+        lines += renderer.render_blocks(note.blocks if note.id in renderer.note_ids else [])
+    lines, covered_count = remove_covered_lines([line.translate(symbols) for line in lines] if symbols else lines)
+    if not lines and not covered_count and document.assets:
         return Extraction("", {"scanned": "it has images but no text; run OCR on it"})
-    text = "\n".join(lines)
-    return Extraction(
-        text.translate(symbols) if symbols else text, describe_hidden_text(hidden_count + renderer.struck_count)
-    )
+    return Extraction("\n".join(lines), describe_hidden_text(hidden_count + covered_count + renderer.struck_count))
 
 
 class _TextRenderer:

@@ -4,7 +4,7 @@ import collections
 import dataclasses
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 NUMBER = r"(?:(?:[A-Z]{1,3} ?- ?)?\d{1,3}|[ivx]{1,5})"
@@ -35,9 +35,8 @@ class Fragment(NamedTuple):
 
     def shares_row(self, other: "Fragment") -> bool:
         """Reports whether the boxes overlap vertically by half of the smaller height."""
-        return self.bottom <= (other.bottom + other.top) / 2 <= self.top or (
-            other.bottom <= (self.bottom + self.top) / 2 <= other.top
-        )
+        distance = abs(self.bottom + self.top - other.bottom - other.top)
+        return distance <= self.top - self.bottom or distance <= other.top - other.bottom
 
 
 @dataclasses.dataclass
@@ -49,11 +48,8 @@ class Page:
 
     def insert_fragment(self, fragment: Fragment) -> None:
         """Inserts `fragment` after the last one to its left, or else at the end."""
-        indices = [
-            index
-            for index, other in enumerate(self.fragments)
-            if other.shares_row(fragment) and other.left < fragment.left
-        ]
+        row = ((index, other) for index, other in enumerate(self.fragments) if other.shares_row(fragment))
+        indices = [index for index, other in row if other.left < fragment.left]
         self.fragments.insert(max(indices, default=len(self.fragments)) + 1, fragment)
 
 
@@ -84,14 +80,15 @@ def remove_running_lines(pages: list[Page]) -> None:
 
 def order_lines(page: Page) -> Iterator[str]:
     """Yields lines in reading order. That is the drawing order, except where the geometry contradicts it."""
-    boxes: list[Fragment] = []
-    blocks: list[list[Fragment]] = []
-    for block in _group_blocks(_separate_columns(page.fragments)):
-        box = _merge_fragments(block)
-        index = next((index for index, other in enumerate(boxes) if _is_read_before(box, other)), len(boxes))
-        boxes.insert(index, box)
-        blocks.insert(index, block)
-    return (line.text for block in blocks for line in block)
+    blocks: list[tuple[Fragment, list[Fragment]]] = []
+    for lines in _group_fragments(_separate_columns(page.fragments), _continues_block):
+        box = _merge_fragments(lines)
+        index = next((index for index, (other, _) in enumerate(blocks) if _is_read_before(box, other)), len(blocks))
+        if any(_is_read_before(other, box) for other, _ in blocks[index:]):  # A footnote was drawn before both columns.
+            blocks = sorted([*blocks, (box, lines)], key=lambda block: _is_read_before(box, block[0]))
+        else:
+            blocks.insert(index, (box, lines))
+    return (line.text for _, lines in blocks for line in lines)
 
 
 def _merge_fragments(fragments: list[Fragment]) -> Fragment:
@@ -101,21 +98,24 @@ def _merge_fragments(fragments: list[Fragment]) -> Fragment:
     return Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
 
 
-def _group_rows(fragments: list[Fragment]) -> list[list[Fragment]]:
-    rows: list[list[Fragment]] = []
+def _group_fragments(fragments: list[Fragment], continues_group: Callable[..., bool]) -> list[list[Fragment]]:
+    groups: list[list[Fragment]] = []
     for fragment in fragments:
-        if rows and fragment.shares_row(rows[-1][0]):
-            rows[-1].append(fragment)
-        else:
-            rows.append([fragment])
-    return rows
+        if not groups or not continues_group(groups[-1], fragment):
+            groups.append([])
+        groups[-1].append(fragment)
+    return groups
+
+
+def _group_rows(fragments: list[Fragment]) -> list[list[Fragment]]:
+    return _group_fragments(fragments, lambda row, fragment: fragment.shares_row(row[0]))
 
 
 def _is_separated(first: Fragment, second: Fragment) -> bool:
-    """Reports whether the vertical gap exceeds that between the lines of a paragraph."""
-    return max(first.bottom - second.top, second.bottom - first.top) > 0.7 * min(
-        first.height_points, second.height_points
-    )
+    """Reports whether the vertical gap or the difference in size exceeds that between the lines of a paragraph."""
+    smaller, larger = sorted((first.height_points, second.height_points))
+    gap = max(first.bottom - second.top, second.bottom - first.top)
+    return gap > (0.7 if larger < 1.2 * smaller else 0.3) * smaller
 
 
 def _get_margin_rows(page: Page, rows: list[list[Fragment]]) -> list[list[Fragment]]:
@@ -202,14 +202,8 @@ def _is_prose_column(fragments: list[Fragment]) -> bool:
     return continued_count >= max(1, len(pairs) / 4)
 
 
-def _group_blocks(lines: list[Fragment]) -> list[list[Fragment]]:
-    blocks = [lines[:1]] if lines else []
-    for previous, line in itertools.pairwise(lines):
-        if line.shares_column(previous) and 0 < previous.top - line.top < 1.9 * line.height_points:
-            blocks[-1].append(line)
-        else:
-            blocks.append([line])
-    return blocks
+def _continues_block(block: list[Fragment], line: Fragment) -> bool:
+    return line.shares_column(block[-1]) and 0 < block[-1].top - line.top < 1.9 * line.height_points
 
 
 def _is_read_before(first: Fragment, second: Fragment) -> bool:

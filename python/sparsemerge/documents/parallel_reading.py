@@ -24,35 +24,33 @@ JOBS_PER_PROCESS = 4
 PROGRESS_INTERVAL_SECONDS = 10
 
 Result = TypeVar("Result")
+Batch = list[Path | Problem]
+Documents = dict[Path | Problem, list[Result | Problem]]
+Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
 
 
-def read_files(
-    items: Iterable[Path | Problem], convert: Callable[[Contract], Result]
-) -> Iterator[tuple[Path, Iterable[Result | Problem]]]:
+def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Result]) -> Files[Result]:
     """Yields each path with its problems and converted contracts. A file that crashes its parser is a Problem."""
     process_count, iterator = count_cores(), iter(items)
-    batches: collections.deque[list[Path | Problem]] = collections.deque()
+    batches = iter(lambda: list(itertools.islice(iterator, FILES_PER_JOB)), [])
     while True:
-        futures: collections.deque[Future] = collections.deque()
+        pending, futures = collections.deque[Batch](), collections.deque[Future]()
         executor = create_process_pool(process_count)
         try:
             while True:
-                while len(batches) < JOBS_PER_PROCESS * process_count and (
-                    batch := list(itertools.islice(iterator, FILES_PER_JOB))
-                ):
-                    batches.append(batch)
+                for batch in itertools.islice(batches, JOBS_PER_PROCESS * process_count - len(pending)):
+                    pending.append(batch)
                     futures.append(executor.submit(_read_documents, batch, convert))
-                if not batches:
+                if not pending:
                     return
                 documents = futures.popleft().result()
-                yield from _complete_batch(batches.popleft(), documents, convert)
+                yield from _complete_batch(pending.popleft(), documents, convert)
         except BrokenProcessPool:
             logger.warning("a parser crashed; reading the current files one at a time")
         finally:
             executor.shutdown(cancel_futures=True)
-        for item in itertools.chain.from_iterable(batches):
+        for item in itertools.chain.from_iterable(pending):
             yield from _complete_batch([item], _read_in_isolation(item, convert), convert)
-        batches.clear()
 
 
 def list_files_with_progress(root: Path, exclusions: Sequence[str], own_directory: Path) -> Iterator[Path | Problem]:
@@ -73,17 +71,12 @@ def _convert_file(path: Path, convert: Callable[[Contract], Result]) -> Iterator
     return (item if isinstance(item, Problem) else convert(item) for item in read_file(path))
 
 
-def _read_documents(
-    batch: list[Path | Problem], convert: Callable[[Contract], Result]
-) -> dict[Path | Problem, list[Result | Problem]]:
-    return {
-        item: list(_convert_file(item, convert)) for item in batch if isinstance(item, Path) and not is_json_lines(item)
-    }
+def _read_documents(batch: Batch, convert: Callable[[Contract], Result]) -> Documents[Result]:
+    paths = (item for item in batch if isinstance(item, Path) and not is_json_lines(item))
+    return {path: list(_convert_file(path, convert)) for path in paths}
 
 
-def _read_in_isolation(
-    item: Path | Problem, convert: Callable[[Contract], Result]
-) -> dict[Path | Problem, list[Result | Problem]]:
+def _read_in_isolation(item: Path | Problem, convert: Callable[[Contract], Result]) -> Documents[Result]:
     try:
         with create_process_pool(1) as executor:
             return executor.submit(_read_documents, [item], convert).result()
@@ -91,11 +84,7 @@ def _read_in_isolation(
         return {item: [Problem(str(item), "unreadable", "its parser crashed or ran out of memory")]}
 
 
-def _complete_batch(
-    batch: list[Path | Problem],
-    documents: dict[Path | Problem, list[Result | Problem]],
-    convert: Callable[[Contract], Result],
-) -> Iterator[tuple[Path, Iterable[Result | Problem]]]:
+def _complete_batch(batch: Batch, documents: Documents[Result], convert: Callable[[Contract], Result]) -> Files[Result]:
     for item in batch:
         if isinstance(item, Problem):
             yield Path(item.location), [item]

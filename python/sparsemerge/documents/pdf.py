@@ -15,12 +15,7 @@ from sparsemerge.documents.extraction import Extraction
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each
-from sparsemerge.documents.redaction import (
-    find_concealed_characters,
-    get_annotation_box,
-    iterate_annotations,
-    list_redacted_areas,
-)
+from sparsemerge.documents.redaction import find_concealed_characters, read_form_fields
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
@@ -65,18 +60,15 @@ def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> nu
     """Returns the direction of each character's baseline as a complex number."""
     arguments = [text_page.raw] * len(indices), indices
     matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
-    return (matrices[:, 0] + 1j * matrices[:, 1]) * numpy.copysign(
-        1, call_for_each(raw.FPDFText_GetFontSize, *arguments)
-    )
+    signs = numpy.copysign(1, call_for_each(raw.FPDFText_GetFontSize, *arguments))
+    return (matrices[:, 0] + 1j * matrices[:, 1]) * signs
 
 
 def _load_upright_text(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, complex]:
     """Returns the text and its direction. PDFium orders a line as it is displayed, so the page is rotated upright."""
     text_page = page.get_textpage()
     count = text_page.count_chars()
-    indices = [
-        index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page.raw, index)
-    ]
+    indices = [index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page, index)]
     angles = numpy.angle(_read_directions(text_page, indices)).tolist()
     quarter_turns = statistics.mode([round(angle / (math.pi / 2)) % 4 for angle in angles] or [0])
     if page.get_rotation() != 90 * quarter_turns:
@@ -115,7 +107,7 @@ def _read_page(page: pypdfium2.PdfPage, text: PageText, direction: complex) -> P
     bounds = Fragment("", *_rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
     fragments = _split_fragments(text, direction) if len(text.starts) else ()
     result = Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
-    for value, *box in _read_form_fields(page) if page.formenv else ():
+    for value, *box in read_form_fields(page) if page.formenv else ():
         result.insert_fragment(Fragment(value, *_rotate_boxes(numpy.array(box), direction).tolist()))
     return result
 
@@ -139,19 +131,3 @@ def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
             content = " ".join(content.translate(HYPHEN_MARKS).split())
             content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
         yield Fragment(content, *box)
-
-
-def _read_form_fields(page: pypdfium2.PdfPage) -> Iterator[Fragment]:
-    """Yields the value and the box of each displayed text field, which are not part of the page's text."""
-    for annotation in iterate_annotations(page):
-        kind = raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation)
-        is_hidden = raw.FPDFAnnot_GetFlags(annotation) & (raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW)
-        if kind not in (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX) or is_hidden:
-            continue
-        size = raw.FPDFAnnot_GetFormFieldValue(page.formenv, annotation, None, 0)
-        buffer = (ctypes.c_ushort * (size // 2))()
-        raw.FPDFAnnot_GetFormFieldValue(page.formenv, annotation, buffer, size)
-        box = get_annotation_box(annotation)
-        is_redacted = any(box.shares_column(area) and box.shares_row(area) for area in list_redacted_areas(page))
-        if (value := " ".join(bytes(buffer)[:-2].decode("utf-16-le", "ignore").split())) and not is_redacted:
-            yield box._replace(text=value)

@@ -1,11 +1,10 @@
-"""Finds the characters of a PDF page that are marked for redaction, struck through, or that a reader cannot see."""
+"""Finds the characters of a PDF page that are redacted, struck through, or invisible; and reads its form."""
 
 import ctypes
 from collections.abc import Iterator
 
 import numpy
-import pypdfium2
-from pypdfium2 import raw
+from pypdfium2 import PdfPage, PdfTextPage, raw
 
 from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS
 from sparsemerge.documents.page_layout import Fragment
@@ -13,53 +12,29 @@ from sparsemerge.documents.pdf_objects import PageObjects, PageText
 from sparsemerge.documents.pdf_visibility import select_invisible_glyphs
 
 # In points.
-MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_RULE_OVERHANG = 3, 4, 8
+MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_OVERHANG = 3, 4, 8
 MAXIMUM_TINY_LINE_HEIGHT = 1.25 * MAXIMUM_TINY_POINTS
 # Above the baseline, as fractions of the line height.
 MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.12, 0.5
 
 
-def iterate_annotations(page: pypdfium2.PdfPage) -> Iterator[raw.FPDF_ANNOTATION]:
-    """Yields handles, each of which is valid until the next iteration."""
+def _iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, int, Fragment]]:
+    """Yields a handle that is valid until the next iteration, the subtype and the enclosing rectangle."""
     for index in range(raw.FPDFPage_GetAnnotCount(page)):
         annotation = raw.FPDFPage_GetAnnot(page, index)
+        raw.FPDFAnnot_GetRect(annotation, box := raw.FS_RECTF())
+        (left, right), (bottom, top) = sorted((box.left, box.right)), sorted((box.bottom, box.top))
         try:
-            yield annotation
+            yield annotation, raw.FPDFAnnot_GetSubtype(annotation), Fragment("", left, bottom, right, top)
         finally:
             raw.FPDFPage_CloseAnnot(annotation)
 
 
-def get_annotation_box(annotation: raw.FPDF_ANNOTATION) -> Fragment:
-    """Returns the annotation's rectangle."""
-    box = raw.FS_RECTF()
-    raw.FPDFAnnot_GetRect(annotation, box)
-    (left, right), (bottom, top) = sorted((box.left, box.right)), sorted((box.bottom, box.top))
-    return Fragment("", left, bottom, right, top)
-
-
-def list_redacted_areas(page: pypdfium2.PdfPage) -> list[Fragment]:
-    """Returns the rectangle that encloses each redaction annotation. PDFium does not expose their QuadPoints."""
-    return [
-        get_annotation_box(annotation)
-        for annotation in iterate_annotations(page)
-        if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_REDACT
-    ]
-
-
-def find_concealed_characters(page: pypdfium2.PdfPage, objects: PageObjects, text: PageText) -> set[int]:
+def find_concealed_characters(page: PdfPage, objects: PageObjects, text: PageText) -> set[int]:
     """Returns indices into `text.text`."""
-    is_path = objects.kinds == raw.FPDF_PAGEOBJ_PATH
-    rules = [
-        Fragment("", left, bottom, right, top)
-        for left, bottom, right, top in objects.read_boxes(is_path).tolist()
-        if top - bottom < MAXIMUM_RULE_HEIGHT and right - left > MINIMUM_RULE_WIDTH
-    ]
-    areas = [*list_redacted_areas(page), *_find_struck_areas(page, text.text_page, rules)]
-    annotations = [
-        get_annotation_box(annotation)[1:]
-        for annotation in iterate_annotations(page)
-        if raw.FPDFAnnot_GetSubtype(annotation) not in (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
-    ]
+    areas = [*_find_marked_areas(page), *_find_struck_areas(objects, text.text_page)]
+    undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
+    annotations = [box[1:] for _, subtype, box in _iterate_annotations(page) if subtype not in undrawn_subtypes]
     is_concealed = text.select_glyphs(area[1:] for area in areas)
     is_concealed |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
     if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
@@ -72,33 +47,47 @@ def _is_tiny(boxes: numpy.ndarray) -> numpy.ndarray:
     return (sizes > 0) & (sizes <= MAXIMUM_TINY_LINE_HEIGHT)
 
 
-def _find_struck_areas(
-    page: pypdfium2.PdfPage, text_page: pypdfium2.PdfTextPage, rules: list[Fragment]
-) -> Iterator[Fragment]:
-    """Yields the areas of strike-out annotations, and of rules that begin and end in the middle of a line of text."""
-    points, x, baseline = raw.FS_QUADPOINTSF(), ctypes.c_double(), ctypes.c_double()
-    for annotation in iterate_annotations(page):
-        if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_STRIKEOUT:
+def _find_marked_areas(page: PdfPage) -> Iterator[Fragment]:
+    """Yields the areas of strike-out and redaction annotations. PDFium exposes no QuadPoints of the latter."""
+    for annotation, subtype, box in _iterate_annotations(page):
+        if subtype in (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT):
             for index in range(count := raw.FPDFAnnot_CountAttachmentPoints(annotation)):
-                raw.FPDFAnnot_GetAttachmentPoints(annotation, index, points)
+                raw.FPDFAnnot_GetAttachmentPoints(annotation, index, points := raw.FS_QUADPOINTSF())
                 corners = numpy.frombuffer(points, numpy.float32).reshape(4, 2)
                 yield Fragment("", *corners.min(axis=0), *corners.max(axis=0))
             if not count:
-                yield get_annotation_box(annotation)
-    for rule in rules:
-        y = (rule.bottom + rule.top) / 2
-        for end in (rule.left, rule.right):
-            index = raw.FPDFText_GetCharIndexAtPos(
-                text_page, end, y, 2 * MAXIMUM_RULE_OVERHANG, 2 * MAXIMUM_RULE_HEIGHT
-            )
+                yield box
+
+
+def _find_struck_areas(objects: PageObjects, text_page: PdfTextPage) -> Iterator[Fragment]:
+    """Yields the areas of rules that begin and end in the middle of a line of text."""
+    x, baseline = ctypes.c_double(), ctypes.c_double()
+    for left, bottom, right, top in objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_PATH).tolist():
+        if top - bottom >= MAXIMUM_RULE_HEIGHT or right - left <= MINIMUM_RULE_WIDTH:
+            continue
+        y = (bottom + top) / 2
+        for end in (left, right):
+            index = raw.FPDFText_GetCharIndexAtPos(text_page, end, y, 2 * MAXIMUM_OVERHANG, 2 * MAXIMUM_RULE_HEIGHT)
             if not raw.FPDFText_GetCharOrigin(text_page, index, x, baseline):
                 break
             line = Fragment("", *text_page.get_charbox(index, loose=True))
-            if (
-                not MINIMUM_STRIKE_HEIGHT * line.height_points
-                < y - baseline.value
-                < MAXIMUM_STRIKE_HEIGHT * line.height_points
-            ):
+            if not MINIMUM_STRIKE_HEIGHT < (y - baseline.value) / (line.height_points or 1e-9) < MAXIMUM_STRIKE_HEIGHT:
                 break
         else:
-            yield line._replace(left=rule.left, right=rule.right)
+            yield line._replace(left=left, right=right)
+
+
+def read_form_fields(page: PdfPage) -> Iterator[Fragment]:
+    """Yields the value and the box of each displayed text field, which are not part of the page's text."""
+    redacted_areas = list(_find_marked_areas(page))
+    for annotation, _, box in _iterate_annotations(page):
+        kind = raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation)
+        is_hidden = raw.FPDFAnnot_GetFlags(annotation) & (raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW)
+        if kind not in (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX) or is_hidden:
+            continue
+        size = raw.FPDFAnnot_GetFormFieldValue(page.formenv, annotation, None, 0)
+        buffer = (ctypes.c_ushort * (size // 2))()
+        raw.FPDFAnnot_GetFormFieldValue(page.formenv, annotation, buffer, size)
+        is_redacted = any(box.shares_column(area) and box.shares_row(area) for area in redacted_areas)
+        if (value := " ".join(bytes(buffer)[:-2].decode("utf-16-le", "ignore").split())) and not is_redacted:
+            yield box._replace(text=value)

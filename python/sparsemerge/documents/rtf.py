@@ -2,6 +2,7 @@
 
 import re
 
+from sparsemerge.documents.covers import mark_office_art
 from sparsemerge.documents.extraction import is_illegible
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
@@ -11,11 +12,14 @@ SYMBOL_FIELD = re.compile(rb'\{\\field[^{}]*\{\\\*\\fldinst[^"}]{0,400}?SYMBOL (
 CHARACTER = re.compile(rb"\\u(-?\d+) ?(?:\\'..|\?)?|\\'([0-9a-fA-F]{2})|\\[a-zA-Z]+-?\d* ?|\\.|([^\r\n])")
 TOKEN = re.compile(
     rb"\\(cf|highlight|chcbpat|cbpat|cb|clcbpat|trowd|cellx|cell|row|intbl|fs|f|pard|plain|s|bin|listtext|pntext|ls"
-    rb"|pnlvlblt|pnlvlbody|pndec|v|deleted|mvf|strike|striked|footnote)(?![a-zA-Z])(\d*) ?|\\[\\{}]|[{}]"
+    rb"|pnlvlblt|pnlvlbody|pndec|v|deleted|mvf|strike|striked|footnote|shp|header|footer)"
+    rb"(?:(?<=er)[lrf])?(?![a-zA-Z])(\d*) ?|\\[\\{}]|[{}]"
 )
+SHAPE_PROPERTY = re.compile(rb"\\(shp[a-z]+|(?<=\{\\)sn \w+)(?:\}\s*\{\\sv )?(-?\d+)?")
 HIDING_WORDS = (b"v", b"deleted", b"mvf", b"strike", b"striked", b"footnote")
 IS_STRUCK = b"is struck in the output"
-PARAGRAPH_WORDS = (b"intbl", b"cbpat")
+PARAGRAPH_WORDS, MARGIN_WORDS = (b"intbl", b"cbpat"), (b"header", b"footer")
+PERSISTENT_WORDS = (b"footnote", b"shp", *PARAGRAPH_WORDS, *MARGIN_WORDS)
 # A word processor saves each displayed number as a label. Without these words it is ordinary text.
 LABEL_WORDS, LIST_WORDS = (b"listtext", b"pntext"), (b"ls", b"pnlvlblt", b"pnlvlbody", b"pndec")
 
@@ -52,6 +56,12 @@ def prepare_rtf(content: bytes) -> bytes:
             groups.append(dict(state))
         elif match[0] == b"}" and len(groups) > 1:
             groups.pop()
+            if b"shp" in state and b"shp" not in groups[-1] and state.keys().isdisjoint(MARGIN_WORDS):
+                pairs = SHAPE_PROPERTY.findall(content, state[b"shp"], offset)
+                shape = {name.decode().removeprefix("sn "): int(value or 0) for name, value in pairs}
+                output += _encode_text(mark_office_art(shape))
+        elif word == b"shp":
+            state[word] = offset
         elif word == b"clcbpat":
             cell_shadings[-1] = int(parameter or 0)
         elif word in (b"trowd", b"cellx"):
@@ -61,7 +71,7 @@ def prepare_rtf(content: bytes) -> bytes:
             if word in (b"cell", b"row"):
                 cell_index = cell_index + 1 if word == b"cell" else 0
             elif word == b"plain":
-                state = {key: value for key, value in state.items() if key in (b"footnote", *PARAGRAPH_WORDS)}
+                state = {key: value for key, value in state.items() if key in PERSISTENT_WORDS}
             elif word == b"pard":
                 state = {key: value for key, value in state.items() if key not in PARAGRAPH_WORDS}
             else:  # A footnote stays hidden if its reference is.

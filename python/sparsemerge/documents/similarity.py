@@ -32,7 +32,7 @@ def compute_sketch(text: str) -> bytes:
     return minima.astype("<u2").tobytes()
 
 
-def group_sketches(content: bytes | bytearray, groups: NDArray[numpy.int64]) -> NDArray[numpy.int64]:
+def group_sketches(content: bytes, groups: NDArray[numpy.int64]) -> NDArray[numpy.int64]:
     """Returns a label for each of the concatenated sketches. Similar sketches, and equal `groups`, share a label."""
     sketches = numpy.frombuffer(content, "<u2").reshape(-1, SKETCH_LENGTH)
     labels = numpy.unique(groups, return_inverse=True)[1]

@@ -1,8 +1,8 @@
 """Decodes the characters of the fonts whose codes are not Unicode."""
 
-import contextlib
-
 from lxml import etree
+
+from sparsemerge.documents.extraction import replace_own_text
 
 SYMBOL = {
     **dict(enumerate(" !∀#∃%&∋()∗+,−./0123456789:;<=>?≅ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ[∴]⊥_", 0x20)),  # noqa: RUF001
@@ -20,18 +20,11 @@ SYMBOL_FONTS = {
 
 def decode_symbol(font: str, code: int, default: str = "\N{REPLACEMENT CHARACTER}") -> str:
     """Returns the character that `font` displays for `code`, to which Word may have added 0xF000."""
-    with contextlib.suppress(KeyError):
-        return SYMBOL_FONTS[font.lower()][code - 0xF000 if code >= 0xF000 else code]
-    return default
+    return SYMBOL_FONTS.get(font.lower(), {}).get(code - 0xF000 if code >= 0xF000 else code, default)
 
 
 def decode_own_text(element: etree._Element, font: str) -> None:
     """Converts the text that is not in a child of `element`, if `font` is a symbol font."""
-    if font.lower() in SYMBOL_FONTS:
-        for node, attribute in [(element, "text"), *((child, "tail") for child in element)]:
-            text = getattr(node, attribute) or ""
-            setattr(
-                node,
-                attribute,
-                "".join(item if item.isspace() else decode_symbol(font, ord(item), item) for item in text),
-            )
+    if table := SYMBOL_FONTS.get(font.lower()):
+        table = table | {0xF000 + code: symbol for code, symbol in table.items()} | {0xA0: " "}
+        replace_own_text(element, lambda text: text.translate(table))
