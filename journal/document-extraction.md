@@ -106,7 +106,7 @@ and the Polish, Czech and Turkish samples. The prior stays, because "Ł100" for 
 
 Without a layout, a floating signature looks like a pasted black box. Refusing every such picture would refuse signed contracts, and
 testing its pixels would miss a "REDACTED" stamp. A picture therefore removes the paragraphs within its vertical reach, at 10 points per line, and only
-a filled shape refuses the file. Of about 460 readable public word-processor files, one is now refused and five lose paragraphs; none of the six is a contract.
+a filled shape refuses the file. Of 476 readable public word-processor files, one is now refused and five lose paragraphs; none of the six is a contract.
 We wrongly took every floating shape of a `.doc` for a cover: Word stores inline drawings so too, which refused three more.
 
 Pages printed by Chromium showed three faults that the agreements had not: a header 4 points above the body, U+2010 as the hyphen, and a footer that is

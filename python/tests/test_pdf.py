@@ -52,6 +52,10 @@ def test_small_header_close_to_the_body_is_removed():
     assert read_lines(*pages) == COLUMNS[0] + COLUMNS[1]
 
 
+def test_numbered_footer_of_a_single_page_is_removed():
+    assert read_lines(draw_lines(*COLUMNS[0]) + draw_lines("Confidential | Page 1 of 1", top=30)) == COLUMNS[0]
+
+
 def test_unicode_hyphen_is_joined():
     assert join_hyphenated_words("termi\N{HYPHEN}\nnation") == "termination"
 

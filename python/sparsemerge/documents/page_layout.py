@@ -11,8 +11,8 @@ NUMBER = r"(?:(?:[A-Z]{1,3} ?- ?)?\d{1,3}|[ivx]{1,5})"
 DASH = "[-\N{EN DASH}\N{EM DASH}]"
 BARE_PAGE_NUMBER = re.compile(rf"{NUMBER}(?: ?(?:of|/) ?\d{{1,3}})?")
 LABELED_PAGE_NUMBER = re.compile(rf"{DASH} ?{NUMBER} ?{DASH}|\W*(?i:page) ?\W? ?{BARE_PAGE_NUMBER.pattern} ?[-\])]?")
-MARGIN_FRACTION = 0.15
-MAXIMUM_RUNNING_ROWS = 4
+FIELD_SEPARATOR = re.compile(rf" (?:[|•·]|{DASH}) (?=Page)")
+MARGIN_FRACTION, MAXIMUM_RUNNING_ROWS = 0.15, 4
 MINIMUM_COLUMN_WORDS = 3
 
 
@@ -148,7 +148,7 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
         is_outermost = index in (0, len(rows) - 1)
         if others:
             yield from (item for item in rows[index] if is_outermost and LABELED_PAGE_NUMBER.fullmatch(item.text))
-        elif LABELED_PAGE_NUMBER.fullmatch(fragment.text):
+        elif LABELED_PAGE_NUMBER.fullmatch(FIELD_SEPARATOR.split(fragment.text)[-1] if is_outermost else fragment.text):
             yield fragment
         elif BARE_PAGE_NUMBER.fullmatch(fragment.text):
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
