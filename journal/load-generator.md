@@ -44,6 +44,9 @@ With 90% of the entries in two layers the delta is a third of the size, so one w
 the shard balance. Every fourth round is concentrated; the median download and the worst imbalance then each come from the
 right kind of round.
 
+The agent's quantizer later moved the chosen row to a zero share of 0.44 and an order-0 entropy of 2.59 bits. With size^-0.3 and a
+coordinate spread of 0.1 in place of 0.3, they are 0.42 and 2.68.
+
 ## Measuring
 
 - Generation and checking take longer than the round on loopback. Lockstep keeps both outside the timed phase. It cannot

@@ -36,7 +36,7 @@ was no better at 14 than at 11. The explanation that fits is that local training
 overshoots there. The defaults have a gain 17 to 30% lower and a rate 20% higher. `steps` gave 3.045 at a gain of 5.5.
 
 **Not solved.** The leader learns a version's divergence one round after publishing it, and the guarantee of version order forbids a rollback, so the limit is a margin and not a guarantee. Bounding
-it before publication needs a model beside the coordinator, or a round in which members evaluate a candidate.
+it before publication needs a model beside the coordinator, or a round in which members evaluate a candidate. [oscillation.md](oscillation.md) continues from here.
 
 ## Training through the transfers
 

@@ -48,7 +48,7 @@ func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
 func TestAnnealingShrinksTheGainAndTheDeltaBound(t *testing.T) {
 	input := createInput(20, 0.1)
 	first := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
-	for trainedRoundCount, expected := range map[int]float64{0: 1, 30: 1, 45: 0.5, 59: 1.0 / 30} {
+	for trainedRoundCount, expected := range map[int]float64{0: 1, 36: 1, 48: 0.5, 59: 1.0 / 24} {
 		input.TrainedRoundCount = trainedRoundCount
 		plan := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
 		require.InEpsilon(t, expected, plan.Anneal, 1e-9)

@@ -61,7 +61,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     """Trains one baseline and returns its part of the report."""
     settings, round_count = get_baseline_settings(name, experiment.options), experiment.options.rounds
     members = [member for member in experiment.local_members if not member.is_hostile]
-    weights = {member.index: member.contract_count for member in experiment.members if not member.is_hostile}
+    weights = {member.index: float(member.contract_count) for member in experiment.members if not member.is_hostile}
     if name == "dense-whitened":
         weight_cap = WEIGHT_CAP_RATIO * statistics.median_low(weights.values())
         weights = {index: min(weight, weight_cap) for index, weight in weights.items()}

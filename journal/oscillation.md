@@ -1,0 +1,69 @@
+# Oscillation, momentum and the remaining noise
+
+**Problem.** The defaults of 0.2.0 reached DiLoCo's loss 1.6 times sooner, against a goal of 2, and a gain 1.4 times the default had
+[diverged](step-size-control.md) within one round. A loss lower by 0.012 was worth about 10% of the time.
+
+All figures are validation losses from a model of the recipe without a cluster: the product's rate controller, a port of its quantizer and gain
+control, and an output layer cut to 4,096 tokens. Each is one seed, so differences below 0.004 mean nothing. There were about 200 runs.
+
+| Name | Base model | Members | Steps x tokens | Rounds | Loss with 0.2.0 |
+| --- | --- | --- | --- | --- | --- |
+| P | pythia-14m | 20 | 48 x 128 | 8 | 3.419 |
+| U | pythia-14m | 40, at the gain of 100 | 16 x 128 | 10 | |
+| S | pythia-14m | 100 | 16 x 128 | 16 | 3.328 |
+| M | pythia-14m | 200 | 8 x 64 | 20 | 3.566 |
+| F | distilgpt2 | 4 | 320 x 64 | 5 | 3.011 |
+| L | distilgpt2 | 12 | 8 x 128 | 10 | 2.887 |
+| G | distilgpt2 | 20 | 16 x 128 | 8 | 2.790 |
+
+## Noise or delay?
+
+A linear filter with the residual's delay, but without selection, reached 3.384 on P, 3.311 on S and 2.775 on G. Dense averaging reached 3.383 on P.
+So on P the whole gap to dense averaging is the noise of selection, and none of it is delay.
+
+## What diverges
+
+Applying AdamW's remaining momentum at the end of a round looked like a gain (-0.004 on P, -0.018 on G), and then diverged on S and U. Momentum carries local training
+past the minimum of the sharpest directions, and the gain multiplies that. This became the stress test, on U:
+
+| Remedy | Loss | Largest divergence of a version |
+| --- | --- | --- |
+| None: only the leader's control, two rounds late | 3.553 | 3.10 |
+| Shrink the top 1 or 6 input directions, or the top 4 output directions | 3.530 to 3.580 | 2.2 to 3.2 |
+| Smaller steps for the last layer, or for either factor of the narrowing layers | 3.537 to 3.567 | 2.3 to 3.1 |
+| `step_ahead` 1 | 3.707 | 3.17 |
+| Members scale the hand-over by the root of limit over divergence | 3.458 | 0.66 |
+| The same without the root, and without the leader. **Kept**, with the leader | 3.434 | 0.19 |
+| One gradient step on the local divergence before the hand-over | 3.421 | 0.08 |
+
+The last needs three more forward passes and a backward pass in every round. With less momentum it gained only 0.002, and it did not make a higher gain pay (+0.018 at 1.7 times).
+The leader's control stays, for members that measure rarely. It had also cut the gain from 8.3 to 1.5 on late reports, and annealing then kept it there; it may now recover.
+
+**Not solved.** One version can still exceed the limit: 0.48 nats on M, which raised the loss by 0.12 for one round.
+
+## Each change
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| Weight cap at 0.4 of the median | -0.007 (P), -0.011 (L), -0.027 (G at too high a rate); 0.14 more bits of download | **yes**, at 0.5 |
+| Weight cap at 0.15; `step_ratio` 0.5 | -0.001 more; -0.010 for 0.57 more bits (P) | no |
+| beta1 0.5, not 0.8 | -0.012 (U), -0.004 (L), +0.005 (P) | **yes** |
+| beta1 0, not 0.5 | 0.000 (U), +0.008 (L) | no |
+| The Trainer's (0.9, 0.999), not (0.5, 0.95) | +0.045 (U) | no: `sparsemerge.train` replaces them |
+| beta2 0.95 or 0.9, not 0.99 | -0.003 (P), -0.007 (U) | **yes**, 0.95 |
+| Round 1's limit at 1.2 to 2 times the set point, not 0.6 | -0.002 (P), -0.004 (F) | **yes**, 1.5 |
+| Round 1's bounds 1 time as wide, not 4 | 0.000 (P); it limits an attacker before any screening | **yes**, 1.5 |
+| Annealing over 20 to 30%, not 50% | -0.003 (F), 0.000 (P), +0.002 (U) | **yes**, 40% |
+| 1.6 to 2 times the local set point | -0.010 (S), -0.006 (M), -0.009 (P), -0.002 (F); +0.005 (L) and +0.020 (G), where tokens limit it | **yes**, only the ceiling, by member count |
+| Steps of A 1.4 to 2 times larger | -0.003 to -0.012 (P), -0.004 (L), +0.005 to +0.026 (G) | no |
+| The 32 eigenvectors as coordinate axes | -0.004 to -0.008 (P, U, G) | no: it needs another map format |
+| Decay 0.65 to 0.8, constant or rising; decay 1 while annealing | -0.003 (P) to +0.027 (U) | no |
+| Unit of a light member at most 2 or 1 median entries, not 4 | +0.001 (P), -0.001 (G) | no |
+| Half of the rank starts in B; unequal row sizes in A; weight decay on A | +0.004, +0.003, +0.004 (P) | no |
+| Less weight on a round's first or last steps, at a higher gain | +0.005 to +0.032 (P) | no |
+
+**Wrong guesses.** B of the narrowing layers has 5% of a delta's energy and half of the effect of its noise, so it should get more of the upload. Four such
+priorities changed P by -0.002 to +0.009. Selecting in the eigenbasis of B's Gram matrix raised the share of the energy that an update carries from 0.26 to 0.31, and the loss
+by 0.03 to 0.07. Both give sharp directions the full gain, where selection among noise gives them 0.4 of it.
+
+**Fairness.** Dense averaging and DiLoCo keep the betas (0.8, 0.99) with which they were tuned.
