@@ -61,6 +61,9 @@ func (s *State) GetNextRoundInput(run *Run) (recipe.RoundInput, bool) {
 	roster := s.GetNextRoster(run)
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		participant := run.Participants[member]
+		if input.TrainedRoundCount == 1 && participant.LastSavedRound == lastRound {
+			input.FollowsFirstQuorum = true
+		}
 		// Reports count for as many rounds as the whole roster needs to be saved: a minority can be most of one quorum.
 		if int(lastRound-participant.LastSavedRound)*run.Settings.QuorumPercent >= 100 {
 			participant.Statistics.VersionDivergence = 0

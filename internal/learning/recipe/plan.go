@@ -15,6 +15,8 @@ const (
 	initialStepCount, initialMargin = 2, 4
 	// calibratedMargin replaces initialMargin where the estimate is close, because no screening precedes round 1.
 	calibratedMargin = 1.5
+	// firstQuorumMargin is the largest ratio between the median of the first saved updates and that of the whole roster.
+	firstQuorumMargin = 2
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
@@ -41,6 +43,8 @@ type RoundInput struct {
 	PreviousGain float64
 	// IsPrivate is true if the run requires differential privacy.
 	IsPrivate bool
+	// FollowsFirstQuorum is true if the last round was the first that saved an update.
+	FollowsFirstQuorum bool
 }
 
 func (i RoundInput) hasEnoughReports(reportCount int) bool {
@@ -116,7 +120,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	margin := 1.0
 	switch {
 	case input.hasEnoughReports(len(magnitudes)):
-		magnitude, norm = computeMedian(magnitudes), computeMedian(norms)
+		magnitude, norm = input.combineReports(magnitudes, magnitude), input.combineReports(norms, norm)
 	case state.IsCalibrated && !input.IsPrivate:
 		margin = calibratedMargin
 	default:
@@ -132,6 +136,17 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan.NormBound = settings.NormBoundRatio * margin * norm
 	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
 	return plan
+}
+
+// combineReports returns the median of reports. A minority can be most of the first quorum, so that quorum's median is
+// kept near the median of the whole roster, in which each missing report counts as estimate.
+func (i RoundInput) combineReports(reports []float64, estimate float64) float64 {
+	median := computeMedian(reports)
+	if !i.FollowsFirstQuorum {
+		return median
+	}
+	rosterMedian := computeMedian(append(slices.Repeat([]float64{estimate}, len(i.Members)-len(reports)), reports...))
+	return clampValue(median, rosterMedian/firstQuorumMargin, rosterMedian*firstQuorumMargin)
 }
 
 // computeMedian sorts values and returns the lower median, or 0 if there are none.
