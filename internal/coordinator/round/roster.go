@@ -32,32 +32,36 @@ func (s *State) GetNextRoster(run *Run) map[uint32]uint32 {
 		return nil
 	}
 	ratio := run.Settings.WeightCapRatio
-	run.capWeights(roster, ratio)
+	s.capWeights(run, roster, ratio)
 	run.Screening.State.LimitWeights(roster)
 	if ratio > 0 {
-		run.capWeights(roster, max(1, ratio)) // Screening may have lowered the reference weight.
+		s.capWeights(run, roster, max(1, ratio)) // Screening may have lowered the reference weight.
 	}
 	return roster
 }
 
 // capWeights caps at ratio times the reference weight unless ratio is 0. A cap below the smallest weight would only
 // scale all weights alike.
-func (r *Run) capWeights(roster map[uint32]uint32, ratio float64) {
+func (s *State) capWeights(run *Run, roster map[uint32]uint32, ratio float64) {
 	if ratio == 0 {
 		return
 	}
 	smallest := slices.Min(slices.Collect(maps.Values(roster)))
-	limit := max(ratio*float64(r.computeReferenceWeight(roster)), float64(smallest)) // A single product is rounded alike on every machine.
+	limit := max(ratio*float64(s.computeReferenceWeight(run, roster)), float64(smallest)) // A single product is rounded alike on every machine.
 	for member, weight := range roster {
 		roster[member] = uint32(min(float64(weight), limit))
 	}
 }
 
 // computeReferenceWeight returns the lower median or, if that is less, the weight that minimum_updates members of every
-// possible quorum reach. A lighter member sends fewer entries, which would not conceal a heavy member's update.
-func (r *Run) computeReferenceWeight(roster map[uint32]uint32) uint32 {
+// possible quorum and majority reach. A lighter member sends fewer entries, which would not conceal a heavy member's update.
+func (s *State) computeReferenceWeight(run *Run, roster map[uint32]uint32) uint32 {
 	weights := slices.Sorted(maps.Values(roster))
-	return weights[min((len(weights)-1)/2, max(0, r.ComputeQuorumCount(len(weights))-r.Settings.MinimumUpdates))]
+	sufficientCount := run.ComputeQuorumCount(len(weights))
+	if s.HasCurrentFormat() {
+		sufficientCount = min(sufficientCount, len(weights)/2+1)
+	}
+	return weights[min((len(weights)-1)/2, max(0, sufficientCount-run.Settings.MinimumUpdates))]
 }
 
 // Withdraw removes a member, at its own request, from the roster of every later round of a run.

@@ -95,9 +95,9 @@ func (s *State) openRound(run *Run, plan recipe.Plan, settingsRevision uint32, e
 	}
 	run.Round = &Round{Descriptor: descriptor, Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed}
 	if settings.MinimumUpdates > 1 && settings.WeightCapRatio > 0 {
-		run.Round.ConcealingWeight = run.computeReferenceWeight(roster) * 3 / 4
+		run.Round.ConcealingWeight = s.computeReferenceWeight(run, roster) * 3 / 4
 		if !s.HasCurrentFormat() {
-			run.Round.ConcealingWeight = run.computeReferenceWeight(roster) / 2
+			run.Round.ConcealingWeight = s.computeReferenceWeight(run, roster) / 2
 		}
 	}
 	if s.IsUpgraded() {

@@ -81,7 +81,7 @@ func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, m
 	rosterCount, rank := 1, 0
 	if descriptor != nil {
 		rosterCount = min(max(descriptor.RosterCount, 1), len(weights))
-		rank = min((rosterCount-1)/2, max(0, descriptor.QuorumCount-max(1, c.config.MinimumUpdates)))
+		rank = min((rosterCount-1)/2, max(0, min(descriptor.QuorumCount, rosterCount/2+1)-max(1, c.config.MinimumUpdates)))
 	}
 	computeCap := func(roster []float64) float64 {
 		return min(max(c.config.WeightCapRatio*roster[rank], roster[0]), math.MaxUint32)

@@ -111,6 +111,7 @@ class _SparseRun:
                 **step_sizes,
                 pause_count=status["pause_count"],
                 suspended_count=sum(member["state"] == "suspended" for member in status["members"]),
+                weight_limited_count=sum(member.get("weight_limited", False) for member in status["members"]),
             )
             if losses is not None:
                 self._report_evaluations(losses)

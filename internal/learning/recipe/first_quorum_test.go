@@ -1,0 +1,24 @@
+package recipe
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAMinorityThatIsMostOfTheFirstQuorumDoesNotSetTheBounds(t *testing.T) {
+	input := createInput(20, 0.044)
+	input.TrainedRoundCount, input.FollowsFirstQuorum = 1, true
+	expected := PlanRound(GetDefaultSettings(), calibrated, input)
+	copy(input.Members[12:], createInput(8, 0).Members)
+	require.InEpsilon(t, expected.Step, PlanRound(GetDefaultSettings(), calibrated, input).Step, 1e-12)
+	estimate := PlanRound(GetDefaultSettings(), calibrated, createInput(20, 0))
+	for _, falseMagnitude := range []float64{1e-9, 100} {
+		copy(input.Members, createInput(9, falseMagnitude).Members)
+		plan := PlanRound(GetDefaultSettings(), calibrated, input)
+		for _, values := range [][3]float64{{plan.Step, expected.Step, estimate.Step}, {plan.NormBound, expected.NormBound, estimate.NormBound / calibratedMargin}} {
+			require.Greater(t, values[0], min(values[1], values[2])/2.01, "magnitude %g", falseMagnitude)
+			require.Less(t, values[0], max(values[1], values[2])*2.01, "magnitude %g", falseMagnitude)
+		}
+	}
+}
