@@ -22,10 +22,12 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
 		parameterCount = run.ParameterCount
+		// A minority can be most of one round, where its false small norms would make the honest ones oversized.
+		minimumNorm := state.ComputeMedianNorm(run)
 		for _, saved := range run.Retained.Payloads[command.Version] {
 			participant := run.Participants[saved.Member]
 			updates = append(updates, screening.Update{
-				Member: saved.Member, Weight: saved.Weight, IsFirst: participant.SavedCount == 1, Norm: float64(participant.Statistics.Norm),
+				Member: saved.Member, Weight: saved.Weight, IsFirst: participant.SavedCount == 1, Norm: float64(max(participant.Statistics.Norm, minimumNorm)),
 				ReadPayload: func() ([]byte, error) { return c.readPayload(ctx, saved.Update) },
 			})
 		}
