@@ -7,8 +7,8 @@ import (
 
 // journal/step-size-control.md has the measurements behind these values.
 const (
-	// The members' set point at up to smallMemberCount members, and the versions' limit, in nats per token.
-	defaultLocalDivergence, defaultVersionDivergence, smallMemberCount = 0.09, 0.08, 4
+	// The members' set point and the versions' limit, in nats per token.
+	defaultLocalDivergence, defaultVersionDivergence = 0.09, 0.08
 	// tokenDivergence is Plan.DivergencePerToken at a gain equal to the member count, in a run of referenceRoundCount rounds.
 	tokenDivergence, referenceRoundCount = 3.5e-6, 20
 	// The same learning rate changes the predictions this much more in round 1, where all steps point the same way.
@@ -55,21 +55,12 @@ func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 		p.LearningRate = computeLearningRate(state)
 		if isControlled {
 			excess := computeExcess(input.TrainedRoundCount + 1)
-			p.LocalDivergence = cmp.Or(settings.LocalDivergence, computeLocalDivergence(input)) * excess
+			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
 			if settings.LocalDivergence == 0 {
 				p.DivergencePerToken = computeDivergencePerToken(input) * excess
 			}
 		}
 	}
-}
-
-// computeLocalDivergence returns the members' set point. More members average more of its noise away.
-func computeLocalDivergence(input RoundInput) float64 {
-	if input.IsPrivate {
-		return defaultLocalDivergence
-	}
-	memberCount := clampValue(float64(len(input.Members)), smallMemberCount, maximumGainMemberCount)
-	return defaultLocalDivergence * math.Pow(memberCount/smallMemberCount, memberExponent)
 }
 
 // computeDivergencePerToken gives one token the same effect on a version in a consortium of any size. A longer run can
