@@ -75,7 +75,7 @@ def test_a_change_that_no_scale_brings_under_the_limit_becomes_negligible():
     change.rms, change.measure_divergence = 1.0, lambda: 1.0
     controller.start_round(INITIAL_RATE, SET_POINT)
     controller.finish_round(change, 1)
-    assert 0 < change.rms < 0.03
+    assert 0 < change.rms < 0.01
 
 
 def test_a_change_that_is_not_finite_is_an_error():

@@ -11,7 +11,7 @@ ROUND_ADAM_BETAS = (0.5, 0.95)
 # A change is scaled back once its divergence exceeds this multiple of the set point.
 LIMIT_RATIO = 3.0
 # In the first round all members move the same way, so the merge averages nothing away and the gain would overshoot.
-FIRST_LIMIT_RATIO = 1.5
+FIRST_LIMIT_RATIO = 0.6
 # A change that is scaled by less than this is measured again, but rounding noise can keep it above the limit for ever.
 UNVERIFIED_FACTOR, SCALING_ATTEMPT_COUNT = 0.5, 4
 # A smaller divergence cannot be told from the rounding noise of bfloat16.
