@@ -30,6 +30,10 @@ func checkExclusions(directory string, current *state) (exclusionHistory, error)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return exclusionHistory{}, err
 	}
+	if err != nil && len(current.Exclusions.PatternDigests) > 0 {
+		return exclusionHistory{}, protocol.NewRefusal(protocol.CodeMalformed, "%s is missing, so training would use withheld contracts; "+
+			"pass its %d --exclude pattern(s) again, or create it empty if none applies", path, len(current.Exclusions.PatternDigests))
+	}
 	history := exclusionHistory{AddedCount: current.Exclusions.AddedCount}
 	for pattern := range bytes.FieldsFuncSeq(content, func(character rune) bool { return character == '\n' || character == '\r' }) {
 		patternDigest := digest.ComputeSHA256(pattern)

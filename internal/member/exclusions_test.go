@@ -41,4 +41,10 @@ func TestRestoredDirectoryRefusesToTrainWithoutItsNewestExclusions(t *testing.T)
 
 	restoreCopy(oldCopies["litigation\nboard\n"]) // It lacks only a deletion.
 	m.trainRounds(1)
+
+	require.NoError(t, os.Remove(filepath.Join(m.directory, "exclusions.txt")))
+	_, err := m.trainer.GetTask(t.Context(), "")
+	require.ErrorContains(t, err, "is missing")
+	writeExclusions("")
+	m.trainRounds(1)
 }
