@@ -47,9 +47,13 @@ Scoring by loss found almost nothing without privacy on distilgpt2 (2% of 100 ca
 the canary's gradient signs with the update found 48% with the same flags. In a model of the recipe, frequent tokens gave the final
 adapter an area under the curve of 0.79, against 0.72 for any tokens.
 
+With 10 members, 20 rounds and 1,000 canaries, 0.2.0 leaked 13% from the adapter and 94% from the updates without privacy, and 0.6% and 2.7% at epsilon 8.
+
 ## Time
 
 A second series, not alternated and under changing load, gave private-to-ordinary ratios of 1.3 to 1.8 on pythia-14m and 0.7 on
-distilgpt2, with up to 10% more memory. The cause was not the pass per sequence, as we had assumed, but the coordinate map, which
+distilgpt2, with up to 10% more memory. On a busy machine the cause was not the pass per sequence, as we had assumed, but the coordinate map, which
 a private pass applied layer by layer. One sequence of 128 tokens on pythia-14m took 74 ms in an ordinary step, 112 ms in a
 private pass, 81 ms without the map, and 84 ms with the ordinary step's batched map, which is now used. Clipping adds 1.3 ms.
+The whole command on an idle machine gained less, if anything: 1.21 against 1.23 (1.10 to 1.40). The older figure is noisy and may be
+too low, because it divided by the expected tokens of full sequences and not by those read.

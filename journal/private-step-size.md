@@ -65,3 +65,13 @@ root of its token count, so the stable step does too. For an example with few ta
 probably too cautious; that was not measured.
 
 Small batches need the same limit on the noise, not a much lower one: at batch 16, step size 4 gave 0.31 and 1.5 gave 0.23.
+
+## What remains
+
+Through the cluster, the share rose from 0.55 to 0.68. We had expected about 0.9 against an ordinary run with the same single
+step, but that run improves by 0.73, more than the model's SGD does with almost no noise (0.65), so the share is 0.75. AdamW's scaling
+per coordinate is the probable cause; a member cannot estimate it from its noisy gradients. Estimating it from public text or from
+the versions was not tried. No batch above 128 has been run with 200 real members; 8 rounds of 128 improved by 0.49.
+
+Four members with 150 contracts each and a batch of 48 made the loss worse, by 0.09 at epsilon 8 and 0.02 at epsilon 3. The gain stays at 1
+below 16 members, so their versions have four times the intended variance. A lower gain was not tried.
