@@ -1,95 +1,112 @@
-# Independent check of 0.2.0
+# Independent check of 0.3.0
 
-A model that wrote none of the product checked it against the [guarantees](../docs/guarantees.md), first at `a3254ae` and
-again, after the fixes, at `e17c1c1`. No update was lost, doubled or wrongly summed. Inclusion, concealment and the report
-of a lost disk have the exceptions under [What remains](#what-remains).
+A model that wrote none of the product checked it against the [guarantees](../docs/guarantees.md), first at `d6ba547` and
+again, after the fixes, at `97a404f`. No update was lost, doubled or wrongly summed. A minority could steer or stall a run in three
+ways, which are fixed. Inclusion, delay and concealment have the exceptions under [What remains](#what-remains).
 
 ## Method
 
 The client, its codec and the checker were written from `docs/protocol.md` and `docs/encoding.md`, and the trainer from
-`docs/agent.md`. They share no code with the product and are not in the repository. One plan field, `decays_after_save`,
-had to be read from the source. The source was then read to design the directed cases.
+`docs/agent.md`. They share no code with the product and are not in the repository. The source was then read to design the directed cases.
 
-A fault run has 32 members, 272,048 parameters and rounds of about a second. Its members follow the schedule, upload at
-once, report false times and statistics, never upload, send nearly empty, invalid or late updates, or return as a cohort.
-Three are real agents, which are killed and get old or empty directories. `run update` changes the quorum,
+A fault run has 32 or 35 members, 272,048 parameters and rounds of about a second. Its members follow the schedule, upload at
+once, report false times and statistics, never upload, send nearly empty, invalid, late, random or opposed updates, or return as a cohort.
+Two or three are real agents, which are killed and get empty or old directories, half of the old ones without their runtime directory. `run update` changes the quorum,
 `minimum_updates` and the weight cap midway. Servers are killed, paused, partitioned, and restarted with old or empty
-disks, also while only paused replicas hold the complete log.
+disks, also while only paused replicas hold the complete log. All of it ran in network namespaces on five shared cores.
 
 | Property | Check |
 | --- | --- |
 | Exactly once, stable receipts, late updates | Each receipt against the manifests; old updates are sent again to other replicas |
 | Weighted sum, identical weights | Each delta against the sum of the sent levels; each version's digest, also in each agent's task |
+| Weight limits, suspensions | A manifest has the weight of the member's views, and no update sent after a view with weight 0 |
 | Version order, recovery before answering | Every replica's view every 50 ms, against real-time order |
-| Round close | The quorum, the deadline, and no rise of the remaining time above 1.5 s |
+| Round close | The quorum or 90% of the deadline, so every early empty close is reported; no rise of the remaining time above 1.5 s |
+| Bounded delay | Without faults, a punctual quorum's round lasts at most 110% of the cycle plus 0.25 s for commits |
 | Admission | The refusal's code and audit record. A squared norm at the limit is saved; the limit plus 1 is refused |
-| Conservation, lost member disks | Every 13th coordinate of the residual, derived from each task's start point. With a map, decay or no decay is accepted |
+| Conservation, lost member disks | Every 13th coordinate of the residual, derived from each task's start point; an audit record for each restore that lost a delta |
+| Marks | Each reply and each later view against the acknowledged marks |
 | Inclusion | Consecutive misses; for agents, only in runs that do not kill them |
-| Concealment | `minimum_updates`, the weight cap, and the cosine of one update with the delta less the reader's own |
+| Concealment | `minimum_updates`, the weight cap, and three updates with three quarters of the largest weight |
 | Loss regression | 12 of 20 members with a rising loss pause the run after three versions; 9 of 20 do not |
 
-The checker rejected each of 17 corrupted copies of a record, and found real faults of inclusion.
+The checker rejected each of 19 corrupted copies of a record.
 
-## Results at `e17c1c1`
+## Results at `97a404f`
 
 | Run | Seed | Server faults | Rounds | Merged updates | Refusals | Residual checks | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 3 coordinators, no map | 73001 | 65 | 152 | 2,230 | 396 | 337 | 0 |
-| 5 coordinators, map, period 3 | 73002 | 57 | 150 | 2,147 | 422 | 407 | 0 |
-| The same on 6 virtual machines | 73010 | 11 | 331 | 4,973 | 917 | 755 | 0 |
-| Rolling upgrade from 0.1.0: 5 coordinators, 17 members | 73003 | 8 | 150 | 1,532 | 441 | 729 | 0 |
-| `bench --faults`: 3 coordinators, map, 40 members | 73004 | 70 | 127 | 3,048 | 2,543 | 246 | 0 |
-| `bench --faults`: 5 coordinators, no map, 40 members | 73005 | 71 | 151 | 3,624 | 1,151 | 285 | 0 |
+| 3 coordinators, no map | 82001 | 64 | 163 | 2,478 | 447 | 349 | 0 |
+| 5 coordinators, map, screening | 82002 | 59 | 160 | 2,468 | 37 | 164 | 0 |
+| Rolling upgrade from 0.1.0, 5 coordinators | 82003 | 8 | 110 | 1,122 | 168 | 281 | 4, by agents of 0.1.0 |
+| Rolling upgrade from 0.2.0, 5 coordinators, map, screening | 82004 | 8 | 117 | 1,513 | 184 | 102 | 0 |
+| `bench --faults`: 5 coordinators, no map, 40 members | 82005 | 46 | 93 | 2,232 | 827 | 175 | 0 |
+| The same at `fccdd86`: 3 coordinators, map | 81005 | 50 | 92 | 2,208 | 2,172 | 178 | 0 |
 
-The virtual machines had 3 partitions and 8 power losses. After all five coordinators had lost power, four recovered in 5 to
-7 s without the fifth. `failover_max_seconds` was 2.6 and 2.7 on six shared cores; an earlier run there had 3.8.
-Before the last commits, `bench` gave a `shard_imbalance` of 1.03 without faults, and over 265 and 295 rounds with faults a
-disk use that levelled off near 40 MB and a memory use of 54 to 89 MB.
+The four are restores that an agent did not report before its own upgrade. Both upgraded runs completed, each release verified the
+other's evidence, and their exports were identical. In the first two runs, agents reported 49 lost or restored directories and missed none.
 
-A backup, evidence and an exported adapter of 0.1.0 open, and each release verifies the other's evidence. All 42 commands
-keep their flags. With `minimum_members` and `minimum_updates` at 1, the Python package of 0.1.0 passes its 13 member tests
-on the new binary. An agent of 0.1.0 in a mapped run is told to upgrade.
+At `affd0fa`, or with the same fixes applied to `d6ba547`:
+
+| Case | Result |
+| --- | --- |
+| 8 of 20 members are silent, late or lie; cycle of 2 s; disks in memory | Rounds last 1.096 cycles in the median and at most 1.131, in 89 rounds |
+| 9 of 20 members send marks in a loop: 72,031 answered in 1,220 rounds | Memory stays at 32 to 45 MiB. The disk grows from 9 to about 17 MiB in the last 1,050 rounds, manifests and audit log included |
+| Real agents among members that upload at once, `training_seconds = 0.05` | At most 4 misses in a row in 481 rounds |
+| Catch-up at 1.09M parameters and 8, 4, 2.4 and 1.6 Mbit/s, the slowest supported link | 0.85, 0.92, 1.02 and 1.18 times the dense size; at most 1.17 with three restarts at 4 and 2.4 Mbit/s |
+
+At `d6ba547`, a level-1 client that trains on after its round has closed missed at most 4 rounds in a row (seed 73018; 10 in 0.2.0),
+and a backup of 0.1.0 was restored and verified. Only 0.2.0 was checked on separate machines: 331 rounds on six, with 3 partitions, 8 power losses and no violation.
 
 ## Found and fixed
 
+The first and third have one cause: 35% of the roster, uploading at once, are most of a 60% quorum, so a median over one round is theirs.
+
 | Fault | Before | After |
 | --- | --- | --- |
-| Two light members did not conceal a heavy one (5 members, weights 1:10) | cosine 0.96 | 0.80 and 0.84 in the worst round of two runs |
-| A third of the members lowered the gain by skipping rounds to get reservations | 10.5 times lower | unchanged gain |
-| Agents missed their reservations with `training_seconds = 0.05` | 27 rounds in a row | 7 |
-| `run create` of 0.1.0 made a run without `minimum_updates` or a weight cap | 1, no cap | the defaults |
-| Catch-up at 1.09M parameters and 8, 4, 2.4 and 1.6 Mbit/s, over the dense size | 0.91, 1.04, 1.21, 1.49 | 0.88, 0.93, 1.00, 1.14 |
+| 7 of 20 members set round 2's step and bounds; a low value made it close early and empty | `norm_bound` 16,600 or 1.5e-9 in place of 1.99 | 3.98 or 0.41; no early close |
+| 3 heavy members of 7 stalled the run, because 2 honest ones were too light to count | 20 of 20 rounds empty | every round saves |
+| 7 of 20 members signed tiny norms, so that honest updates were oversized | 11 weight limits on 13 honest members; the 7 had up to 93% of a round | no limit |
+| A follower answered a new mark with the previous one | about 185 mismatches in 1,104 replies | 0 in 3,508 |
+| A lost `exclusions.txt` counted as a deletion of its patterns | training continued | refused |
 
 ## Changed tests
 
-The limits and seeds of `test/faults` and of the replication simulation are as strict as in 0.1.0. Tests that set
-`minimum_updates = 1`, or release heavy members first, keep their assertions. Four gaps were closed: no fault test had a
-coordinate map; the inclusion test's workload had been eased after a real failure; screening had lost its honest start and
-700 of its 1,000 rounds; and nothing tested error feedback at the default decay. The two tests that had failed with a
-race-built server passed one such run after the inclusion fix.
+`test/faults` and the replication simulation are unchanged since 0.2.0. The tests of catch-up, concealing weights, restored
+disks and the load generator's zeros are stricter, repeated spikes have a test again, and each removed document test has a
+replacement that is as strict. These are weaker:
 
-Still weaker: the screening test of repeated spikes has no replacement, the load generator's share of zeros is no longer
-asserted, and the catch-up test allows twice the dense size when a delta takes 0.8 of a round.
+- The history checker accepts any weight down to 1, for the rest of the run, for a member that was limited once. It would miss a limit that never ends.
+- The test of false cycle times has a cycle of 1 s in place of 0.5 s, where every third round can now last 1 s.
+- One update may now suspend a member if it is its first, and the gain may rise during the annealing. Both are intended and have tests.
+- The test of honest cohorts asserts no suspension, but nothing about weight limits.
+- The private member's restore test accepts the agent's refusal, so no assertion names the trainer's own check of the last saved round.
+
+Three Python changes of 0.2.0 had no review before:
+
+| Change | Finding |
+| --- | --- |
+| Logits within a tolerance in place of equal bits | Weaker, but sufficient. A 1% error in LoRA B exceeds it 250 times in float32 and 2.5 times in float16; bfloat16 detects 10%, not 1%. The real error was at most 0.11 of it |
+| Lower bound against the PRV accountant, from 0.6 to 0.5 epsilon | Fitted to the result (0.58 at epsilon 1, 0.83 at 8). It bounds only excess noise; the upper bound, which is the privacy claim, is unchanged |
+| The ablation of step-size control runs without whitening | Valid, because its two runs differ only in the control. With whitening, the test shows only that the rate falls, not that this is needed |
 
 ## What remains
 
-- **A client that trains on after its round has closed can miss 10 rounds in a row** (seed 73018: 10 s of training, 13 of 15
-  members uploading at once). It regains only a tenth of a cycle per round. `docs/protocol.md` now says to stop; that of 0.1.0 did not.
-- **An agent of 0.1.0 that clips is excluded from a new run without a map.** Three of three missed 10 or more rounds in a row
-  with `norm_bound` and a hint to upgrade (seed 73017). Upgrade the members before creating a run.
-- **An old member directory that knows the last saved update loses later deltas unreported:** 18 times, against 82 reported
-  losses. Nothing was merged twice.
-- **Three sparse updates conceal little.** After subtracting its own, a member reads 96% of another's levels exactly, though
-  not which of the two others sent each.
-- Catch-up exceeds 1.25 times the dense size when deltas take most of the link; `docs/performance.md` has the figures.
+- **A level-2 client that trains on after its round has closed missed 10 rounds in a row** (seed 81019). `docs/protocol.md` tells it to stop.
+- **Inclusion has little slack in short cycles.** On saturated cores, four clients that ignore the target time needed about 1.0 s of a
+  cycle of 0.86 s, and missed up to 14 rounds in a row (seed 81004 at `d6ba547`). By the guarantees they were not live. With less load, at `affd0fa`, they missed 3.
+- **The 110% bounds the reservations, not the commits after them.** On a shared disk, 11 of 294 punctual rounds exceeded the check, by up to 1.6 s after the expiry.
+- One delta is lost unreported if the runtime directory is lost too, before the cluster has its mark. That happened once, at `d6ba547`.
+- 7 of 20 members can halve round 2's gain, which recovers by round 11. Seven sign flippers kept most of their weight for 17 rounds.
+- **Few sparse updates conceal little.** After subtracting its own from a sum of five, a member read 98% of another's levels exactly, though not who sent each.
 - A settings file from `run defaults` of 0.1.0 is refused until `minimum_members` is raised.
-- `status` printed a held-out loss that only 2 hostile members of 32 had reported.
 
-Not checked: the figures in the docs, learning, document reading, differential privacy, revocation, and 40M parameters.
+Not checked: separate machines, the figures in the docs, learning, document reading, differential privacy and 40M parameters.
+Revocation, stalled uploads and round 1's stopped clock have only the product's own tests.
 
 ## Wrong guesses
 
-- The checker first required a round without a quorum to stay open for its whole deadline, and reported 3.86 of 4 s. The deadline
-  counts from the previous close, by up to a tenth. The docs now say so, and the checker allows it; the shortest was 3.62 s.
-- Two `bench --faults` runs failed with I/O errors after a power loss. A mount namespace of the check's own harness held their
-  loop disks. Without it the same seeds passed.
+- The long rounds looked like a missed timer. The same seed in memory had none, and a probe's `fsync` stalled at exactly the times of those on the disk.
+- The first run of seed 82001 stopped at version 43 and failed the check. The harness's shell had exited, and `SIGHUP` had killed the paused
+  coordinator with the only complete log. The other two rightly waited, and the cluster recovered within a second of its restart. The table has the second run.
+- The client's first marks were refused, because it took `nonce` for a 64-bit number. It has 32 bits.
