@@ -51,6 +51,7 @@ type Task struct {
 	VersionDivergence float64 `json:"version_divergence"`
 	// DivergencePerToken limits LocalDivergence by the tokens that the member has trained on; 0 means no limit.
 	DivergencePerToken float64 `json:"divergence_per_token"`
+	Gain               float64 `json:"gain"`
 }
 
 func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
@@ -127,7 +128,7 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.VersionDivergence = view.Round.Plan.LocalDivergence, view.Round.Plan.VersionDivergence
-	task.DivergencePerToken = view.Round.Plan.DivergencePerToken
+	task.DivergencePerToken, task.Gain = view.Round.Plan.DivergencePerToken, view.Round.Plan.Gain
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil
 }

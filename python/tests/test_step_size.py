@@ -73,9 +73,18 @@ def test_an_explicit_rate_is_neither_measured_nor_changed():
 def test_a_change_that_no_scale_brings_under_the_limit_becomes_negligible():
     controller, change = RateController(), RandomWalk(1)
     change.rms, change.measure_divergence = 1.0, lambda: 1.0
-    controller.start_round(INITIAL_RATE, SET_POINT)
+    controller.start_round(INITIAL_RATE, SET_POINT, gain=10)
     controller.finish_round(change, 1)
     assert 0 < change.rms < 0.01
+
+
+@pytest.mark.parametrize(("gain", "expected_ratio"), [(1, 1.5), (6, 1), (12, 0.5)])
+def test_the_limit_of_the_first_change_falls_with_the_gain(gain, expected_ratio):
+    controller, change = RateController(), RandomWalk(1)
+    change.rms = 1.0
+    controller.start_round(INITIAL_RATE, SET_POINT, gain=gain)
+    controller.finish_round(change, 1)
+    assert change.measure_divergence() == pytest.approx(expected_ratio * SET_POINT)
 
 
 def test_a_change_that_is_not_finite_is_an_error():

@@ -64,6 +64,7 @@ class Task:
     local_divergence: float = 0
     divergence_per_token: float = 0
     version_divergence: float = 0
+    gain: float = 0
     privacy: dict[str, float] | None = None
 
 

@@ -148,7 +148,7 @@ class _SparseRun:
         options, train = self.experiment.options, self.experiment.dataset.train
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
         learning_rate = privacy.get_learning_rate(task, options.sequence_length) if privacy else task.learning_rate
-        controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token)
+        controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token, task.gain)
         return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
 
     def _submit_deltas(

@@ -27,6 +27,8 @@ PROJECTION_VARIANCE = 1 / 3
 # A new head needs larger steps than a trained layer. As it grows, it amplifies every change to the layers below it.
 NEW_HEAD_FACTOR = 3.0
 BELOW_NEW_HEAD_FACTOR = 0.03
+# The step of the layers that read the embeddings, whose attention sharpens most in training (journal/oscillation.md).
+FIRST_LAYER_STEP = 0.5
 # The root mean square, in the run's coordinates, of a tensor that has no effect until its other factor has grown.
 INACTIVE_FACTOR_SIZE = 0.02
 
@@ -90,8 +92,9 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
         else:
             squared_norm = maps[first].invert_values(plain_tensors[first]).square().sum(1).mean().item()
             balance = math.sqrt(squared_norm / PROJECTION_VARIANCE) or 1.0
-            add_map(first, inputs, balance)
-        add_map(last, gradients, math.sqrt(variance / PROJECTION_VARIANCE) / balance)
+        step = FIRST_LAYER_STEP if layer.inputs.has_same_samples(layers[0].inputs) else 1
+        add_map(first, inputs, step * balance)
+        add_map(last, gradients, step * math.sqrt(variance / PROJECTION_VARIANCE) / balance)
 
     for tensor, sensitivity in sensitivities.items():
         if tensor not in maps:

@@ -226,7 +226,7 @@ class RoundLoop:
         self._longest_training_seconds = max(self._longest_training_seconds, task.training_seconds)
         learning_rate = self._privacy.get_learning_rate(task) if self._privacy else task.learning_rate
         self._controller.start_round(
-            learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token
+            learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token, task.gain
         )
 
     def _is_probe_due(self) -> bool:

@@ -43,6 +43,10 @@ class SecondMoment:
         """Returns whether any sample was not zero."""
         return bool(self._squares.any())
 
+    def has_same_samples(self, other: "SecondMoment") -> bool:
+        """Returns whether both have the same sum of squares in every feature."""
+        return torch.equal(self._squares.cpu(), other._squares.cpu())
+
     def compute_mean_square(self) -> float:
         """Returns the mean square of the samples' elements."""
         return self._squares.mean().item() / self._sample_count

@@ -11,7 +11,8 @@ ROUND_ADAM_BETAS = (0.5, 0.95)
 # A change is scaled back once its divergence exceeds this multiple of the set point.
 LIMIT_RATIO = 3.0
 # In the first round all members move the same way, so the merge averages nothing away and the gain would overshoot.
-FIRST_LIMIT_RATIO = 0.6
+# The ratio is then FIRST_LIMIT_TIMES_GAIN over the gain, or over LOWEST_ASSUMED_GAIN if that is higher.
+FIRST_LIMIT_TIMES_GAIN, LOWEST_ASSUMED_GAIN = 6.0, 4.0
 # A change that is scaled by less than this is measured again, but rounding noise can keep it above the limit for ever.
 UNVERIFIED_FACTOR, SCALING_ATTEMPT_COUNT = 0.5, 4
 # A smaller divergence cannot be told from the rounding noise of bfloat16.
@@ -49,6 +50,7 @@ class RateController:
     initial_rate: float = 0.0
     set_point: float = 0.0
     divergence_per_token: float = 0.0
+    gain: float = 0.0
     token_count: int = 0
     round_count: int = 0
     unmeasured_step_count: int = 0
@@ -59,10 +61,12 @@ class RateController:
         """The rate of the next step."""
         return self.initial_rate * (self.relative_rate if self.set_point else 1)
 
-    def start_round(self, learning_rate: float, local_divergence: float, divergence_per_token: float = 0) -> None:
+    def start_round(
+        self, learning_rate: float, local_divergence: float, divergence_per_token: float = 0, gain: float = 0
+    ) -> None:
         """Takes the values of the round's task."""
         self.initial_rate, self.set_point = learning_rate, local_divergence
-        self.divergence_per_token = divergence_per_token
+        self.divergence_per_token, self.gain = divergence_per_token, max(LOWEST_ASSUMED_GAIN, gain)
 
     def add_tokens(self, token_count: int) -> None:
         """Counts trained tokens. Few tokens lower the set point, since a large change would mostly be their noise."""
@@ -89,7 +93,7 @@ class RateController:
         rms = change.compute_rms() if self.set_point else 0
         if rms and (self.is_measurement_due(step_count) or not rms < GROWTH_RATIO * self.measured_rms):
             set_point = self._compute_set_point(1)
-            limit = set_point * (LIMIT_RATIO if self.round_count else FIRST_LIMIT_RATIO)
+            limit = set_point * (LIMIT_RATIO if self.round_count else FIRST_LIMIT_TIMES_GAIN / self.gain)
             correction = _compute_correction(_limit_change(change, max(MINIMUM_DIVERGENCE, limit)), set_point)
             # Public text may be blind to what a member trains, so the change also stays below that of AdamW's
             # random walk at the initial rate.
