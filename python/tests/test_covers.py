@@ -65,6 +65,14 @@ def test_covered_text_is_not_read(create_file):
         assert extract_office_text(create_file(is_picture, is_in_margin=True)).text == "Rent\nSum\nTax"
 
 
+@pytest.mark.parametrize("filled", ["t", "f"])
+def test_only_a_filled_text_box_covers_text(filled):
+    box = f"<v:textbox><w:txbxContent>{format_paragraph('Redacted')}</w:txbxContent></v:textbox>"
+    shape = f'<v:rect filled="{filled}" style="position:absolute;width:1in;height:12pt;z-index:1">{box}</v:rect>'
+    text = extract_office_text(create_word_body(f"<w:pict>{shape}</w:pict>")).text
+    assert ("Sum" in text, "Tax" in text) == (filled == "f", True)
+
+
 @pytest.mark.parametrize(
     ("name", "expected"),
     [("covering_picture", "Title One Three Four Name"), ("text_box", "Title One Two Three Four Name Boxed")],

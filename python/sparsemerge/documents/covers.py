@@ -33,9 +33,10 @@ def remove_covered_lines(paragraphs: list[str]) -> tuple[list[str], int]:
 
 def mark_word_drawing(drawing: etree._Element) -> str:
     """Applies _mark_cover to a child of w:drawing, or to a VML shape."""
-    if drawing.xpath(".//*[local-name() = 't' or starts-with(local-name(), 'alpha') and not(../../@dist)]"):
-        return ""  # It has text or is translucent. Only a shadow has `dist`.
+    if drawing.xpath(".//*[starts-with(local-name(), 'alpha') and not(../../@dist)]"):
+        return ""  # It is translucent. Only a shadow has `dist`.
     is_picture = next(drawing.iter("{*}blip", "{*}imagedata"), None) is not None
+    has_content = is_picture or drawing.find(".//{*}t") is not None
     if drawing.find("{*}wrapNone") is not None and drawing.get("behindDoc") not in ("1", "true"):
         shapes = [shape for shape in drawing.iterfind(".//{*}wsp/{*}spPr") if shape.find("{*}noFill") is None]
         kinds = (get_attribute(shape.find("{*}prstGeom"), "prst") or "" for shape in shapes)
@@ -43,14 +44,14 @@ def mark_word_drawing(drawing: etree._Element) -> str:
             extent, top = drawing.find("{*}extent"), drawing.findtext("{*}positionV/{*}posOffset")
             origin = top and get_attribute(drawing.find("{*}positionV"), "relativeFrom")
             lengths = [int(value or 0) / 12700 for value in (extent.get("cx"), extent.get("cy"), top)]
-            return _mark_cover(is_picture, origin, *lengths)
+            return _mark_cover(has_content, origin, *lengths)
     style = dict(re.findall(r"([\w-]+): *([^;]*)", drawing.get("style", "")))
     is_clear = drawing.xpath("self::*[starts-with(@filled, 'f') or @*[local-name() = 'connectortype']] | */@opacity")
     is_wrapped = get_attribute(drawing.find("{*}wrap"), "type") not in (None, "none")
     if style.get("z-index", "-").startswith("-") or is_wrapped or (is_clear and not is_picture):
         return ""
     lengths = [parse_length(style.get(name)) for name in ("width", "height", "margin-top")]
-    return _mark_cover(is_picture, style.get("mso-position-vertical-relative", "text"), *lengths)
+    return _mark_cover(has_content, style.get("mso-position-vertical-relative", "text"), *lengths)
 
 
 def mark_open_document_drawing(element: etree._Element, style: Mapping[str, str]) -> str:
@@ -61,10 +62,10 @@ def mark_open_document_drawing(element: etree._Element, style: Mapping[str, str]
     is_filled = etree.QName(element).localname in OPEN_DOCUMENT_SHAPES and style.get("fill") != "none"
     is_opaque = style.get("image-opacity" if is_picture else "opacity", "100%") == "100%"
     has_text = any("".join(paragraph.itertext()) for paragraph in element.iter("{*}p"))
-    if not ((is_picture or is_filled) and is_opaque) or has_text or get_attribute(element, "anchor-type") == "as-char":
+    if not ((is_picture or is_filled) and is_opaque) or get_attribute(element, "anchor-type") == "as-char":
         return ""
     lengths = (parse_length(get_attribute(element, name)) for name in ("width", "height", "y"))
-    return _mark_cover(is_picture, style.get("vertical-rel", "paragraph"), *lengths)
+    return _mark_cover(is_picture or has_text, style.get("vertical-rel", "paragraph"), *lengths)
 
 
 def mark_office_art(shape: Mapping[str, int]) -> str:
@@ -72,18 +73,18 @@ def mark_office_art(shape: Mapping[str, int]) -> str:
     is_behind = shape.get("shpfblwtxt") or shape.get("fBehindDocument")
     is_clear = not shape.get("fFilled", 1) or shape.get("fillOpacity", 2**16) < 2**16
     is_clear |= shape.get("shapeType") in LINE_SHAPE_TYPES
-    if shape.get("shpwr") != 3 or is_behind or "shptxt" in shape or (is_clear and "pib" not in shape):
+    if shape.get("shpwr") != 3 or is_behind or (is_clear and "pib" not in shape):
         return ""
     left, top, right, bottom = (shape.get(f"shp{side}", 0) / 20 for side in ("left", "top", "right", "bottom"))
     origin = {0: "margin", 1: "page"}.get(shape.get("posrelv", 2), "text")
-    return _mark_cover("pib" in shape, origin, right - left, bottom - top, top)
+    return _mark_cover("pib" in shape or "shptxt" in shape, origin, right - left, bottom - top, top)
 
 
-def _mark_cover(is_picture: bool, origin: str | None, width: float, height: float, top: float) -> str:
-    """Refuses a shape. A picture may be a signature or a logo, so it gets a marker with its reach from the anchor."""
+def _mark_cover(has_content: bool, origin: str | None, width: float, height: float, top: float) -> str:
+    """Refuses an empty shape. A picture or text box may be a signature or a stamp, so it gets a marker of its reach."""
     if width < MINIMUM_WIDTH or height < MINIMUM_HEIGHT or (origin == "page" and top + height <= TOP_MARGIN):
         return ""
-    if not is_picture:
+    if not has_content:
         raise ValueError("an opaque shape may cover its text; save it as PDF")
     is_relative = origin in ("paragraph", "text")
     return f"\ufdd0{top if is_relative else -height:.0f},{top + height if is_relative else height:.0f}\ufdd0"
