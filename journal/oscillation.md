@@ -3,7 +3,7 @@
 **Problem.** The defaults of 0.2.0 reached DiLoCo's loss 1.6 times sooner, against a goal of 2, and a gain 1.4 times the default had
 [diverged](step-size-control.md) within one round. A loss lower by 0.012 was worth about 10% of the time.
 
-All figures are validation losses from a model of the recipe without a cluster: the product's rate controller, a port of its quantizer and gain
+Unless a section says otherwise, figures are validation losses from a model of the recipe without a cluster: the product's rate controller, a port of its quantizer and gain
 control, and an output layer cut to 4,096 tokens. Each is one seed, so differences below 0.004 mean nothing. There were about 200 runs.
 
 | Name | Base model | Members | Steps x tokens | Rounds | Loss with 0.2.0 |
@@ -51,10 +51,10 @@ The leader's control stays, for members that measure rarely. It had also cut the
 | beta1 0, not 0.5 | 0.000 (U), +0.008 (L) | no |
 | The Trainer's (0.9, 0.999), not (0.5, 0.95) | +0.045 (U) | no: `sparsemerge.train` replaces them |
 | beta2 0.95 or 0.9, not 0.99 | -0.003 (P), -0.007 (U) | **yes**, 0.95 |
-| Round 1's limit at 1.2 to 2 times the set point, not 0.6 | -0.002 (P), -0.004 (F) | **yes**, 1.5 |
+| Round 1's limit at 1.2 to 2 times the set point, not 0.6 | -0.002 (P), -0.004 (F) | **yes**, as 6 over the gain |
 | Round 1's bounds 1 time as wide, not 4 | 0.000 (P); it limits an attacker before any screening | **yes**, 1.5 |
 | Annealing over 20 to 30%, not 50% | -0.003 (F), 0.000 (P), +0.002 (U) | **yes**, 40% |
-| 1.6 to 2 times the local set point | -0.010 (S), -0.006 (M), -0.009 (P), -0.002 (F); +0.005 (L) and +0.020 (G), where tokens limit it | **yes**, only the ceiling, by member count |
+| 1.6 to 2 times the local set point | -0.010 (S), -0.006 (M), -0.009 (P), -0.002 (F); +0.005 (L) and +0.020 (G), where tokens limit it | no: see below |
 | Steps of A 1.4 to 2 times larger | -0.003 to -0.012 (P), -0.004 (L), +0.005 to +0.026 (G) | no |
 | The 32 eigenvectors as coordinate axes | -0.004 to -0.008 (P, U, G) | no: it needs another map format |
 | Decay 0.65 to 0.8, constant or rising; decay 1 while annealing | -0.003 (P) to +0.027 (U) | no |
@@ -65,5 +65,22 @@ The leader's control stays, for members that measure rarely. It had also cut the
 **Wrong guesses.** B of the narrowing layers has 5% of a delta's energy and half of the effect of its noise, so it should get more of the upload. Four such
 priorities changed P by -0.002 to +0.009. Selecting in the eigenbasis of B's Gram matrix raised the share of the energy that an update carries from 0.26 to 0.31, and the loss
 by 0.03 to 0.07. Both give sharp directions the full gain, where selection among noise gives them 0.4 of it.
+
+## Through a real cluster
+
+The model overstated the gains: about 0.02 there, and 0 to 0.02 here. Two of its changes were harmful. Validation losses, seed 1:
+
+| Run | Result | Consequence |
+| --- | --- | --- |
+| `many`, 22 rounds, set point 0.21 | Diverged in round 14 (2.2 nats) although members damped it, and ended at 3.458. With 0.09: 3.319 | One set point for all sizes |
+| pythia-14m, 200 members, 32 steps, round 1's limit at 1.5 | Version 1 moved 0.74 nats | The limit falls with the gain |
+| `few`, round 1's limit at 0.6 or 1.5 | 0.015 worse than 0.2.0 in 5 rounds; 0.017 better in 4 | The same |
+| `sensitive`, 21 rounds: defaults; cap at the median; no screening; gain 11 | 3.768; 3.765; 3.769; 3.762 | The lower cap does not help here, perhaps because small members repeat their data |
+| `labels`, set point 0.16: defaults; cap at the median; no screening; seed 2 | 1.197; 1.221; 1.193; 1.068. With 0.2.0: 1.091 and 1.072 | Cause not isolated |
+
+**Where `many` diverges.** In the model (distilgpt2, 50 members, period 4, a fixed rate of 2.3e-3), the divergence was split by tensor. From round 9 on, up to
+all of it came from the first block, and there from the attention's input projection: 0.51 of 0.49 nats in the worst round. With half the step for that kind of
+projection in every block, its part stayed below 0.01, and the loss was 3.137 against 3.141. The product halves the step only for the layers that read the embeddings,
+which needs no layer names. That narrower rule was not run at the rate that diverged, so its margin is unmeasured.
 
 **Fairness.** Dense averaging and DiLoCo keep the betas (0.8, 0.99) with which they were tuned.
