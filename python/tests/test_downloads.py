@@ -45,7 +45,6 @@ def test_model_with_only_bin_files_needs_no_conversion_service(base_directory, t
         threading.Thread(target=server.serve_forever, daemon=True).start()
         endpoint = f"http://127.0.0.1:{server.server_port}"
         variables = {"HF_ENDPOINT": endpoint, "HF_HOME": str(tmp_path), "HF_HUB_OFFLINE": "0", "no_proxy": "127.0.0.1"}
-        variables["HF_HUB_ETAG_TIMEOUT"] = "60"  # A very large inherited value overflows the client's poll timeout.
         subprocess.run([sys.executable, "-c", LOAD_SCRIPT], env={**os.environ, **variables}, check=True)
         server.shutdown()
 
