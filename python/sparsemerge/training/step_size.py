@@ -9,7 +9,7 @@ from sparsemerge.errors import SparsemergeError
 # More momentum overshoots within a round, which the gain amplifies (journal/oscillation.md).
 ROUND_ADAM_BETAS = (0.5, 0.95)
 # A change is scaled back once its divergence exceeds this multiple of the set point.
-LIMIT_RATIO = 3.0
+LIMIT_RATIO = 1.75
 # In the first round all members move the same way, so the merge averages nothing away and the gain would overshoot.
 # The ratio is then FIRST_LIMIT_TIMES_GAIN over the gain, or over LOWEST_ASSUMED_GAIN if that is higher.
 FIRST_LIMIT_TIMES_GAIN, LOWEST_ASSUMED_GAIN = 6.0, 4.0
