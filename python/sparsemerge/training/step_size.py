@@ -25,7 +25,7 @@ MEASUREMENT_INTERVAL = 32
 INITIAL_ROUND_COUNT = 2
 # The initial rate suits a round of this many steps. A random walk of more steps needs smaller ones.
 REFERENCE_STEP_COUNT = 3
-# A change that is this much larger than the last measured one is always measured.
+# A change is always measured if it is this much larger than the last measured one, or large enough to exceed the limit.
 GROWTH_RATIO = 1.3
 
 
@@ -54,7 +54,7 @@ class RateController:
     token_count: int = 0
     round_count: int = 0
     unmeasured_step_count: int = 0
-    measured_rms: float = 0.0
+    unmeasured_rms_limit: float = 0.0
 
     @property
     def learning_rate(self) -> float:
@@ -91,14 +91,15 @@ class RateController:
     def finish_round(self, change: LocalChange, step_count: int) -> None:
         """Limits the change that is about to be handed over, and chooses the next round's rate."""
         rms = change.compute_rms() if self.set_point else 0
-        if rms and (self.is_measurement_due(step_count) or not rms < GROWTH_RATIO * self.measured_rms):
+        if rms and (self.is_measurement_due(step_count) or not rms < self.unmeasured_rms_limit):
             set_point = self._compute_set_point(1)
             limit = set_point * (LIMIT_RATIO if self.round_count else FIRST_LIMIT_TIMES_GAIN / self.gain)
             correction = _compute_correction(_limit_change(change, max(MINIMUM_DIVERGENCE, limit)), set_point)
+            self.unmeasured_rms_limit = rms * min(GROWTH_RATIO, correction * math.sqrt(LIMIT_RATIO))
             # Public text may be blind to what a member trains, so the change also stays below that of AdamW's
             # random walk at the initial rate.
             self.relative_rate *= min(correction**DAMPING, max(1.0, self.initial_rate * math.sqrt(step_count) / rms))
-            self.unmeasured_step_count, self.measured_rms = 0, change.compute_rms()
+            self.unmeasured_step_count = 0
         else:
             self.unmeasured_step_count += step_count
         self.round_count, self.token_count = self.round_count + 1, 0
