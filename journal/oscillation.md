@@ -83,4 +83,20 @@ all of it came from the first block, and there from the attention's input projec
 projection in every block, its part stayed below 0.01, and the loss was 3.137 against 3.141. The product halves the step only for the layers that read the embeddings,
 which needs no layer names. That narrower rule was not run at the rate that diverged, so its margin is unmeasured.
 
+**The limit of a member's change.** With these defaults, the test on a deliberately sensitive model had a version that moved by 0.55 to 0.57 nats, against
+its limit of 0.5. Scaling a change back at 2 or 1.75 times the set point, not 3, gave 0.31 to 0.48 and 0.27 to 0.44; the second is kept. A tighter limit within
+the round gave up to 0.97. The lower limit showed that an unmeasured round could exceed it, so a change that is large enough to do so is now measured.
+
+## Time to the loss
+
+Through a real cluster at `6f94a98`, which precedes that lower limit. Test losses are means of three seeds.
+
+| Workload | DiLoCo's loss | Rounds | Loss | Speedup | With 0.2.0 |
+| --- | --- | --- | --- | --- | --- |
+| `few` | 3.4099 | 5 | 3.4000 | 2.14 | 1.79 |
+| `large` | 2.2647 | 11 | 2.2633 | 2.31 | 2.16 |
+| `steps` | 3.0256 | 14 | 3.0197 | 1.75 | 1.67 |
+| `sensitive` | 3.6821 | 27; 28 | 3.6829; 3.6791 | 1.27 | 1.38 |
+| `many` | 3.2510 | 25; 27 | 3.2596; 3.2513 | not reached; 27 rounds would give 1.87 | 3.2605 in 25 rounds |
+
 **Fairness.** Dense averaging and DiLoCo keep the betas (0.8, 0.99) with which they were tuned.
