@@ -99,4 +99,6 @@ Through a real cluster at `6f94a98`, which precedes that lower limit. Test losse
 | `sensitive` | 3.6821 | 27; 28 | 3.6829; 3.6791 | 1.27 | 1.38 |
 | `many` | 3.2510 | 25; 27 | 3.2596; 3.2513 | not reached; 27 rounds would give 1.87 | 3.2605 in 25 rounds |
 
+With the lower limit, the test loss changed by +0.007 on `few`, -0.001 on `large` (two seeds each) and -0.001 on `steps` (one).
+
 **Fairness.** Dense averaging and DiLoCo keep the betas (0.8, 0.99) with which they were tuned.
