@@ -74,7 +74,7 @@ func computeDivergencePerToken(input RoundInput) float64 {
 func computeExcess(round int) float64 { return 1 + firstRoundExcess/float64(max(1, round)) }
 
 // correctGain moves the previous gain towards the one at which the median of the members' reports is at the limit, but
-// not above p.Gain. Annealing makes the versions move less on purpose, so the gain rises only below the annealed limit.
+// not above p.Gain. Annealing makes the versions move less on purpose, so reports raise it only below the annealed limit.
 func (p Plan) correctGain(input RoundInput) float64 {
 	var divergences []float64
 	for _, member := range input.Members {
