@@ -60,7 +60,7 @@ type Plan struct {
 	NormBound  float64 `json:"norm_bound"`
 	EntryBound float64 `json:"entry_bound"`
 	// ReferenceWeight is the median weight or, if larger, the weight at which the median entry is half a step.
-	// It is 0 in a run created by 0.1.0.
+	// It is 0 only in stored rounds of a run that 0.1.0 created.
 	ReferenceWeight float64 `json:"reference_weight,omitzero"`
 	// DeltaBound limits the L2 norm of the published delta through the round's scale. 0 means no limit.
 	DeltaBound float64 `json:"delta_bound"`
@@ -130,9 +130,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	norm = clampValue(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
 	medianWeight := max(1, computeMedian(weights))
 	plan.Step = settings.StepRatio * magnitude * medianWeight
-	if state.Revision >= currentRevision {
-		plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
-	}
+	plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
 	plan.NormBound = settings.NormBoundRatio * margin * norm
 	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
 	return plan

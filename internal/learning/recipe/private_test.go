@@ -3,7 +3,7 @@ package recipe
 import "testing"
 
 func TestPrivateRunLowersOnlyDerivedStepSizes(t *testing.T) {
-	state := State{Revision: currentRevision, IsCalibrated: true}
+	state := State{IsCalibrated: true}
 	planRound := func(settings Settings, memberCount int, isPrivate bool) Plan {
 		return PlanRound(settings, state, RoundInput{
 			ParameterCount: 40_000_000, TotalRoundCount: 60, Members: make([]Statistics, memberCount), IsPrivate: isPrivate,

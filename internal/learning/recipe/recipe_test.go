@@ -38,8 +38,8 @@ func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
 		}
 		require.Equal(t, []int{1}, slices.Compact(counts))
 	}
-	require.Zero(t, PlanRound(GetDefaultSettings(), State{Revision: currentRevision}, createInput(400, 0)).PartitionPeriod,
-		"a run without a map may have members that do not know the period")
+	require.Zero(t, PlanRound(GetDefaultSettings(), State{}, createInput(400, 0)).PartitionPeriod,
+		"a run without a map uses all partitions")
 	settings := GetDefaultSettings()
 	settings.Compression = 4
 	require.Zero(t, PlanRound(settings, calibrated, createInput(400, 0)).PartitionPeriod, "a dense update needs all partitions")

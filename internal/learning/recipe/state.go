@@ -5,18 +5,12 @@ import (
 	"strings"
 )
 
-const (
-	// currentRevision has exact norm bounds and step-size control, which the members of a 0.1.0 run may not know.
-	currentRevision = 1
-	// calibratedRMS is State.InitialRMS in calibrated coordinates. A random step of this size changes the predictions by
-	// 0.1 to 0.4 nats per token.
-	calibratedRMS = 0.02
-)
+// calibratedRMS is State.InitialRMS in calibrated coordinates. A random step of this size changes the predictions by
+// 0.1 to 0.4 nats per token.
+const calibratedRMS = 0.02
 
 // State is what the recipe knows about a run besides its settings.
 type State struct {
-	// Revision is 0 in a run created by 0.1.0.
-	Revision int `json:"revision,omitzero"`
 	// IsCalibrated is true if the run has a coordinate map.
 	IsCalibrated bool `json:"is_calibrated,omitzero"`
 	// InitialRMS is the unit of the delta bound and, without a map, of the initial learning rate. 0 disables the bound.
@@ -30,7 +24,7 @@ type State struct {
 // Without a map, InitialRMS is the root mean square that PEFT gives new LoRA factors of these shapes. Neither earlier
 // training nor other tensors, such as DoRA's magnitudes, affect it. Only an adapter without LoRA factors is measured.
 func CreateState(initialValues []float32, shapes map[string][]int, isCalibrated bool) State {
-	state := State{Revision: currentRevision, IsCalibrated: isCalibrated}
+	state := State{IsCalibrated: isCalibrated}
 	var rankSum, factorSize int
 	for name, shape := range shapes {
 		size := 1

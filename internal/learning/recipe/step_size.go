@@ -39,26 +39,22 @@ const (
 // setStepSizes sets the learning rate, the gain and their set points. An explicit value has no set point.
 func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
 	p.LearningRate, p.Gain = settings.LearningRate, settings.Gain
-	isControlled := state.Revision >= currentRevision
 	if p.Gain == 0 {
 		p.Gain = computeGain(len(input.Members), p.estimateCompression(input.ParameterCount), settings.Decay)
 		versionDivergence := defaultVersionDivergence
 		if input.IsPrivate && state.IsCalibrated && settings.LearningRate == 0 {
 			p.Gain, versionDivergence = computePrivateGain(p.Gain, len(input.Members)), privateVersionDivergence
 		}
-		if isControlled { // The newest reports describe the version before the last.
-			p.VersionDivergence = cmp.Or(settings.VersionDivergence, versionDivergence) * computeExcess(input.TrainedRoundCount-1)
-			p.Gain = p.correctGain(input)
-		}
+		// The newest reports describe the version before the last.
+		p.VersionDivergence = cmp.Or(settings.VersionDivergence, versionDivergence) * computeExcess(input.TrainedRoundCount-1)
+		p.Gain = p.correctGain(input)
 	}
 	if p.LearningRate == 0 {
 		p.LearningRate = computeLearningRate(state)
-		if isControlled {
-			excess := computeExcess(input.TrainedRoundCount + 1)
-			p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
-			if settings.LocalDivergence == 0 {
-				p.DivergencePerToken = computeDivergencePerToken(input) * excess
-			}
+		excess := computeExcess(input.TrainedRoundCount + 1)
+		p.LocalDivergence = cmp.Or(settings.LocalDivergence, defaultLocalDivergence) * excess
+		if settings.LocalDivergence == 0 {
+			p.DivergencePerToken = computeDivergencePerToken(input) * excess
 		}
 	}
 }
