@@ -3,7 +3,6 @@ package coordinator
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -14,9 +13,6 @@ import (
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/replica"
 )
-
-// baseLevelHoldTimeout bounds the wait of a client that may have a timeout for its whole request.
-const baseLevelHoldTimeout = 5 * time.Second
 
 // admission is one upload on its way to a receipt or a refusal.
 type admission struct {
@@ -33,6 +29,9 @@ type admission struct {
 func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
 	ctx := call.request.Context()
 	upload := &admission{coordinator: c, call: call}
+	if err := call.checkProtocolLevel(); err != nil {
+		return nil, err
+	}
 	if upload.run, err = call.parseRun(); err != nil {
 		return nil, err
 	}
@@ -122,9 +121,6 @@ func (a *admission) readBody(buffer []byte) error {
 func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCount int, err error) {
 	isPublished := false
 	err = a.machine.readRun(a.run, func(run *round.Run) error {
-		if err := run.CheckProtocolLevel(a.call.getProtocolLevel()); err != nil {
-			return err
-		}
 		parameterCount, isPublished = run.ParameterCount, a.header.Round <= run.GetVersion()
 		switch {
 		case isPublished:
@@ -170,15 +166,11 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		return "", err
 	}
 	summary, err := protocol.CheckBounds(partitioning, plan, save.Weight, a.content[protocol.UpdateOverhead:])
-	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused && refusal.Code == protocol.CodeNormBound &&
-		plan.ReferenceWeight > 0 && a.call.getProtocolLevel() == protocol.BaseLevel {
-		refusal.Message += "; this run has no rounding allowance, so upgrade sparsemerge on this machine"
-	}
 	if err != nil {
 		return "", err
 	}
 	if outcome == protocol.OutcomeStale {
-		return outcome, a.deferStaleReceipt(save)
+		return outcome, nil
 	}
 	save.Update.Checksum, save.EntryCount = summary.Checksum, summary.EntryCount
 	if outcome, err = a.submitUntilDecided(ctx, save); err != nil || outcome != "" {
@@ -192,27 +184,9 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	return outcome, err
 }
 
-// deferStaleReceipt makes a client that trains on after its round has closed, as protocol.BaseLevel permits, start the
-// next round at its opening. That client would otherwise start late in each round, and regain only a tenth of a cycle.
-func (a *admission) deferStaleReceipt(save *round.Save) error {
-	a.machine.readState(func(state *round.State) {
-		a.isDeferred = a.call.getProtocolLevel() == protocol.BaseLevel && state.IsPersistentlyLate(save)
-	})
-	if !a.isDeferred {
-		return nil
-	}
-	a.contacts.beginView(contactKey{member: save.Member})() // The member needs a reservation in the next round.
-	return protocol.NewRefusal(protocol.CodeUnknownRound, "member %d is repeatedly late; retry until round %d opens, "+
-		"and stop training when a round closes", save.Member, save.Round+2)
-}
-
 // submitUntilDecided keeps a deferred update in memory and submits it again after each change, so that the member
 // uploads it once. A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
 func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
-	var timeout <-chan time.Time
-	if a.call.getProtocolLevel() == protocol.BaseLevel {
-		timeout = time.After(baseLevelHoldTimeout)
-	}
 	for {
 		progress := a.machine.watchProgress()
 		leaveGate := a.enterGate(ctx, save)
@@ -228,8 +202,6 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 		}
 		select {
 		case <-progress:
-		case <-timeout:
-			return "", err
 		case <-ctx.Done():
 			return "", err
 		}

@@ -57,8 +57,8 @@ func (a *apiCall) parseRun() (run protocol.RunID, err error) {
 	return run, nil
 }
 
-func (a *apiCall) getProtocolLevel() int {
-	return protocol.ParseLevel(a.request.Header.Get(protocol.HeaderProtocol))
+func (a *apiCall) checkProtocolLevel() error {
+	return protocol.CheckLevel(a.request.Header.Get(protocol.HeaderProtocol), protocol.CodeForbidden)
 }
 
 func parseVersion(text string) (uint32, error) {

@@ -16,13 +16,16 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-// sendBaseLevelRequest makes one attempt without optional headers, and returns its refusal or the zero value.
-func (f *fixture) sendBaseLevelRequest(member *testMember, route protocol.Route, body []byte) (refusal protocol.Refusal) {
+// sendPlainRequest makes one attempt at a protocol level without heartbeats, and returns its refusal or the zero value.
+func (f *fixture) sendPlainRequest(level string, member *testMember, route protocol.Route, body []byte) (refusal protocol.Refusal) {
 	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest)
 	require.NoError(f, err)
 	address := "https://" + f.cluster.Coordinators[0].Address + route.FormatPath(f.run)
 	request, err := http.NewRequestWithContext(f.getContext(), route.GetMethod(), address, bytes.NewReader(body))
 	require.NoError(f, err)
+	if level != "" {
+		request.Header.Set(protocol.HeaderProtocol, level)
+	}
 	response, err := client.NewHTTPClient(tlsConfig, client.TransportOptions{}).Do(request)
 	require.NoError(f, err)
 	defer response.Body.Close()
@@ -48,10 +51,10 @@ func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 5, func(settings *protocol.RunSettings) { settings.MinimumMembers, settings.MinimumUpdates = 3, 3 })
 	first := f.signFullUpdate(f.members[0], 1)
-	require.Equal(t, protocol.CodeUnavailable, f.sendBaseLevelRequest(f.members[0], protocol.RouteSubmitUpdate, first).Code)
+	require.Equal(t, protocol.CodeUnavailable, f.sendPlainRequest("2", f.members[0], protocol.RouteSubmitUpdate, first).Code)
 	for _, member := range f.members[3:] {
 		nearlyEmpty := f.signUpdate(member.key, f.createHeader(member, 1), 1, 1)
-		require.Equal(t, protocol.CodeUnavailable, f.sendBaseLevelRequest(member, protocol.RouteSubmitUpdate, nearlyEmpty).Code)
+		require.Equal(t, protocol.CodeUnavailable, f.sendPlainRequest("2", member, protocol.RouteSubmitUpdate, nearlyEmpty).Code)
 	}
 	for _, node := range f.cluster.Coordinators {
 		node.KillProcess()
@@ -91,17 +94,24 @@ func TestARoundWithOneUpdateClosesEmptyAtItsDeadline(t *testing.T) {
 	require.Equal(t, make([]float32, parameterCount), f.downloadVersion(round).Values)
 }
 
-func TestAPrivateRunRefusesBaseLevelClientsAndLetsMembersWithdraw(t *testing.T) {
+func TestAMemberBelowTheProtocolLevelIsToldToUpgrade(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 1, func(*protocol.RunSettings) {})
+	for route, body := range map[protocol.Route][]byte{protocol.RouteView: nil, protocol.RouteSubmitUpdate: f.signFullUpdate(f.members[0], 1)} {
+		for _, level := range []string{"", "1"} {
+			refusal := f.sendPlainRequest(level, f.members[0], route, body)
+			require.Equal(t, protocol.CodeForbidden, refusal.Code)
+			require.Contains(t, refusal.Message, "upgrade the sparsemerge command")
+		}
+	}
+}
+
+func TestAPrivateRunLetsMembersWithdraw(t *testing.T) {
 	t.Parallel()
 	privacy := protocol.Privacy{Epsilon: 8, Delta: 1e-6}
 	f := startRun(t, 3, func(settings *protocol.RunSettings) { settings.Privacy = privacy })
 	member := f.members[0]
 	require.Equal(t, privacy, f.waitForRound(member, 1).Round.Privacy)
-	for route, body := range map[protocol.Route][]byte{protocol.RouteView: nil, protocol.RouteSubmitUpdate: f.signFullUpdate(member, 1)} {
-		refusal := f.sendBaseLevelRequest(member, route, body)
-		require.Equal(t, protocol.CodeForbidden, refusal.Code)
-		require.Regexp(t, "upgrade sparsemerge.*differential privacy", refusal.Message)
-	}
 	require.ErrorContains(t, f.updateRun(func(settings *protocol.RunSettings) { settings.Privacy.Epsilon = 0 }), "cannot change")
 
 	require.NoError(t, member.WithdrawFromRun(f.getContext(), f.run, protocol.Withdrawal{Reason: "privacy budget"}))
@@ -130,25 +140,4 @@ func TestARunUpdateExtendsAFinishedRunWithNewSettings(t *testing.T) {
 	f.submitUpdate(member.Client, f.signFullUpdate(member, 2), protocol.OutcomeSaved)
 	require.Equal(t, 7, f.waitForRound(member, 3).Round.LocalSteps)
 	require.Len(t, f.listAudit(protocol.EventRunUpdated), 3)
-}
-
-func TestARunRequestWithoutMinimumUpdatesGetsTheDefaultOrARefusal(t *testing.T) {
-	t.Parallel()
-	for _, memberCount := range []int{2, 3} {
-		f := startRun(t, memberCount, func(*protocol.RunSettings) {})
-		operator, settings := f.cluster.Operator, protocol.GetDefaultRunSettings()
-		require.NoError(t, operator.Client.ControlRun(f.getContext(), f.run, protocol.ActionStop))
-		f.waitForView(f.members[0], func(view client.View) bool { return view.RunState == protocol.RunFinished })
-		settings.MinimumMembers, settings.MinimumUpdates, settings.WeightCapRatio = 1, 0, 0
-		specification := protocol.Specification{
-			FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: 1, Tensors: []protocol.Tensor{{Name: "weight", Shape: []int{1}, DType: "F32"}},
-		}
-		_, err := operator.CreateRun(f.getContext(), "second", settings, specification, []float32{0})
-		if memberCount < 3 {
-			require.ErrorContains(t, err, "upgrade this command")
-		} else {
-			require.NoError(t, err)
-			require.Equal(t, 3, f.waitForRound(f.members[0], 1).Round.MinimumUpdates)
-		}
-	}
 }

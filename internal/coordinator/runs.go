@@ -20,7 +20,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err := call.readJSON(&request); err != nil {
 		return nil, err
 	}
-	if err := c.addOmittedSettings(&request.Settings); err != nil {
+	if err := call.checkProtocolLevel(); err != nil {
 		return nil, err
 	}
 	if err := request.ValidateFields(); err != nil {
@@ -32,10 +32,6 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	}
 	defer release()
 	specification, err := c.readSpecification(ctx, request.Specification)
-	if err != nil {
-		return nil, err
-	}
-	levelFeatures, err := protocol.ListLevelFeatures(request.Settings, specification)
 	if err != nil {
 		return nil, err
 	}
@@ -68,31 +64,11 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	}
 	create := &round.CreateRun{
 		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
-		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()), LevelFeatures: levelFeatures,
+		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()),
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
-	}
-	if call.getProtocolLevel() == protocol.BaseLevel {
-		create.Recipe.Revision = 0 // That client's settings and members assume the bounds of release 0.1.0.
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	return c.executeOperatorCommand(call, &round.Command{CreateRun: create}, append(blobs, signed)...)
-}
-
-// addOmittedSettings applies the default protection against exposure for a client of release 0.1.0, which cannot set it.
-func (c *coordinator) addOmittedSettings(settings *protocol.RunSettings) (err error) {
-	if settings.MinimumUpdates != 0 {
-		return nil
-	}
-	defaults := protocol.GetDefaultRunSettings()
-	settings.MinimumUpdates, settings.WeightCapRatio = defaults.MinimumUpdates, defaults.WeightCapRatio
-	settings.MinimumMembers = max(settings.MinimumMembers, defaults.MinimumMembers)
-	c.machine.readState(func(state *round.State) {
-		if len(state.Members) < defaults.MinimumUpdates {
-			err = protocol.NewRefusal(protocol.CodeConflict, "%d members are invited, below minimum_updates (%d); invite more, or upgrade this command, with which %s",
-				len(state.Members), defaults.MinimumUpdates, protocol.SmallConsortiumAdvice)
-		}
-	})
-	return err
 }
 
 // readSpecification returns a validated specification.

@@ -2,7 +2,6 @@ package coordinator_test
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -102,31 +101,6 @@ func TestSlowMembersAreSavedAlthough65PercentIgnoreTheOrder(t *testing.T) {
 	t.Logf("slow members' share %.2f, longest missed streak %d", slowShare, longestMissedStreak)
 	require.Less(t, longestMissedStreak, 10)
 	require.Greater(t, slowShare, 0.2)
-}
-
-// baseLevelTransport sends requests as a client of protocol.BaseLevel does.
-type baseLevelTransport struct{ http.RoundTripper }
-
-func (t baseLevelTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request.Header.Del(protocol.HeaderProtocol)
-	return t.RoundTripper.RoundTrip(request)
-}
-
-func TestABaseLevelClientThatTrainsAfterItsRoundHasClosedIsSaved(t *testing.T) {
-	t.Parallel()
-	// The client retries every 0.2 s, which must fit into the difference between its training and a reservation.
-	const cycle, trainingTime = 3 * time.Second, 2900 * time.Millisecond
-	f := startScheduledRun(t, 3, cycle)
-	late := f.connectMember(f.members[2].key, func(transport http.RoundTripper) http.RoundTripper { return baseLevelTransport{transport} })
-	f.waitForRound(late, 1)
-	f.startMembers([]*testMember{late}, trainingTime)
-	f.startMembers(f.members[:2], 0)
-	var view client.View
-	for view.Member.LastSavedRound == 0 {
-		require.Less(t, int(view.Version), 7)
-		view = f.waitForView(f.members[2], func(next client.View) bool { return next.Version > view.Version })
-	}
-	t.Logf("first saved in round %d", view.Member.LastSavedRound)
 }
 
 func TestAMemberThatIsSlowerThanTheSettingsIsReported(t *testing.T) {

@@ -21,6 +21,9 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 	}
 	if call.member != 0 {
 		// A member that is refused is not in contact.
+		if err := call.checkProtocolLevel(); err != nil {
+			return nil, err
+		}
 		if _, _, err := c.readView(call); err != nil {
 			return nil, err
 		}
@@ -57,10 +60,7 @@ func (c *coordinator) readView(call *apiCall) (view protocol.View, descriptor *p
 		var member *round.Member
 		run := state.GetLastRun()
 		if call.peer.Role == identity.RoleMember {
-			if member, err = findMember(state, call); err == nil && run != nil {
-				err = run.CheckProtocolLevel(call.getProtocolLevel())
-			}
-			if err != nil {
+			if member, err = findMember(state, call); err != nil {
 				return
 			}
 		}

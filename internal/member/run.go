@@ -52,17 +52,8 @@ func (a *agent) describeRun(previousID string) *RunDescription {
 }
 
 // checkTrainerLevel refuses a trainer that would train mapped coordinates as plain LoRA, or ignore the run's privacy or objective.
-func checkTrainerLevel(view *timedView, run *runState, trainerLevel int) error {
-	requiredLevel := view.ProtocolLevel
-	if (run.ID == view.Run && !run.CoordinateMap.Digest.IsZero()) || (view.Round != nil && view.Round.Privacy.IsRequired()) {
-		requiredLevel = max(requiredLevel, 2) // These are signed, and the view's level is not.
-	}
-	if trainerLevel >= requiredLevel {
-		return nil
-	}
-	return protocol.NewRefusal(protocol.CodeMalformed, "run %s needs protocol level %d because it has a coordinate map, requires privacy or declares an objective, "+
-		"but the trainer declares level %d; upgrade the sparsemerge Python package, or implement level %d and send the %s header",
-		view.Run, requiredLevel, trainerLevel, requiredLevel, protocol.HeaderProtocol)
+func checkTrainerLevel(_ *timedView, _ *runState, trainerLevel int) error {
+	return protocol.CheckLevel(fmt.Sprint(trainerLevel), protocol.CodeMalformed)
 }
 
 // enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.

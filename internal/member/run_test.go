@@ -74,25 +74,17 @@ func waitForHeartbeats(m *testMember) {
 	}
 }
 
-func TestTrainerWithoutALevelTrainsOnlyPlainRuns(t *testing.T) {
+func TestTrainerWithoutALevelIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
 	m.trainer.Level = 0
 	cluster.createRun(nil)
 	m.startAgent()
-	m.trainRounds(2)
-	for _, adjust := range []func(*protocol.RunSettings){
-		func(settings *protocol.RunSettings) { settings.Privacy.Epsilon = 8 },
-		func(*protocol.RunSettings) { cluster.coordinateMap = []byte("map") },
-	} {
-		cluster.controlRun(protocol.ActionStop)
-		cluster.createRun(adjust)
-		m.waitForStatus("the agent enters the run", func(status member.Status) bool { return status.Run == cluster.run })
-		_, err := m.trainer.GetTask(t.Context(), "")
-		require.Equal(t, protocol.CodeMalformed, protocol.GetCode(err))
-		require.ErrorContains(t, err, "upgrade the sparsemerge Python package")
-	}
+	m.waitForStatus("the agent enters the run", func(status member.Status) bool { return status.Run == cluster.run })
+	_, err := m.trainer.GetTask(t.Context(), "")
+	require.Equal(t, protocol.CodeMalformed, protocol.GetCode(err))
+	require.ErrorContains(t, err, "upgrade the sparsemerge command and Python package")
 }
 
 func TestFastLinkTrainsForTheSlowestLinksTransferTime(t *testing.T) {

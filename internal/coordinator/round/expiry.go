@@ -37,13 +37,6 @@ func (r *Round) hasQuorumArrived() bool {
 	return len(r.Saved)+len(r.Pending)+len(r.Reservations.Held) >= r.Descriptor.QuorumCount
 }
 
-// IsPersistentlyLate reports whether the update was too late for its member's second or later consecutive reservation,
-// and the following round is unpublished.
-func (s *State) IsPersistentlyLate(save *Save) bool {
-	run, following := s.findRound(save.Run, save.Round+1)
-	return following != nil && run.Participants[save.Member].LastExpiredRound >= save.Round && run.Participants[save.Member].ExpiredCount >= 2
-}
-
 func (r *Round) getLatestExpiry() time.Duration {
 	return r.GetDeadline() * reservationDeadlinePercent / 100
 }

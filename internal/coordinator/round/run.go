@@ -18,8 +18,6 @@ type Run struct {
 	// CoordinateMap is the blob that the specification names, or zero.
 	CoordinateMap     digest.Digest `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64         `json:"coordinate_map_size,omitzero"`
-	// LevelFeatures names the features for which members need protocol.CurrentLevel.
-	LevelFeatures []string `json:"level_features,omitempty"`
 	// SettingsRevision counts the updates of Settings.
 	SettingsRevision uint32 `json:"settings_revision,omitzero"`
 
@@ -117,7 +115,6 @@ type CreateRun struct {
 	Recipe            recipe.State        `json:"recipe"`
 	CoordinateMap     digest.Digest       `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64               `json:"coordinate_map_size,omitzero"`
-	LevelFeatures     []string            `json:"level_features,omitempty"`
 }
 
 func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
@@ -136,7 +133,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
-			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize, LevelFeatures: c.LevelFeatures,
+			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
 			Participants: map[uint32]Participant{},

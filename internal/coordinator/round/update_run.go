@@ -56,8 +56,6 @@ func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 	case settings.MinimumUpdates < r.Settings.MinimumUpdates && hasSavedUpdates:
 		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
 			r.Settings.MinimumUpdates, settings.MinimumUpdates, alternative)
-	case settings.Learning.PartitionPeriod > 1 && r.getProtocolLevel() == protocol.BaseLevel:
-		return protocol.NewRefusal(protocol.CodeConflict, "learning.partition_period cannot exceed 1 in run %q, whose members may not support it; %s", r.Name, alternative)
 	case settings.Rounds <= r.TrainedRoundCount:
 		return protocol.NewRefusal(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
 	}

@@ -2,7 +2,6 @@ package round
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -39,7 +38,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 		return view, nil
 	}
 	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.Manifests[run.GetVersion()]
-	view.ProtocolLevel, view.Rounds, view.Privacy = run.getProtocolLevel(), run.Settings.Rounds, run.Settings.Privacy.GetRequirement()
+	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.CurrentLevel, run.Settings.Rounds, run.Settings.Privacy.GetRequirement()
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
 	view.Member.ExpiredReservations = participant.ExpiredCount
@@ -61,20 +60,4 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	}
 	descriptor := round.Descriptor
 	return view, &descriptor
-}
-
-func (r *Run) getProtocolLevel() int {
-	if len(r.LevelFeatures) == 0 {
-		return protocol.BaseLevel
-	}
-	return protocol.CurrentLevel
-}
-
-// CheckProtocolLevel refuses a client that would ignore a feature of the run.
-func (r *Run) CheckProtocolLevel(level int) error {
-	if level >= r.getProtocolLevel() || r.Ending == protocol.RunRestored {
-		return nil
-	}
-	return protocol.NewRefusal(protocol.CodeForbidden, "upgrade sparsemerge on this machine and restart it: "+
-		"run %q uses %s, which needs protocol level %d, but this client has level %d", r.Name, strings.Join(r.LevelFeatures, " and "), r.getProtocolLevel(), level)
 }

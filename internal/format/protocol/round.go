@@ -60,7 +60,7 @@ type View struct {
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`
-	// ProtocolLevel is the level that the run needs. Rounds and Privacy are its settings; Privacy is absent unless required.
+	// ProtocolLevel is CurrentLevel. Rounds and Privacy are the run's settings; Privacy is absent unless required.
 	ProtocolLevel int     `json:"protocol_level,omitzero"`
 	Rounds        int     `json:"rounds,omitzero"`
 	Privacy       Privacy `json:"privacy,omitzero"`
