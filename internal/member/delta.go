@@ -44,16 +44,15 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		removeFile(a.getPath(run, kindDelta, request.Sequence)) // A restarted trainer may have written it again.
 		return nil
 	}
-	task := run.getOpenTask()
+	if err := a.applyRestrictions(); err != nil {
+		return err
+	}
+	task := a.state.Load().Run.getOpenTask()
 	if request.Run != run.ID || task == nil || request.Sequence != task.Sequence || request.Round != task.Descriptor.Round {
 		return protocol.NewRefusal(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
 			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
 	}
-	privacySequence, err := checkPrivacyLedger(a.directory, a.state.Load())
-	if err != nil {
-		return err
-	}
-	exclusions, err := checkExclusions(a.directory, a.state.Load())
+	privacySequence, err := checkPrivacyLedger(a.directory, a.state.Load(), task.Descriptor.Privacy)
 	if err != nil {
 		return err
 	}
@@ -83,8 +82,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 
 	next := *a.state.Load()
 	next.Run.AcceptedSequence, next.Run.Residual, next.Run.Update = task.Sequence, residual, update
-	next.Exclusions = exclusions
-	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence, ExclusionCount: exclusions.AddedCount})
+	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
 		Decay: plan.Decay, Gain: plan.Gain * plan.Anneal,

@@ -20,9 +20,11 @@ type exclusionHistory struct {
 	PatternDigests []digest.Digest `json:"pattern_digests"`
 	// AddedCount also counts the patterns that the member has deleted since.
 	AddedCount uint64 `json:"added_count"`
+	// HasOwnBudget counts as one pattern: it withholds every contract from training without privacy.
+	HasOwnBudget bool `json:"has_own_budget,omitempty"`
 }
 
-// checkExclusions returns the history to commit with a new delta. It refuses a directory to which fewer patterns were
+// checkExclusions returns the history with the current patterns. It refuses a directory to which fewer patterns were
 // added than its mark states, because a trainer would then read withheld contracts.
 func checkExclusions(directory string, current *state) (exclusionHistory, error) {
 	path := filepath.Join(directory, exclusionsFileName)
@@ -34,7 +36,11 @@ func checkExclusions(directory string, current *state) (exclusionHistory, error)
 		return exclusionHistory{}, protocol.NewRefusal(protocol.CodeMalformed, "%s is missing, so training would use withheld contracts; "+
 			"pass its %d --exclude pattern(s) again, or create it empty if none applies", path, len(current.Exclusions.PatternDigests))
 	}
-	history := exclusionHistory{AddedCount: current.Exclusions.AddedCount}
+	history := exclusionHistory{AddedCount: current.Exclusions.AddedCount, HasOwnBudget: current.Exclusions.HasOwnBudget}
+	if privacy := readPrivacyStatus(directory, current); privacy != nil && privacy.BudgetSource == budgetSourceMember && !history.HasOwnBudget {
+		history.HasOwnBudget = true
+		history.AddedCount++
+	}
 	for pattern := range bytes.FieldsFuncSeq(content, func(character rune) bool { return character == '\n' || character == '\r' }) {
 		patternDigest := digest.ComputeSHA256(pattern)
 		history.PatternDigests = append(history.PatternDigests, patternDigest)
@@ -44,7 +50,7 @@ func checkExclusions(directory string, current *state) (exclusionHistory, error)
 	}
 	if history.AddedCount < current.ExclusionCount {
 		return exclusionHistory{}, protocol.NewRefusal(protocol.CodeMalformed, "the member directory was lost or restored and lacks %d "+
-			"--exclude pattern(s), so training would use withheld contracts; pass them again, or add a line such as `unused` to %s "+
+			"--exclude pattern(s) or --epsilon, so training would use withheld contracts; pass them again, or add a line such as `unused` to %s "+
 			"for each that no longer applies", current.ExclusionCount-history.AddedCount, path)
 	}
 	return history, nil

@@ -139,7 +139,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 // outcome from the cluster, and returns an update that was not saved to the residual.
 func submitOutbox(ctx context.Context, cluster *client.Client, directory string, key ed25519.PrivateKey) {
 	current, err := readState(directory)
-	if err != nil || current.Run.getOutbox() == nil {
+	if err != nil || current.Run.getOutbox() == nil || isOutboxWithheld(directory, current) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)

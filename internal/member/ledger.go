@@ -24,6 +24,8 @@ const (
 	EventReturned LedgerEvent = "returned"
 	// EventLost declares the residual and the outbox lost, and sets both to zero.
 	EventLost LedgerEvent = "lost"
+	// EventDiscarded sets the residual to zero, because the member has withdrawn contracts or asked for privacy.
+	EventDiscarded LedgerEvent = "discarded"
 	// EventRetired discards the residual and the outbox of a run that a later run has replaced.
 	EventRetired LedgerEvent = "retired"
 )
@@ -49,7 +51,7 @@ type LedgerRecord struct {
 
 // Ledger lets a checker verify, for every coordinate of the current run, that
 //
-//	accepted = saved + residual + outbox + decayed + declared lost
+//	accepted = saved + residual + outbox + decayed + discarded + declared lost
 //
 // by replaying Records over the trainer's deltas and the cluster's saved updates.
 type Ledger struct {

@@ -40,7 +40,7 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	run := &current.Run
 	outbox := run.getDueUpdate(view.View.View, a.key)
 	// A private update leaves only once no restore can hide its ledger entry.
-	if outbox == nil || (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) {
+	if outbox == nil || (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) || isOutboxWithheld(a.directory, current) {
 		return nil
 	}
 	uploadContext, cancel := context.WithCancel(ctx)
@@ -70,11 +70,14 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	return a.recordOutcome(outbox, receipt.Outcome == protocol.OutcomeSaved, &result.Signed)
 }
 
-// cancelAfterPublication ends an upload whose outcome the round's manifest now gives.
+// cancelAfterPublication ends an upload whose outcome the round's manifest now gives, or that the member has withheld.
 func (a *agent) cancelAfterPublication(ctx context.Context, cancel context.CancelFunc, run protocol.RunID, round uint32) {
 	defer cancel()
 	var view *timedView
-	a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run || view.Version >= round })
+	a.waitUntil(ctx, func() bool {
+		view = a.view.Load()
+		return view.Run != run || view.Version >= round || isOutboxWithheld(a.directory, a.state.Load())
+	})
 	if view.Run == run && view.Member.LastSavedRound == round {
 		wait.SleepForDuration(ctx, receiptTimeout)
 	}

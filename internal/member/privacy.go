@@ -13,7 +13,13 @@ import (
 // The trainer writes the privacy ledger: see python/sparsemerge/privacy/ledger.py.
 const (
 	privacyLedgerFileName      = "privacy-ledger.json"
-	privacyLedgerFormatVersion = 1
+	privacyLedgerFormatVersion = 2
+)
+
+// Values of PrivacyStatus.BudgetSource. Format version 1 does not record the source, so its budget applies to every run.
+const (
+	budgetSourceMember = "member"
+	budgetSourceRuns   = "runs"
 )
 
 // PrivacyStatus is the member's differential privacy budget over all runs.
@@ -21,16 +27,18 @@ type PrivacyStatus struct {
 	Epsilon      float64 `json:"epsilon"`
 	Delta        float64 `json:"delta"`
 	SpentEpsilon float64 `json:"spent_epsilon"`
-	// Sequence counts the hand-overs that the ledger has recorded.
+	// BudgetSource is "runs" if only runs have required privacy. Any other member is private in every run.
+	BudgetSource string `json:"budget_source"`
+	// Sequence counts the deltas that the ledger has recorded.
 	Sequence uint64 `json:"sequence"`
 	// IsLost is true if the ledger is missing, unreadable or older than a release.
 	IsLost bool `json:"is_lost"`
 }
 
-// readPrivacyStatus returns nil for a member that has never trained with privacy.
+// readPrivacyStatus returns nil for a member that has never asked for privacy or trained with it.
 func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	content, err := os.ReadFile(filepath.Join(directory, privacyLedgerFileName))
-	if errors.Is(err, fs.ErrNotExist) && current.PrivacySequence == 0 {
+	if errors.Is(err, fs.ErrNotExist) && current.PrivacySequence == 0 && !current.Exclusions.HasOwnBudget {
 		return nil
 	}
 	var ledger struct {
@@ -38,10 +46,11 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 		FormatVersion int  `json:"format_version"`
 		IsIncomplete  bool `json:"is_incomplete"`
 	}
-	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion != privacyLedgerFormatVersion {
+	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion < 1 || ledger.FormatVersion > privacyLedgerFormatVersion {
 		return &PrivacyStatus{IsLost: true}
 	}
-	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.PrivacySequence
+	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.PrivacySequence ||
+		(current.Exclusions.HasOwnBudget && ledger.BudgetSource != budgetSourceMember)
 	return &ledger.PrivacyStatus
 }
 
@@ -54,11 +63,16 @@ func (p *PrivacyStatus) checkCompleteness() error {
 		"and this member does not train; restore its newest copy", privacyLedgerFileName)
 }
 
-// checkPrivacyLedger returns the sequence to commit with a new delta. Once a member has a ledger, every delta needs a
-// new entry in it, so a trainer without privacy cannot release anything.
-func checkPrivacyLedger(directory string, current *state) (sequence uint64, err error) {
+// isAlwaysRequired reports whether the member is private also in a run that does not require it. p may be nil.
+func (p *PrivacyStatus) isAlwaysRequired() bool {
+	return p != nil && (p.IsLost || p.BudgetSource != budgetSourceRuns)
+}
+
+// checkPrivacyLedger returns the sequence to commit with a new delta. Every private delta needs a new entry in the
+// ledger, so a trainer without privacy cannot release anything.
+func checkPrivacyLedger(directory string, current *state, runPrivacy protocol.Privacy) (sequence uint64, err error) {
 	privacy := readPrivacyStatus(directory, current)
-	if privacy == nil {
+	if privacy == nil || (!privacy.isAlwaysRequired() && !runPrivacy.IsRequired()) {
 		return 0, nil
 	}
 	if err := privacy.checkCompleteness(); err != nil {

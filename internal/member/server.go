@@ -221,6 +221,9 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
 		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
 	}
+	if view := a.view.Load(); readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired() && (view == nil || !view.Privacy.IsRequired()) {
+		return protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only the public losses of a private run")
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

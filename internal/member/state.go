@@ -24,7 +24,7 @@ type state struct {
 	PrivacySequence uint64 `json:"privacy_sequence,omitempty"`
 	Generation      uint64 `json:"generation,omitempty"`
 	Nonce           uint32 `json:"nonce,omitempty"`
-	// ExclusionCount exceeds Exclusions.AddedCount, which is that of the last accepted delta, if a rollback lost patterns.
+	// ExclusionCount exceeds Exclusions.AddedCount if a rollback lost patterns.
 	ExclusionCount uint64           `json:"exclusion_count,omitempty"`
 	Exclusions     exclusionHistory `json:"exclusions,omitzero"`
 

@@ -27,6 +27,8 @@ type Status struct {
 	// OutboxRound is the round of the update whose outcome is unknown, or 0.
 	OutboxRound    uint32 `json:"outbox_round"`
 	LastSavedRound uint32 `json:"last_saved_round"`
+	// IsDeltaUnsent is true if the last delta is in the residual, but in neither the outbox nor a saved update.
+	IsDeltaUnsent bool `json:"is_delta_unsent"`
 	// SavedCount and MissedCount count the run's rounds in which this member delivered a delta.
 	SavedCount     int `json:"saved_count"`
 	MissedCount    int `json:"missed_count"`
@@ -36,7 +38,7 @@ type Status struct {
 	// BytesSent and BytesReceived count all traffic with the cluster, including TLS.
 	BytesSent     int64 `json:"bytes_sent"`
 	BytesReceived int64 `json:"bytes_received"`
-	// Privacy is nil if the member has never trained with differential privacy.
+	// Privacy is nil if the member has never asked for differential privacy or trained with it.
 	Privacy *PrivacyStatus `json:"privacy"`
 
 	MemberState protocol.MemberState `json:"member_state"`
@@ -82,6 +84,7 @@ func describeState(directory string, loaded Config, current *state) Status {
 		Member: loaded.Member, Name: loaded.Name, Directory: directory, Run: run.ID, AcceptedSequence: run.AcceptedSequence,
 		LastSavedRound: run.LastSavedRound, SavedCount: run.SavedCount, MissedCount: run.MissedCount, StateLossCount: run.StateLossCount,
 		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived, Privacy: readPrivacyStatus(directory, current),
+		IsDeltaUnsent: run.Residual != nil && run.Update == nil,
 	}
 	if run.Version != nil {
 		status.Version = run.Version.Number

@@ -117,7 +117,7 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	if err := readPrivacyStatus(a.directory, current).checkCompleteness(); err != nil {
 		return nil, err
 	}
-	if _, err := checkExclusions(a.directory, current); err != nil {
+	if err := a.applyRestrictions(); err != nil || a.isMarkUnrecorded(a.state.Load()) {
 		return nil, err
 	}
 	if err := a.prepareTask(view, task); err != nil {
