@@ -2,11 +2,10 @@ package protocol
 
 import (
 	"sparsemerge/internal/format/codec"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // CheckUpdateSize refuses a payload size that puts the signed update above the byte limit of plan.
-func CheckUpdateSize(plan recipe.Plan, payloadSize int64) error {
+func CheckUpdateSize(plan Plan, payloadSize int64) error {
 	if size := int64(UpdateOverhead) + payloadSize; size > int64(plan.ByteLimit) {
 		return NewRefusal(CodeTooLarge, "update has %d bytes, above the round's limit of %d", size, plan.ByteLimit)
 	}
@@ -15,7 +14,7 @@ func CheckUpdateSize(plan recipe.Plan, payloadSize int64) error {
 
 // CheckBounds is the admission check of a payload, shared by coordinators and agents. It decodes the whole payload
 // and compares it with the limits of plan for a member of the given weight. Errors are of type *Refusal.
-func CheckBounds(partitioning *codec.Partitioning, plan recipe.Plan, weight uint32, payload []byte) (codec.Summary, error) {
+func CheckBounds(partitioning *codec.Partitioning, plan Plan, weight uint32, payload []byte) (codec.Summary, error) {
 	if err := CheckUpdateSize(plan, int64(len(payload))); err != nil {
 		return codec.Summary{}, err
 	}

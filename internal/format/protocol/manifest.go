@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // ManifestFormatVersion is the format version of stored manifests.
@@ -40,8 +39,8 @@ type Manifest struct {
 	// Weights is the weights digest of this version.
 	Weights digest.Digest `json:"weights"`
 
-	Plan  recipe.Plan `json:"plan,omitzero"`
-	Scale float64     `json:"scale"`
+	Plan  Plan    `json:"plan,omitzero"`
+	Scale float64 `json:"scale"`
 	// Updates is sorted by member. An empty round has no Updates and no Delta.
 	Updates []SavedUpdate `json:"updates"`
 	Delta   BlobReference `json:"delta,omitzero"`

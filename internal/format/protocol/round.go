@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // Descriptor fixes the settings of one round. Round r starts from version r-1 and publishes version r.
@@ -13,12 +12,19 @@ type Descriptor struct {
 	BaseManifest digest.Digest `json:"base_manifest"`
 	RosterCount  int           `json:"roster_count"`
 	QuorumCount  int           `json:"quorum_count"`
-	Plan         recipe.Plan   `json:"plan"`
+	Plan         Plan          `json:"plan"`
 
 	DeadlineSeconds float64 `json:"deadline_seconds"`
 	TrainingSeconds float64 `json:"training_seconds"`
 	LocalSteps      int     `json:"local_steps"`
 	Overlap         bool    `json:"overlap,omitzero"`
+	// RoundSeconds is the planned time from the opening until every upload is complete.
+	RoundSeconds float64 `json:"round_seconds,omitzero"`
+	// Progress is the share of the run that precedes the round. RemainingRounds counts the rounds with a saved update
+	// that the run still needs, including this one. It is an estimate in a run with a duration, but 1 always means the last.
+	// These three fields are absent until every coordinator has this release.
+	Progress        float64 `json:"progress,omitzero"`
+	RemainingRounds int     `json:"remaining_rounds,omitzero"`
 
 	// The round saves no update until MinimumUpdates updates have at least MinimumEntries entries each.
 	// Both are absent if the round saves any single update.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // RunID identifies a run. Its text form is hexadecimal.
@@ -81,16 +80,16 @@ type RunSettings struct {
 	PayloadRetention   uint32 `json:"payload_retention"   toml:"payload_retention"` // in rounds
 
 	// Screening suspends members whose updates persistently oppose or ignore the others'.
-	Screening bool            `json:"screening" toml:"screening"`
-	Learning  recipe.Settings `json:"learning"  toml:"learning"`
-	Privacy   Privacy         `json:"privacy,omitzero" toml:"privacy"`
+	Screening bool             `json:"screening" toml:"screening"`
+	Learning  LearningSettings `json:"learning"  toml:"learning"`
+	Privacy   Privacy          `json:"privacy,omitzero" toml:"privacy"`
 }
 
 // GetDefaultRunSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
 		Rounds: 60, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
-		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: recipe.GetDefaultSettings(),
+		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: GetDefaultLearningSettings(),
 		MinimumUpdates: 3, WeightCapRatio: 0.5, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}
 }

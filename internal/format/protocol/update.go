@@ -12,10 +12,11 @@ import (
 
 const (
 	updateMagic = "SMU1"
-	// divergenceMagic marks a header that has VersionDivergence in the place of CycleSeconds.
-	divergenceMagic      = "SMU2"
-	updateSigningContext = "sparsemerge update\n"
-	updateSignedSize     = len(updateMagic) + 16 + 4*4 + 3*4 + ed25519.PublicKeySize + 4 + len(digest.Digest{})
+	// In the field of CycleSeconds, a header with divergenceMagic has VersionDivergence, and one with stepMagic has
+	// StepSeconds and VersionDivergence as bfloat16.
+	divergenceMagic, stepMagic = "SMU2", "SMU3"
+	updateSigningContext       = "sparsemerge update\n"
+	updateSignedSize           = len(updateMagic) + 16 + 4*4 + 3*4 + ed25519.PublicKeySize + 4 + len(digest.Digest{})
 
 	// UpdateOverhead is the size of the header and signature that precede an update's payload.
 	UpdateOverhead = updateSignedSize + ed25519.SignatureSize
@@ -38,6 +39,9 @@ type UpdateHeader struct {
 	// VersionDivergence is the divergence of version Round-1 from its predecessor on the run's public tokens, or 0 if
 	// the member has not measured it. It replaces CycleSeconds, and is only for a plan with a VersionDivergence.
 	VersionDivergence float32
+	// StepSeconds is the mean time of the member's optimizer steps, or 0. It replaces CycleSeconds, and is only for a
+	// descriptor with RoundSeconds.
+	StepSeconds float32
 
 	// SignUpdate sets the remaining fields.
 	PublicKey     [ed25519.PublicKeySize]byte
@@ -45,16 +49,36 @@ type UpdateHeader struct {
 	PayloadDigest digest.Digest
 }
 
-// listFields returns the fields that follow magic, in order.
-func (h *UpdateHeader) listFields(magic string) []any {
-	statistic := &h.CycleSeconds
-	if magic == divergenceMagic {
-		statistic = &h.VersionDivergence
-	}
+// listFields returns the fields that follow the magic, in order. The meaning of report depends on the magic.
+func (h *UpdateHeader) listFields(report *uint32) []any {
 	return []any{
-		&h.Run, &h.Member, &h.Round, &h.PreviousRound, &h.Weight, &h.Magnitude, &h.Norm, statistic,
+		&h.Run, &h.Member, &h.Round, &h.PreviousRound, &h.Weight, &h.Magnitude, &h.Norm, report,
 		&h.PublicKey, &h.PayloadSize, &h.PayloadDigest,
 	}
+}
+
+func (h *UpdateHeader) encodeReport() (magic string, report uint32) {
+	switch {
+	case h.StepSeconds != 0:
+		return stepMagic, math.Float32bits(h.StepSeconds)>>16 | math.Float32bits(h.VersionDivergence)&^math.MaxUint16
+	case h.VersionDivergence != 0:
+		return divergenceMagic, math.Float32bits(h.VersionDivergence)
+	}
+	return updateMagic, math.Float32bits(h.CycleSeconds)
+}
+
+func (h *UpdateHeader) decodeReport(magic string, report uint32) error {
+	switch magic {
+	case stepMagic:
+		h.StepSeconds, h.VersionDivergence = math.Float32frombits(report<<16), math.Float32frombits(report&^math.MaxUint16)
+	case divergenceMagic:
+		h.VersionDivergence = math.Float32frombits(report)
+	case updateMagic:
+		h.CycleSeconds = math.Float32frombits(report)
+	default:
+		return NewRefusal(CodeMalformed, "update format is %q, expected %q, %q or %q", magic, updateMagic, divergenceMagic, stepMagic)
+	}
+	return nil
 }
 
 // SignUpdate returns the wire form of an update. The digest of these bytes identifies the update.
@@ -62,12 +86,9 @@ func SignUpdate(key ed25519.PrivateKey, header UpdateHeader, payload []byte) ([]
 	copy(header.PublicKey[:], key[ed25519.SeedSize:])
 	header.PayloadSize = uint32(len(payload))
 	header.PayloadDigest = digest.ComputeSHA256(payload)
-	magic := updateMagic
-	if header.VersionDivergence != 0 {
-		magic = divergenceMagic
-	}
+	magic, report := header.encodeReport()
 	content := append(make([]byte, 0, UpdateOverhead+len(payload)), magic...)
-	for _, field := range header.listFields(magic) {
+	for _, field := range header.listFields(&report) {
 		var err error
 		if content, err = binary.Append(content, binary.LittleEndian, field); err != nil {
 			return nil, fmt.Errorf("encode update header: %w", err)
@@ -85,22 +106,23 @@ func ParseUpdateHeader(content []byte) (UpdateHeader, error) {
 		return header, NewRefusal(CodeMalformed, "update has %d bytes, fewer than its %d-byte header", len(content), UpdateOverhead)
 	}
 	magic, fields := string(content[:len(updateMagic)]), bytes.NewReader(content[len(updateMagic):])
-	if magic != updateMagic && magic != divergenceMagic {
-		return header, NewRefusal(CodeMalformed, "update format is %q, expected %q or %q", magic, updateMagic, divergenceMagic)
-	}
-	for _, field := range header.listFields(magic) {
+	var report uint32
+	for _, field := range header.listFields(&report) {
 		if err := binary.Read(fields, binary.LittleEndian, field); err != nil {
 			return header, NewRefusal(CodeMalformed, "decode update header: %v", err)
 		}
+	}
+	if err := header.decodeReport(magic, report); err != nil {
+		return header, err
 	}
 	message := append([]byte(updateSigningContext), content[:updateSignedSize]...)
 	if !ed25519.Verify(header.PublicKey[:], message, content[updateSignedSize:UpdateOverhead]) {
 		return header, NewRefusal(CodeBadSignature, "update signature does not match its header")
 	}
-	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence} {
+	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence, header.StepSeconds} {
 		if !isFiniteAndNonNegative(float64(value)) {
-			return header, NewRefusal(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, version_divergence %g",
-				header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence)
+			return header, NewRefusal(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, version_divergence %g, step_seconds %g",
+				header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence, header.StepSeconds)
 		}
 	}
 	return header, nil

@@ -1,13 +1,24 @@
+// Package recipe derives the learning settings of each round: upload size, gain, grid step, bounds and merge scale.
+//
+// It is pure. Only the leader calls PlanRound and ComputeRoundScale, and their results are replicated, so floating-point
+// differences between machines cannot split the replicas. docs/learning.md explains each rule.
 package recipe
 
 import (
 	"math"
 	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+type (
+	// Settings are the input that the operator chooses.
+	Settings = protocol.LearningSettings
+	// Plan is the result for one round.
+	Plan = protocol.Plan
 )
 
 const (
-	// levelLimit equals codec.MaximumLevel.
-	levelLimit = 32767
 	// normPerMagnitude is the typical root mean square of the selected entries over their median magnitude.
 	normPerMagnitude = 1.1
 	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has
@@ -22,6 +33,9 @@ const (
 	// members who alone made an early deadline cannot set the bounds.
 	minimumReportingDivisor = 4
 )
+
+// GetDefaultSettings returns the settings of a run that the operator does not adjust.
+func GetDefaultSettings() Settings { return protocol.GetDefaultLearningSettings() }
 
 // Statistics are a roster member's weight and its latest signed statistics.
 type Statistics struct {
@@ -38,7 +52,10 @@ type RoundInput struct {
 	ParameterCount int
 	// TrainedRoundCount counts the earlier rounds that had a saved update, out of TotalRoundCount.
 	TrainedRoundCount, TotalRoundCount int
-	Members                            []Statistics
+	// Progress is the share of the run, from 0 to 1, that precedes the round. In a run with a duration it follows the
+	// time, and TotalRoundCount is an estimate.
+	Progress float64
+	Members  []Statistics
 	// PreviousGain is the gain of the last round, or 0.
 	PreviousGain float64
 	// IsPrivate is true if the run requires differential privacy.
@@ -49,45 +66,6 @@ type RoundInput struct {
 
 func (i RoundInput) hasEnoughReports(reportCount int) bool {
 	return reportCount > len(i.Members)/minimumReportingDivisor
-}
-
-// Plan holds the learning settings of one round. It is part of the signed descriptor.
-type Plan struct {
-	// Step is the grid step: a member of weight w sends level = round(w * entry / Step).
-	Step float64 `json:"step"`
-	// NormBound limits the L2 norm of a saved update; see GetNormBound. EntryBound, rounded up to a whole level,
-	// limits each entry.
-	NormBound  float64 `json:"norm_bound"`
-	EntryBound float64 `json:"entry_bound"`
-	// ReferenceWeight is the median weight or, if larger, the weight at which the median entry is half a step.
-	// It is 0 only in stored rounds of a run that 0.1.0 created.
-	ReferenceWeight float64 `json:"reference_weight,omitzero"`
-	// DeltaBound limits the L2 norm of the published delta through the round's scale. 0 means no limit.
-	DeltaBound float64 `json:"delta_bound"`
-
-	// A member sets residual = Decay*residual + Gain*Anneal*delta.
-	Gain   float64 `json:"gain"`
-	Anneal float64 `json:"anneal"`
-	Decay  float64 `json:"decay"`
-	// DecaysAfterSave limits Decay to the first delta after each of the member's saved updates.
-	DecaysAfterSave bool `json:"decays_after_save,omitzero"`
-	// Local training starts at version + StepAhead*residual/Gain.
-	StepAhead    float64 `json:"step_ahead"`
-	LearningRate float64 `json:"learning_rate"`
-	// LocalDivergence is the set point by which a member adjusts its learning rate, and VersionDivergence the limit above
-	// which the leader lowers the gain. 0 fixes the value.
-	LocalDivergence   float64 `json:"local_divergence,omitzero"`
-	VersionDivergence float64 `json:"version_divergence,omitzero"`
-	// DivergencePerToken times the tokens that a member trains on in a round limits its set point. 0 means no limit.
-	DivergencePerToken float64 `json:"divergence_per_token,omitzero"`
-
-	// An update has entries only in the partitions whose index is PartitionPhase modulo PartitionPeriod. 0 admits all.
-	PartitionPeriod int `json:"partition_period,omitzero"`
-	PartitionPhase  int `json:"partition_phase,omitzero"`
-
-	EntryLimit int `json:"entry_limit"`
-	// ByteLimit covers the whole signed update.
-	ByteLimit int `json:"byte_limit"`
 }
 
 // PlanRound returns the plan of the next round. settings must be valid. The step and the bounds depend only on the
@@ -104,7 +82,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
 		plan.Anneal = min(1, remainingFraction/settings.AnnealFraction)
 	}
-	plan.setStepSizes(settings, state, input)
+	setStepSizes(&plan, settings, state, input)
 	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.EntryLimit))

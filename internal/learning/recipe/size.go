@@ -43,11 +43,6 @@ func choosePartitionPeriod(settings Settings, state State, input RoundInput) int
 	return 1
 }
 
-// AdmitsPartition reports whether an update of this round may have entries in partition.
-func (p Plan) AdmitsPartition(partition int) bool {
-	return p.PartitionPeriod <= 1 || partition%p.PartitionPeriod == p.PartitionPhase
-}
-
 // computeUploadLimits returns the largest entry count and the largest signed size of one update.
 func computeUploadLimits(settings Settings, parameterCount, partitionPeriod int) (entryLimit, byteLimit int) {
 	density, compression, period := settings.Density, settings.Compression, float64(partitionPeriod)
@@ -62,7 +57,7 @@ func computeUploadLimits(settings Settings, parameterCount, partitionPeriod int)
 }
 
 // estimateCompression returns how many times smaller than float32 a typical update of the plan is.
-func (p Plan) estimateCompression(parameterCount int) float64 {
+func estimateCompression(p Plan, parameterCount int) float64 {
 	admittedCount := float64(parameterCount) / float64(max(1, p.PartitionPeriod))
 	entryBits := admittedCount * computeBitsPerParameter(min(1, float64(p.EntryLimit)/admittedCount), levelBits)
 	return float32Bits * float64(parameterCount) / min(entryBits, 8*float64(p.ByteLimit))

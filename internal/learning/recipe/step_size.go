@@ -3,6 +3,8 @@ package recipe
 import (
 	"cmp"
 	"math"
+
+	"sparsemerge/internal/format/protocol"
 )
 
 // journal/step-size-control.md has the measurements behind these values.
@@ -20,6 +22,7 @@ const (
 	// fullModuleRateFactor applies to State.HasFullModules without a map, where a classifier collapses at the full rate.
 	fullModuleRateFactor = 0.2
 
+	defaultDecay = protocol.DefaultDecay
 	// referenceGain suits referenceMemberCount members at defaultCompression and defaultDecay.
 	referenceGain, referenceMemberCount = 5.8, 20
 	memberExponent, compressionExponent = 0.22, 0.6
@@ -37,17 +40,17 @@ const (
 )
 
 // setStepSizes sets the learning rate, the gain and their set points. An explicit value has no set point.
-func (p *Plan) setStepSizes(settings Settings, state State, input RoundInput) {
+func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 	p.LearningRate, p.Gain = settings.LearningRate, settings.Gain
 	if p.Gain == 0 {
-		p.Gain = computeGain(len(input.Members), p.estimateCompression(input.ParameterCount), settings.Decay)
+		p.Gain = computeGain(len(input.Members), estimateCompression(*p, input.ParameterCount), settings.Decay)
 		versionDivergence := defaultVersionDivergence
 		if input.IsPrivate && state.IsCalibrated && settings.LearningRate == 0 {
 			p.Gain, versionDivergence = computePrivateGain(p.Gain, len(input.Members)), privateVersionDivergence
 		}
 		// The newest reports describe the version before the last.
 		p.VersionDivergence = cmp.Or(settings.VersionDivergence, versionDivergence) * computeExcess(input.TrainedRoundCount-1)
-		p.Gain = p.correctGain(input)
+		p.Gain = correctGain(*p, input)
 	}
 	if p.LearningRate == 0 {
 		p.LearningRate = computeLearningRate(state)
@@ -71,7 +74,7 @@ func computeExcess(round int) float64 { return 1 + firstRoundExcess/float64(max(
 
 // correctGain moves the previous gain towards the one at which the median of the members' reports is at the limit, but
 // not above p.Gain. Annealing makes the versions move less on purpose, so reports raise it only below the annealed limit.
-func (p Plan) correctGain(input RoundInput) float64 {
+func correctGain(p Plan, input RoundInput) float64 {
 	var divergences []float64
 	for _, member := range input.Members {
 		if member.VersionDivergence > 0 {

@@ -1,15 +1,12 @@
-// Package recipe derives the learning settings of each round: upload size, gain, grid step, bounds and merge scale.
-//
-// It is pure. Only the leader calls PlanRound and ComputeRoundScale, and their results are replicated, so floating-point
-// differences between machines cannot split the replicas. docs/learning.md explains each rule.
-package recipe
+package protocol
 
 import "fmt"
 
-const defaultDecay = 0.5
+// DefaultDecay is the default of LearningSettings.Decay.
+const DefaultDecay = 0.5
 
-// Settings are the operator's learning settings. The defaults derive from the adapter and the roster.
-type Settings struct {
+// LearningSettings are the operator's learning settings. The defaults derive from the adapter and the roster.
+type LearningSettings struct {
 	// Compression is how many times smaller than float32 a signed update is at least.
 	// 0 derives it from Density if that is set, and is otherwise 100.
 	Compression float64 `json:"compression" toml:"compression"`
@@ -47,16 +44,16 @@ type Settings struct {
 	MaximumMagnitude float64 `json:"maximum_magnitude" toml:"maximum_magnitude"`
 }
 
-// GetDefaultSettings returns the settings of a run that the operator does not adjust.
-func GetDefaultSettings() Settings {
-	return Settings{
-		Decay: defaultDecay, StepAhead: 0.6, AnnealFraction: 0.4,
+// GetDefaultLearningSettings returns the settings of a run that the operator does not adjust.
+func GetDefaultLearningSettings() LearningSettings {
+	return LearningSettings{
+		Decay: DefaultDecay, StepAhead: 0.6, AnnealFraction: 0.4,
 		StepRatio: 1, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
 
 // ValidateFields names the first setting that is out of range.
-func (s Settings) ValidateFields() error {
+func (s LearningSettings) ValidateFields() error {
 	for _, check := range []struct {
 		name                    string
 		value, minimum, maximum float64
