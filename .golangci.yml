@@ -46,9 +46,6 @@ linters:
           files: ["**/internal/format/**", "!$test"]
           allow:
             - sparsemerge/internal/format
-            - sparsemerge/internal/learning/recipe
-            - sparsemerge/internal/platform/durable
-            - sparsemerge/internal/platform/parallel
           deny:
             - pkg: sparsemerge/internal
         learning:
@@ -57,7 +54,6 @@ linters:
           allow:
             - sparsemerge/internal/learning
             - sparsemerge/internal/format
-            - sparsemerge/internal/platform/parallel
           deny:
             - pkg: sparsemerge/internal
         replica:

@@ -22,9 +22,6 @@ type publisher struct {
 	prepared *publication
 	// prefetched is the job that the aggregators were last told about.
 	prefetched mergepool.Job
-	// shapes are the tensor shapes of the specification with the digest shapesSource.
-	shapes       [][]int
-	shapesSource digest.Digest
 }
 
 type publication struct {
@@ -45,7 +42,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	descriptor := run.Round.Descriptor
 	current := &unpublishedRound{
 		isClosed: run.Round.Closed,
-		job:      mergepool.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount, IsSparse: descriptor.Plan.PartitionPeriod > 1},
+		job:      mergepool.Job{ID: fmt.Sprintf("%s/%d", run.ID, descriptor.Round), ParameterCount: run.ParameterCount},
 		manifest: protocol.Manifest{
 			FormatVersion: protocol.ManifestFormatVersion, Run: run.ID, Version: descriptor.Round, Specification: run.Specification,
 			Previous: descriptor.BaseManifest, Plan: descriptor.Plan, Scale: 1, Updates: run.Round.ListUpdates(),
@@ -68,7 +65,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	return current
 }
 
-func (p *publisher) advanceRound(ctx context.Context) (err error) {
+func (p *publisher) advanceRound(ctx context.Context) error {
 	var current *unpublishedRound
 	p.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
@@ -78,9 +75,6 @@ func (p *publisher) advanceRound(ctx context.Context) (err error) {
 	if current == nil {
 		return nil
 	}
-	if current.job.TensorShapes, err = p.getShapes(ctx, current.manifest.Specification); err != nil {
-		return err
-	}
 	if current.isClosed {
 		return p.publishRound(ctx, current)
 	}
@@ -89,20 +83,6 @@ func (p *publisher) advanceRound(ctx context.Context) (err error) {
 		p.pool.PrefetchJob(ctx, current.job)
 	}
 	return nil
-}
-
-func (p *publisher) getShapes(ctx context.Context, name digest.Digest) ([][]int, error) {
-	if name != p.shapesSource {
-		specification, err := p.readSpecification(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		p.shapes, p.shapesSource = nil, name
-		for _, tensor := range specification.Tensors {
-			p.shapes = append(p.shapes, tensor.Shape)
-		}
-	}
-	return p.shapes, nil
 }
 
 func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound) (err error) {

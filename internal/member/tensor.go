@@ -3,9 +3,9 @@ package member
 import (
 	"os"
 
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/platform/durable"
-	"sparsemerge/internal/platform/parallel"
 )
 
 const (

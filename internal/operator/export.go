@@ -13,6 +13,7 @@ import (
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 // Export describes an exported version.
@@ -55,7 +56,7 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 			return Export{}, fmt.Errorf("download the coordinate map: %w", err)
 		}
 	}
-	return export, adapter.WriteVersion(directory, exported)
+	return export, adapter.WriteVersion(durable.WriteWithDirectory, directory, exported)
 }
 
 func (o *Operator) downloadCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {

@@ -27,6 +27,7 @@ import (
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/platform/durable"
 )
 
 const (
@@ -172,7 +173,7 @@ func (s shell) writeAdapterOfSize(name string, valueCount int) {
 		Tensors:       []protocol.Tensor{{Name: "layer.lora_A.weight", Shape: []int{valueCount}, DType: "F32"}},
 		AdapterConfig: json.RawMessage(`{"peft_type":"LORA"}`),
 	}
-	require.NoError(s.t, adapter.WriteDirectory(s.getPath(name), specification, generateValues(0, valueCount)))
+	require.NoError(s.t, adapter.WriteDirectory(durable.WriteWithDirectory, s.getPath(name), specification, generateValues(0, valueCount)))
 }
 
 func (s shell) readAdapter(name string) []float32 {

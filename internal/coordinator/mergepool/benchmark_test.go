@@ -25,8 +25,8 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/codec/codectest"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/shard"
-	"sparsemerge/internal/platform/parallel"
 )
 
 const coordinatorVariable = "BENCHMARK_COORDINATOR"
@@ -84,7 +84,7 @@ func createBenchmarkJob(b *testing.B, benchmark mergeCase) (Job, func(context.Co
 	b.Helper()
 	const rank, layerWidth = 32, 4096
 	shapes := codectest.ListLoRAShapes(benchmark.parameterCount/(2*rank*layerWidth)+1, rank, layerWidth)
-	job := Job{ParameterCount: len(shapes) * rank * layerWidth, TensorShapes: shapes}
+	job := Job{ParameterCount: len(shapes) * rank * layerWidth}
 	partitioning, err := codec.NewPartitioning(job.ParameterCount)
 	require.NoError(b, err)
 	payloads := make([][]byte, 240*40_000_000/benchmark.parameterCount)

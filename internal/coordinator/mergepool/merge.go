@@ -72,20 +72,8 @@ func (m *merge) computeResult() (Result, error) {
 	for _, result := range results {
 		entryCounts[cmp.Or(result.address, m.pool.config.SelfAddress)] += result.EntryCount
 	}
-	delta, err := m.encodeDelta()
+	delta, err := codec.EncodeDelta(m.partitioning, m.flatSums)
 	return Result{Delta: delta, SquaredNorm: addStatistics(results).SquaredNorm, EntryCounts: entryCounts}, err
-}
-
-func (m *merge) encodeDelta() ([]byte, error) {
-	if m.job.IsSparse {
-		return codec.EncodeSparseDelta(m.partitioning, m.flatSums)
-	}
-	delta, err := codec.EncodeDelta(m.partitioning, m.flatSums, m.job.TensorShapes...)
-	if err != nil { // The shapes only improve compression, so wrong ones must not block a version.
-		m.pool.config.Logger.Warn("tensor shapes ignored", "job", m.job.ID, "error", err)
-		return codec.EncodeDelta(m.partitioning, m.flatSums)
-	}
-	return delta, nil
 }
 
 func addStatistics(results []shardResult) (total codec.SumStatistics) {

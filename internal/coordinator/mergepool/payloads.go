@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/shard"
-	"sparsemerge/internal/platform/parallel"
 )
 
 const (

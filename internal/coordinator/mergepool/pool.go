@@ -15,8 +15,8 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/shard"
-	"sparsemerge/internal/platform/parallel"
 )
 
 // Job names the updates of one round.
@@ -24,10 +24,6 @@ type Job struct {
 	// ID identifies the run and the round.
 	ID             string
 	ParameterCount int
-	// TensorShapes, in flat order, make the delta smaller. They are optional.
-	TensorShapes [][]int
-	// IsSparse selects the delta format that omits all-zero stripes. Clients of protocol level 1 cannot decode it.
-	IsSparse bool
 	// Updates may be in any order.
 	Updates []digest.Digest
 	// Checksum is the sum of the updates' checksums mod 2^64. PrefetchJob ignores it.

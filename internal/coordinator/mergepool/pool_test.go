@@ -38,29 +38,14 @@ func TestMergeGivesTheSameDeltaForAnyAggregatorCount(t *testing.T) {
 	}
 }
 
-func TestMergeUsesValidTensorShapesAndIgnoresOthers(t *testing.T) {
-	cluster := newTestCluster(t)
-	job := cluster.createJob("a", 3)
-	job.TensorShapes = [][]int{{5}}
-	cluster.mergeAndCheck(job)
-
-	job.TensorShapes = [][]int{{15, 10_000}, {1}}
-	result, err := cluster.pool.MergeJob(t.Context(), job.Job)
-	require.NoError(t, err)
-	expected, err := codec.EncodeDelta(cluster.partitioning, job.sums, job.TensorShapes...)
-	require.NoError(t, err)
-	require.Equal(t, expected, result.Delta)
-}
-
 func TestSparseMergeClearsThePreviousJobsSums(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startAggregators(2)
 	cluster.mergeAndCheck(cluster.createJob("a", 3))
 	job := cluster.createJob("b", 0)
-	job.IsSparse = true
 	result, err := cluster.pool.MergeJob(t.Context(), job.Job)
 	require.NoError(t, err)
-	expected, err := codec.EncodeSparseDelta(cluster.partitioning, job.sums)
+	expected, err := codec.EncodeDelta(cluster.partitioning, job.sums)
 	require.NoError(t, err)
 	require.Equal(t, expected, result.Delta)
 }

@@ -14,7 +14,6 @@ import (
 	"strings"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/durable"
 )
 
 // File names in an adapter directory.
@@ -58,9 +57,19 @@ func ReadDirectory(directory string) (protocol.Specification, []float32, error) 
 	return specification, values, nil
 }
 
+// FileWriter stores what write produces at path, and creates its directory.
+type FileWriter func(path string, write func(io.Writer) error) error
+
+func (w FileWriter) writeContent(path string, content []byte) error {
+	return w(path, func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	})
+}
+
 // WriteDirectory creates an adapter directory that PeftModel.from_pretrained loads. Every tensor is stored as F32, whatever
 // its type in the initial adapter, because a version is float32 and a narrower type would round it.
-func WriteDirectory(directory string, specification protocol.Specification, values []float32) error {
+func WriteDirectory(writeFile FileWriter, directory string, specification protocol.Specification, values []float32) error {
 	header, err := encodeHeader(specification.Tensors, len(values))
 	if err != nil {
 		return err
@@ -68,21 +77,18 @@ func WriteDirectory(directory string, specification protocol.Specification, valu
 	if len(specification.AdapterConfig) == 0 {
 		return fmt.Errorf("the run's specification has no %s, so it was not created from a PEFT adapter", ConfigFileName)
 	}
-	if err := durable.MakeDirectory(directory); err != nil {
-		return err
-	}
-	err = durable.WriteStream(filepath.Join(directory, WeightsFileName), func(writer io.Writer) error {
+	err = writeFile(filepath.Join(directory, WeightsFileName), func(writer io.Writer) error {
 		return encodeTensors(writer, header, values)
 	})
 	if err != nil {
 		return err
 	}
 	if len(specification.Trainer) > 0 {
-		if err := writeJSONObject(filepath.Join(directory, TrainerFileName), specification.Trainer); err != nil {
+		if err := writeFile.writeJSONObject(filepath.Join(directory, TrainerFileName), specification.Trainer); err != nil {
 			return err
 		}
 	}
-	return writeJSONObject(filepath.Join(directory, ConfigFileName), specification.AdapterConfig)
+	return writeFile.writeJSONObject(filepath.Join(directory, ConfigFileName), specification.AdapterConfig)
 }
 
 // baseRewritingInitializations matches the values of init_lora_weights with which PEFT changes the base weights.
@@ -139,10 +145,10 @@ func readJSONObject(path string) (json.RawMessage, error) {
 	return compact.Bytes(), nil
 }
 
-func writeJSONObject(path string, content json.RawMessage) error {
+func (w FileWriter) writeJSONObject(path string, content json.RawMessage) error {
 	var indented bytes.Buffer
 	if err := json.Indent(&indented, content, "", "  "); err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return durable.WriteFile(path, append(indented.Bytes(), '\n'))
+	return w.writeContent(path, append(indented.Bytes(), '\n'))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 func buildFile(header string, data ...byte) []byte {
@@ -56,13 +57,13 @@ func TestWriteKeepsValuesThatTheInitialTypeWouldRound(t *testing.T) {
 		AdapterConfig: []byte(`{"r":3}`), Trainer: []byte(`{"base_model":"distilgpt2"}`),
 	}
 	directory := filepath.Join(t.TempDir(), "export")
-	require.NoError(t, WriteDirectory(directory, specification, values))
+	require.NoError(t, WriteDirectory(durable.WriteWithDirectory, directory, specification, values))
 	actualSpecification, actualValues, err := ReadDirectory(directory)
 	require.NoError(t, err)
 	specification.Tensors[0].DType = "F32"
 	require.Equal(t, specification, actualSpecification)
 	require.Equal(t, values, actualValues)
-	require.ErrorContains(t, WriteDirectory(directory, specification, values[1:]), "but there are 196607 values")
+	require.ErrorContains(t, WriteDirectory(durable.WriteWithDirectory, directory, specification, values[1:]), "but there are 196607 values")
 }
 
 func TestReadNamesTheDefect(t *testing.T) {

@@ -12,9 +12,8 @@ import (
 	"strings"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/durable"
-	"sparsemerge/internal/platform/parallel"
 )
 
 // Version is an adapter in a run's coordinates.
@@ -60,13 +59,13 @@ func ReadVersion(directory string) (Version, error) {
 
 // WriteVersion writes an ordinary PEFT adapter and, next to it, the coordinate map, so that the directory can start
 // another run. It overwrites version.Values with the adapter's values.
-func WriteVersion(directory string, version Version) error {
+func WriteVersion(writeFile FileWriter, directory string, version Version) error {
 	specification, path := version.Specification, filepath.Join(directory, CoordinateMapFileName)
 	if err := specification.ValidateFields(); err != nil {
 		return err
 	}
 	if !specification.HasCoordinateMap() {
-		if err := WriteDirectory(directory, specification, version.Values); err != nil {
+		if err := WriteDirectory(writeFile, directory, specification, version.Values); err != nil {
 			return err
 		}
 		// The map of a replaced adapter must not become that of the next run.
@@ -86,10 +85,10 @@ func WriteVersion(directory string, version Version) error {
 	if err != nil {
 		return fmt.Errorf("apply the run's coordinate map: %w", err)
 	}
-	if err := WriteDirectory(directory, specification, version.Values); err != nil {
+	if err := WriteDirectory(writeFile, directory, specification, version.Values); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, version.CoordinateMap)
+	return writeFile.writeContent(path, version.CoordinateMap)
 }
 
 // splitValues returns the part of the flat values that belongs to each tensor.

@@ -13,6 +13,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 func encodeEntries(t *testing.T, entries map[string]mapEntry) []byte {
@@ -63,7 +64,7 @@ func TestReadVersionInvertsTheMapAndWriteVersionAppliesIt(t *testing.T) {
 	}
 
 	export := t.TempDir()
-	require.NoError(t, WriteVersion(export, version))
+	require.NoError(t, WriteVersion(durable.WriteWithDirectory, export, version))
 	expectedSpecification, expectedValues, err := ReadDirectory(directory)
 	require.NoError(t, err)
 	specification, values, err := ReadDirectory(export)
@@ -74,7 +75,7 @@ func TestReadVersionInvertsTheMapAndWriteVersionAppliesIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, version.Specification, next.Specification)
 
-	require.NoError(t, WriteVersion(export, Version{Specification: specification, Values: values}))
+	require.NoError(t, WriteVersion(durable.WriteWithDirectory, export, Version{Specification: specification, Values: values}))
 	require.NoFileExists(t, filepath.Join(export, CoordinateMapFileName))
 }
 
@@ -98,7 +99,7 @@ func TestExportStartsARunWithTheSameVector(t *testing.T) {
 	exportAndRead := func(values []float32) []float32 {
 		version.Values = slices.Clone(values)
 		export := t.TempDir()
-		require.NoError(t, WriteVersion(export, version))
+		require.NoError(t, WriteVersion(durable.WriteWithDirectory, export, version))
 		next, err := ReadVersion(export)
 		require.NoError(t, err)
 		return next.Values

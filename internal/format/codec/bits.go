@@ -32,10 +32,6 @@ func (w *bitWriter) writeExponentialGolomb(value uint32, order uint) {
 	w.writeBits(shifted-1<<width, width)
 }
 
-func countGolombBits(value uint32, order uint) int {
-	return 2*bits.Len32(value+1<<order) - 1 - int(order)
-}
-
 // finishBytes pads the last byte with zero bits and returns the output.
 func (w *bitWriter) finishBytes() []byte {
 	w.writeBits(0, -w.count%8)

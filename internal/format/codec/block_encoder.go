@@ -6,29 +6,24 @@ import (
 	"sync"
 )
 
-// AppendBlock appends the lossless encoding of at most MaximumBlockLength sums without tensor shapes.
-func AppendBlock(output []byte, sums []int32) []byte {
-	return appendBlock(output, sums, appendUnshaped(nil, len(sums)))
-}
-
 // blockEncoder holds the buffers that encoding a block needs, a few megabytes.
 type blockEncoder struct {
 	matrixBuffers
 	model           matrixModel
-	predictions     []int16
 	firstActivities []uint16
 	// symbols and escapes cover the whole block.
 	symbols []uint16
 	escapes []byte
 	words   []byte
 	counts  [contextCount * tokenCount]uint32
-	gram    gramMatrix
 	tokenEncoder
 }
 
 var blockEncoders = sync.Pool{New: func() any { return new(blockEncoder) }}
 
-func appendBlock(output []byte, sums []int32, matrices []matrixShape) []byte {
+// AppendBlock appends the lossless encoding of at most MaximumBlockLength sums.
+func AppendBlock(output []byte, sums []int32) []byte {
+	matrices := planMatrices(len(sums))
 	e := blockEncoders.Get().(*blockEncoder)
 	defer blockEncoders.Put(e)
 	symbolCount := 0
@@ -64,13 +59,8 @@ func appendBlock(output []byte, sums []int32, matrices []matrixShape) []byte {
 
 func (e *blockEncoder) loadMatrix(shape matrixShape, sums []int32) {
 	e.resizeBuffers(shape)
-	for column := 0; column < shape.width; column += shape.getTileWidth() {
-		for row := range shape.depth {
-			start, step := shape.locateRow(row)
-			narrowRow(getRow(e.values, shape, row)[column:min(column+shape.getTileWidth(), shape.width)], sums[start+column*step:], step)
-		}
-	}
 	for row := range shape.depth {
+		narrowRow(getRow(e.values, shape, row)[:shape.width], sums[row*shape.width:])
 		clear(getRow(e.values, shape, row)[shape.width:])
 	}
 }
@@ -79,13 +69,7 @@ func (e *blockEncoder) loadMatrix(shape matrixShape, sums []int32) {
 // finds the tokens, whose magnitudes give the scales; the second finds the contexts.
 func (e *blockEncoder) modelMatrix(symbols []uint16, sums []int32) {
 	shape, width := e.shape, e.shape.getPaddedWidth()
-	e.model.matrixShape, e.model.coefficients = shape, e.model.coefficients[:0]
-	if shape.isShaped {
-		e.gram.computeProducts(e.values, shape)
-		e.model.coefficients = estimateCoefficients(e.model.coefficients, &e.gram, shape)
-	}
-	e.predictions = resizeSlice(e.predictions, len(e.values))
-	var predictions [maximumDepth][]int16
+	e.model.matrixShape = shape
 	var rowMagnitudes [maximumDepth]uint32
 	clear(e.activities)
 	for row := range shape.depth {
@@ -93,15 +77,13 @@ func (e *blockEncoder) modelMatrix(symbols []uint16, sums []int32) {
 			e.firstActivities = append(e.firstActivities[:0], e.activities[:shape.width]...)
 		}
 		rowSymbols := symbols[row*width:][:width]
-		predictions[row] = e.predictNextRow(getRow(e.predictions, shape, row), e.model.getCoefficients(row))
-		tokenizeRow(rowSymbols, getRow(e.values, shape, row), predictions[row])
+		tokenizeRow(rowSymbols, getRow(e.values, shape, row))
 		var hasEscape bool
 		rowMagnitudes[row], hasEscape = addMagnitudes(e.activities, rowSymbols)
 		if hasEscape {
-			start, step := shape.locateRow(row)
 			for column, symbol := range rowSymbols {
 				if symbol == escapeToken {
-					e.escapes = binary.AppendVarint(e.escapes, int64(sums[start+column*step]))
+					e.escapes = binary.AppendVarint(e.escapes, int64(sums[row*shape.width+column]))
 				}
 			}
 		}
@@ -110,7 +92,7 @@ func (e *blockEncoder) modelMatrix(symbols []uint16, sums []int32) {
 	fillSlice(e.activities, e.model.initialActivity)
 	for row, scaleOffset := range e.model.scaleOffsets {
 		rowSymbols := symbols[row*width:][:width]
-		selectContexts(rowSymbols, predictions[row], e.activities, scaleOffset)
+		selectContexts(rowSymbols, nil, e.activities, scaleOffset)
 		addMagnitudes(e.activities, rowSymbols)
 		e.countSymbols(rowSymbols)
 	}

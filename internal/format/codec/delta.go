@@ -1,52 +1,23 @@
 package codec
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
-
-	"sparsemerge/internal/platform/parallel"
 )
 
 const (
-	deltaFormatVersion       = 1
-	sparseDeltaFormatVersion = 2
+	// denseDeltaFormatVersion is only read, from stored versions. Its blocks have no bitmap.
+	denseDeltaFormatVersion = 1
+	deltaFormatVersion      = 2
 	// blockHeaderSize is the size of a block's sum count and byte count.
 	blockHeaderSize = 8
 )
-
-// EncodeDelta returns the lossless encoding of sums, which are in flat order. tensorShapes, if given,
-// are the shapes of all tensors in flat order; they make the delta smaller, and decoders do not need them.
-func EncodeDelta(p *Partitioning, sums []int32, tensorShapes ...[]int) ([]byte, error) {
-	if err := checkSumCount(p, sums); err != nil {
-		return nil, err
-	}
-	matrices, err := planMatrices(p.parameterCount, tensorShapes)
-	if err != nil {
-		return nil, err
-	}
-	plans := groupMatrices(matrices)
-	blocks := make([][]byte, len(plans))
-	parallel.RunLoop(len(plans), func(index int) {
-		plan := plans[index]
-		blocks[index] = fillBlockHeader(appendBlock(make([]byte, blockHeaderSize), sums[plan.start:plan.end], plan.matrices), plan.end-plan.start)
-	})
-	return bytes.Join(slices.Insert(blocks, 0, appendHeader(nil, deltaFormatVersion, p)), nil), nil
-}
-
-func checkSumCount(p *Partitioning, sums []int32) error {
-	if len(sums) != p.parameterCount {
-		return fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
-	}
-	return nil
-}
 
 // fillBlockHeader overwrites the first blockHeaderSize bytes of block, and returns block.
 func fillBlockHeader(block []byte, sumCount int) []byte {
@@ -63,9 +34,9 @@ func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []in
 	if err != nil {
 		return err
 	}
-	formatVersion, decode := byte(deltaFormatVersion), decodeBlock
-	if header[0] == sparseDeltaFormatVersion {
-		formatVersion, decode = sparseDeltaFormatVersion, decodeSparseBlock
+	formatVersion, decode := byte(deltaFormatVersion), decodeSparseBlock
+	if header[0] == denseDeltaFormatVersion {
+		formatVersion, decode = denseDeltaFormatVersion, decodeBlock
 	}
 	if _, err := removeHeader(header, "delta", formatVersion, p); err != nil {
 		return err

@@ -43,7 +43,7 @@ func TrimDelta(delta io.Reader, length int) (io.Reader, error) {
 	if err := ReadDelta(full, delta, func(start int, part []int32) { copy(sums[min(start, length):], part) }); err != nil {
 		return nil, err
 	}
-	content, err := EncodeSparseDelta(trimmed, sums)
+	content, err := EncodeDelta(trimmed, sums)
 	return bytes.NewReader(content), err
 }
 

@@ -2,6 +2,7 @@ package codec_test
 
 import (
 	"bytes"
+	_ "embed"
 	"io"
 	"math"
 	"slices"
@@ -16,20 +17,17 @@ import (
 	"sparsemerge/internal/format/codec/codectest"
 )
 
-func encodeDelta(t require.TestingT, sums []int32, shapes ...[]int) []byte {
-	delta, err := codec.EncodeDelta(newPartitioning(t, len(sums)), sums, shapes...)
+//go:embed testdata/delta-format-1.bin
+var denseDelta []byte
+
+func encodeDelta(t require.TestingT, sums []int32) []byte {
+	delta, err := codec.EncodeDelta(newPartitioning(t, len(sums)), sums)
 	require.NoError(t, err)
 	return delta
 }
 
-func encodeSparseDelta(t require.TestingT, sums []int32) []byte {
-	delta, err := codec.EncodeSparseDelta(newPartitioning(t, len(sums)), sums)
-	require.NoError(t, err)
-	return delta
-}
-
-func requireDeltaRoundTrip(t require.TestingT, sums []int32, shapes ...[]int) {
-	p, delta := newPartitioning(t, len(sums)), encodeDelta(t, sums, shapes...)
+func requireDeltaRoundTrip(t require.TestingT, sums []int32) {
+	p, delta := newPartitioning(t, len(sums)), encodeDelta(t, sums)
 	require.LessOrEqual(t, int64(len(delta)), p.GetMaximumEncodedSize())
 	decoded, err := codectest.DecodeDelta(p, delta)
 	require.NoError(t, err)
@@ -50,7 +48,6 @@ func TestDeltaRoundTrip(t *testing.T) {
 		for _, outlier := range rapid.SliceOf(rapid.Int32()).Draw(t, "outliers") {
 			sums[rapid.IntRange(0, len(sums)-1).Draw(t, "index")] = outlier
 		}
-		requireDeltaRoundTrip(t, sums, shapes...)
 		requireDeltaRoundTrip(t, sums)
 		decoded := make([]int32, len(sums))
 		require.NoError(t, codec.DecodeBlock(decoded, codec.AppendBlock(nil, sums)))
@@ -58,12 +55,10 @@ func TestDeltaRoundTrip(t *testing.T) {
 	})
 }
 
-func TestDeltaRoundTripOfUnusualTensors(t *testing.T) {
-	shapes := [][]int{{}, {0, 5}, {768}, {8, 16, 3, 3}, {16, 64, 3}, {2, codec.MaximumBlockLength + 1}, {3, 1_000_000}, {70_000, 8}, {5000, 1}}
-	length := 1 + 768 + 8*16*9 + 16*64*3 + 2*(codec.MaximumBlockLength+1) + 3_000_000 + 560_000 + 5000
-	requireDeltaRoundTrip(t, codectest.GenerateSums([][]int{{1, length}}, 1, 1), shapes...)
+func TestDeltaRoundTripOfUnusualSums(t *testing.T) {
+	requireDeltaRoundTrip(t, codectest.GenerateSums([][]int{{1, 2*codec.MaximumBlockLength + 1}}, 1, 1))
 	for _, sum := range []int32{0, 1, 127, -128, 32767, -32768, 32768, math.MaxInt32, math.MinInt32} {
-		requireDeltaRoundTrip(t, slices.Repeat([]int32{sum}, 4096), []int{4, 1024})
+		requireDeltaRoundTrip(t, slices.Repeat([]int32{sum}, 4096))
 	}
 }
 
@@ -71,10 +66,6 @@ func TestEncodeDeltaRefusesWrongSizes(t *testing.T) {
 	p := newPartitioning(t, 6)
 	_, err := codec.EncodeDelta(p, make([]int32, 5))
 	require.ErrorContains(t, err, "5 sums, expected 6")
-	for _, shape := range [][]int{{5}, {7}, {-2, -3}, {1 << 20, 1 << 20}} {
-		_, err = codec.EncodeDelta(p, make([]int32, 6), shape)
-		require.ErrorContains(t, err, "tensor shape")
-	}
 }
 
 func computeEntropy(sums []int32) (bitsPerSum float64) {
@@ -91,18 +82,19 @@ func computeEntropy(sums []int32) (bitsPerSum float64) {
 func TestDeltaSizeIsNearTheEntropyOfIndependentSums(t *testing.T) {
 	for _, scale := range []float64{0, 0.12, 0.25, 2, 12} {
 		sums := codectest.GenerateSums([][]int{{1, 1 << 21}}, scale, 1)
-		for _, shapes := range [][][]int{nil, codectest.ListLoRAShapes(16, 16, 4096)} {
-			bitsPerSum, entropy := 8*float64(len(encodeDelta(t, sums, shapes...)))/float64(len(sums)), computeEntropy(sums)
-			t.Logf("scale %v, %d shapes: %.4f bits per sum, entropy %.4f", scale, len(shapes), bitsPerSum, entropy)
-			require.Less(t, bitsPerSum, 1.015*entropy+0.01)
-		}
+		bitsPerSum, entropy := 8*float64(len(encodeDelta(t, sums)))/float64(len(sums)), computeEntropy(sums)
+		t.Logf("scale %v: %.4f bits per sum, entropy %.4f", scale, bitsPerSum, entropy)
+		require.Less(t, bitsPerSum, 1.015*entropy+0.01)
 	}
 }
 
-func TestDeltaExploitsScalesAndCorrelation(t *testing.T) {
-	shapes := codectest.ListLoRAShapes(8, 16, 4096)
-	sums := codectest.GenerateSums(shapes, 1.5, 1)
-	require.Less(t, 8*float64(len(encodeDelta(t, sums, shapes...)))/float64(len(sums)), 0.96*computeEntropy(sums))
+// The stored delta has a transposed matrix, and predicted rows.
+func TestADeltaOfFormatVersion1Decodes(t *testing.T) {
+	expected := codectest.GenerateSums([][]int{{5, 500}, {625, 4}}, 0.7, 1)
+	expected[17] = math.MinInt32
+	decoded, err := codectest.DecodeDelta(newPartitioning(t, len(expected)), denseDelta)
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
 }
 
 func TestReadDeltaDecodesBeforeTheLastByteArrives(t *testing.T) {
@@ -128,7 +120,7 @@ func listSeedDeltas(t require.TestingT) (deltas [][]byte) {
 	sums[17] = math.MinInt32
 	sparse := slices.Clone(sums)
 	clear(sparse[codec.StripeLength : 4*codec.StripeLength])
-	return [][]byte{encodeSparseDelta(t, sparse), encodeDelta(t, make([]int32, fuzzParameterCount)), encodeDelta(t, sums, shapes...), encodeDelta(t, codectest.GenerateSums(shapes, 0.15, 2))}
+	return [][]byte{encodeDelta(t, sparse), encodeDelta(t, make([]int32, fuzzParameterCount)), denseDelta, encodeDelta(t, codectest.GenerateSums(shapes, 0.15, 2))}
 }
 
 func requireValidOrMalformed(t require.TestingT, err error) {
@@ -177,19 +169,19 @@ func FuzzBlock(f *testing.F) {
 func BenchmarkDelta(b *testing.B) {
 	shapes := codectest.ListLoRAShapes(153, 32, 4096)
 	sums := codectest.GenerateSums(shapes, 1.5, 1)
-	p, delta := newPartitioning(b, len(sums)), encodeDelta(b, sums, shapes...)
+	p, delta := newPartitioning(b, len(sums)), encodeDelta(b, sums)
 	block := codec.AppendBlock(nil, sums[:codec.MaximumPartitionLength])
 	sparseSums, _ := generateSparseSums(p, 7)
-	sparseDelta := encodeSparseDelta(b, sparseSums)
+	sparseDelta := encodeDelta(b, sparseSums)
 	partition := make([]int32, codec.MaximumPartitionLength)
 	for _, operation := range []struct {
 		name     string
 		sumCount int
 		run      func()
 	}{
-		{"encode", len(sums), func() { encodeDelta(b, sums, shapes...) }},
+		{"encode", len(sums), func() { encodeDelta(b, sums) }},
 		{"decode", len(sums), func() { require.NoError(b, codec.ReadDelta(p, bytes.NewReader(delta), func(int, []int32) {})) }},
-		{"encode-sparse", len(sums), func() { encodeSparseDelta(b, sparseSums) }},
+		{"encode-sparse", len(sums), func() { encodeDelta(b, sparseSums) }},
 		{"decode-sparse", len(sums), func() { require.NoError(b, codec.ReadDelta(p, bytes.NewReader(sparseDelta), func(int, []int32) {})) }},
 		{"encode-partition", len(partition), func() { codec.AppendBlock(block[:0], sums[:len(partition)]) }},
 		{"decode-partition", len(partition), func() { require.NoError(b, codec.DecodeBlock(partition, block)) }},

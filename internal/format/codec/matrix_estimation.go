@@ -4,53 +4,9 @@ import "math"
 
 // The encoder's choices in this file affect only the size of a delta, never its decoded sums.
 const (
-	// predictionEfficiency is the share of the Gaussian coding gain that prediction realizes on
-	// sums of sparse updates; see journal/delta-encoding.md.
-	predictionEfficiency = 0.5
-	// coefficientRounding is below one half because a smaller coefficient is cheaper to transmit.
-	coefficientRounding = 0.4
 	// The prior counts as much as this many rows.
 	minimumPriorWeight, maximumPriorWeight = 0.5, 64.0
 )
-
-// estimateCoefficients appends the least-squares predictor of each row from the earlier rows, or
-// nothing if its gain does not pay for its bits. It orthogonalizes the rows with their Gram matrix.
-func estimateCoefficients(coefficients []int16, gram *gramMatrix, shape matrixShape) []int16 {
-	// Row r minus the weights[r] combination of the earlier rows has the squared norm residuals[r].
-	var weights [maximumDepth][maximumDepth]float64
-	var products, residuals [maximumDepth]float64
-	var gainPerColumn float64
-	for row := range shape.depth {
-		for other := range row + 1 {
-			products[other] = float64(gram.products[row][other])
-		}
-		// The added 1 regularizes rows of zeros.
-		residuals[row] = products[row] + 1
-		for other := range row {
-			projection := products[other]
-			for earlier, weight := range weights[other][:other] {
-				projection -= weight * products[earlier]
-			}
-			weights[row][other] = projection / residuals[other]
-			residuals[row] -= projection * weights[row][other]
-			for earlier, weight := range weights[other][:other] {
-				weights[row][earlier] -= weights[row][other] * weight
-			}
-		}
-		if !(residuals[row] > 0.5) { // Rounding errors have exceeded the regularization.
-			return coefficients[:0]
-		}
-		gainPerColumn += math.Log2((products[row]+1)/residuals[row]) / 2
-		for _, weight := range weights[row][:row] {
-			magnitude := min(math.Abs(weight)*(1<<coefficientBits)+coefficientRounding, maximumCoefficient)
-			coefficients = append(coefficients, int16(math.Copysign(magnitude, weight)))
-		}
-	}
-	if _, bitCount := chooseCoefficientOrder(coefficients); predictionEfficiency*gainPerColumn*float64(shape.width) < float64(bitCount) {
-		return coefficients[:0]
-	}
-	return coefficients
-}
 
 // estimatePriorWeight returns how many rows the prior should count as. It regresses the columns'
 // activity in the later rows on that in the first rowCount rows: the less columns differ, the

@@ -53,14 +53,7 @@ func (w *bitWriter) writeModel(model *matrixModel) {
 		w.writeExponentialGolomb(uint32(encodeZigzag(offset-previous)), scaleOffsetOrder)
 		previous = offset
 	}
-	w.writeFlag(len(model.coefficients) > 0)
-	if len(model.coefficients) > 0 {
-		order, _ := chooseCoefficientOrder(model.coefficients)
-		w.writeBits(uint64(order), golombOrderBits)
-		for _, coefficient := range model.coefficients {
-			w.writeExponentialGolomb(uint32(encodeZigzag(coefficient)), order)
-		}
-	}
+	w.writeFlag(false) // The model has no coefficients.
 }
 
 // readModel overwrites model. Any parameters are safe to decode with, so only the shape is validated.
@@ -86,17 +79,6 @@ func (r *bitReader) readModel(model *matrixModel, maximumLength int) error {
 		return newMalformedError("matrix parameters exceed their %d bytes", len(r.input))
 	}
 	return nil
-}
-
-func chooseCoefficientOrder(coefficients []int16) (order uint, bitCount int) {
-	var bitCounts [1 << golombOrderBits]int
-	for _, coefficient := range coefficients {
-		for order := range bitCounts {
-			bitCounts[order] += countGolombBits(uint32(encodeZigzag(coefficient)), uint(order))
-		}
-	}
-	bitCount = slices.Min(bitCounts[:])
-	return uint(slices.Index(bitCounts[:], bitCount)), bitCount
 }
 
 // matrixBuffers holds one matrix with rows of shape.getStride() elements.

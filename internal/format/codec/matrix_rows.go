@@ -92,16 +92,10 @@ func splitPredictions(predictions packed) (signs, halves packed) {
 	return signs, rounded >> (coefficientBits - 1) & (math.MaxUint16 >> (coefficientBits - 1) * packedOnes)
 }
 
-func tokenizeRow(symbols []uint16, values, predictions []int16) {
+func tokenizeRow(symbols []uint16, values []int16) {
 	tokens := viewPacked(symbols)
-	packedValues, packedPredictions := viewPacked(values)[:len(tokens)], viewPacked(predictions)
-	for index, difference := range packedValues {
-		if index < len(packedPredictions) {
-			signs, halves := splitPredictions(packedPredictions[index])
-			// a - b is the complement of b plus the complement of a.
-			difference = ^(^(difference ^ signs.expandMask()).addSmall(signs)).addSmall(halves &^ packedOnes >> 1)
-		}
-		code := difference<<1&^packedOnes ^ difference.getBit(15).expandMask()
+	for index, value := range viewPacked(values)[:len(tokens)] {
+		code := value<<1&^packedOnes ^ value.getBit(15).expandMask()
 		if code&^packedBytes != 0 {
 			code = (code | (code>>8&packedBytes + packedBytes).getBit(8).expandMask()) & packedBytes
 		}
@@ -109,7 +103,7 @@ func tokenizeRow(symbols []uint16, values, predictions []int16) {
 	}
 }
 
-// reconstructRow is the inverse of tokenizeRow, except for escapes.
+// reconstructRow is the inverse of tokenizeRow, except for escapes, and adds the predictions.
 func reconstructRow(values []int16, symbols []uint16, predictions []int16) {
 	packedValues := viewPacked(values)
 	packedSymbols, packedPredictions := viewPacked(symbols)[:len(packedValues)], viewPacked(predictions)
@@ -169,12 +163,10 @@ func addMagnitudes(activities, symbols []uint16) (total uint32, hasEscape bool) 
 	return total / 2, union.getBit(8) != 0
 }
 
-// narrowRow saturates every step-th element of sums.
-func narrowRow(values []int16, sums []int32, step int) {
-	index := 0
-	for column := range values {
-		values[column] = saturateSum(sums[index])
-		index += step
+// narrowRow fills values with the saturated sums.
+func narrowRow(values []int16, sums []int32) {
+	for column, sum := range sums[:len(values)] {
+		values[column] = saturateSum(sum)
 	}
 }
 

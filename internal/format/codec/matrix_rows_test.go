@@ -36,7 +36,7 @@ func TestPackedRowsMatchTheSpecification(t *testing.T) {
 			activities[column] = max(activities[column], 1)
 		}
 		tokens, reconstructed, contexts, added := make([]uint16, width), make([]int16, width), slices.Clone(symbols), slices.Clone(activities)
-		tokenizeRow(tokens, values, predictions)
+		tokenizeRow(tokens, values)
 		reconstructRow(reconstructed, symbols, predictions)
 		selectContexts(contexts, predictions, activities, scaleOffset)
 		total, hasEscape := addMagnitudes(added, symbols)
@@ -47,7 +47,7 @@ func TestPackedRowsMatchTheSpecification(t *testing.T) {
 			halves, exponent := (int(sign)*int(prediction)+4)/8, bits.Len(uint(activity))-1
 			scale := min(max((int16(4*exponent+4*activity>>exponent-4)+scaleOffset)>>1, 0), 31)
 			require.Equal(t, uint16(8*int(scale)+min(halves, 6+halves%2))<<8|token, contexts[column])
-			require.Equal(t, min(encodeZigzag(sign*values[column]-int16(halves/2)), escapeToken), tokens[column])
+			require.Equal(t, min(encodeZigzag(values[column]), escapeToken), tokens[column])
 			require.Equal(t, sign*(decodeZigzag(token)+int16(halves/2)), reconstructed[column])
 			require.EqualValues(t, min(activity+8*(int(token+1)/2), math.MaxUint16), added[column])
 			expectedTotal += int(token+1) / 2
@@ -63,12 +63,9 @@ func TestPackedProductsAreExact(t *testing.T) {
 		buffers := matrixBuffers{values: drawIntegers[int16](t, shape.depth*shape.getStride())}
 		buffers.resizeBuffers(shape)
 		coefficients := drawIntegers[int16](t, shape.depth)
-		var gram gramMatrix
-		gram.computeProducts(buffers.values, shape)
 		for row := range shape.depth {
 			expected, actual := make([]int16, shape.width), make([]int16, shape.width)
 			for other := range row {
-				require.Equal(t, multiplyRows(getRow(buffers.values, shape, row), getRow(buffers.values, shape, other)), gram.products[row][other])
 				for column, value := range getRow(buffers.values, shape, other) {
 					expected[column] += coefficients[other] * value
 				}

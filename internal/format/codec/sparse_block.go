@@ -2,22 +2,22 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
-	"sparsemerge/internal/platform/parallel"
+	"sparsemerge/internal/format/parallel"
 )
 
 // zeroStripe is never written.
 var zeroStripe [StripeLength]int32
 
-// EncodeSparseDelta is EncodeDelta for sums in which many stripes are all zero. It writes format version 2, whose
-// blocks code only the other stripes.
-func EncodeSparseDelta(p *Partitioning, sums []int32) ([]byte, error) {
-	if err := checkSumCount(p, sums); err != nil {
-		return nil, err
+// EncodeDelta returns the lossless encoding of sums, which are in flat order. Its blocks omit the all-zero stripes.
+func EncodeDelta(p *Partitioning, sums []int32) ([]byte, error) {
+	if len(sums) != p.parameterCount {
+		return nil, fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
 	}
 	parts := make([][]byte, 1+divideRoundingUp(len(sums), MaximumBlockLength))
-	parts[0] = appendHeader(nil, sparseDeltaFormatVersion, p)
+	parts[0] = appendHeader(nil, deltaFormatVersion, p)
 	err := parallel.RunTasks(len(parts)-1, func(occupied *[]int32, index int) error {
 		blockSums := sums[index*MaximumBlockLength : min((index+1)*MaximumBlockLength, len(sums))]
 		*occupied = slices.Grow((*occupied)[:0], len(blockSums))

@@ -37,7 +37,7 @@ func TestSparseDeltaRoundTrip(t *testing.T) {
 				clear(stripe)
 			}
 		}
-		decoded, err := codectest.DecodeDelta(newPartitioning(t, len(sums)), encodeSparseDelta(t, sums))
+		decoded, err := codectest.DecodeDelta(newPartitioning(t, len(sums)), encodeDelta(t, sums))
 		require.NoError(t, err)
 		require.True(t, slices.Equal(sums, decoded), "sums differ")
 	})
@@ -46,7 +46,7 @@ func TestSparseDeltaRoundTrip(t *testing.T) {
 func TestSparseDeltaIsNearTheEntropyAndCanBeCut(t *testing.T) {
 	for _, deviation := range []float64{0.7, 2, 5, 8} {
 		sums, occupied := generateSparseSums(newPartitioning(t, 2*codec.MaximumBlockLength+5), deviation)
-		delta := encodeSparseDelta(t, sums)
+		delta := encodeDelta(t, sums)
 		ratio := 8 * float64(len(delta)) / float64(len(occupied)) / computeEntropy(occupied)
 		t.Logf("deviation %v: %d bytes, %.4f of the entropy; %d bytes in format 1", deviation, len(delta), ratio, len(encodeDelta(t, sums)))
 		require.Less(t, ratio, 1.01)

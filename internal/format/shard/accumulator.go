@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"sparsemerge/internal/format/codec"
-	"sparsemerge/internal/platform/parallel"
+	"sparsemerge/internal/format/parallel"
 )
 
 // Accumulator sums the levels of one shard. It is not safe for concurrent use.

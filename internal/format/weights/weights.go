@@ -11,7 +11,7 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/platform/parallel"
+	"sparsemerge/internal/format/parallel"
 )
 
 // digestFormatVersion is the first byte of the hashed list of chunk digests.

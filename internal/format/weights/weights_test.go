@@ -112,7 +112,7 @@ func BenchmarkVersion(b *testing.B) {
 	sums := codectest.GenerateSums(shapes, 1.5, 1)
 	p, err := codec.NewPartitioning(len(sums))
 	require.NoError(b, err)
-	delta, err := codec.EncodeDelta(p, sums, shapes...)
+	delta, err := codec.EncodeDelta(p, sums)
 	require.NoError(b, err)
 	values := slices.Repeat([]float32{0.01}, len(sums))
 	b.Run("apply", func(b *testing.B) {

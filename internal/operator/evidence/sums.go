@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/parallel"
 )
 
 // verifySums checks that each manifest's delta is exactly the sum of the signed updates that it lists.

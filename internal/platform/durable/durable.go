@@ -29,6 +29,14 @@ func WriteFile(path string, data []byte) error {
 	})
 }
 
+// WriteWithDirectory is WriteStream after MakeDirectory for the directory of path.
+func WriteWithDirectory(path string, write func(io.Writer) error) error {
+	if err := MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return WriteStream(path, write)
+}
+
 // WriteStream is WriteFile for content that write produces. If write fails, path is unchanged.
 func WriteStream(path string, write func(io.Writer) error) error {
 	directory := filepath.Dir(path)
