@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -31,6 +32,9 @@ type Task struct {
 	Sequence uint64 `json:"sequence"`
 
 	RunTerms
+	// Progress and RemainingRounds are those of the round's descriptor. Neither changes in a round that saves no update.
+	Progress        float64 `json:"progress"`
+	RemainingRounds int     `json:"remaining_rounds"`
 	// Weight is the member's weight in the round.
 	Weight uint32 `json:"weight"`
 
@@ -129,6 +133,7 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.VersionDivergence = view.Round.Plan.LocalDivergence, view.Round.Plan.VersionDivergence
 	task.DivergencePerToken, task.Gain = view.Round.Plan.DivergencePerToken, view.Round.Plan.Gain
+	task.Progress, task.RemainingRounds = view.Round.Progress, cmp.Or(view.Round.RemainingRounds, max(1, task.Rounds-int(task.Version)))
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil
 }
