@@ -192,3 +192,43 @@ func requireViolationOnlyWith(t *testing.T, mutated mutation, scenario func(s *s
 		t.Logf("without %q: %+v", applied, found)
 	}
 }
+
+// Three complete logs of five suffice only while the voters are known: the silent leader may count other quorums.
+func TestRecoveryNeedsEveryVoterWhileVotersChange(t *testing.T) {
+	for stage, isPromotionApplied := range map[string]bool{"promotion appended": false, "joint consensus": true} {
+		t.Run(stage, func(t *testing.T) {
+			s := newSimulator(1, 5)
+			leader, followers := s.startCluster(t)
+			damaged, learner := followers[0], s.addReplica()
+			s.isDropped = func(message Message) bool { return message.Health != nil } // prevents the promotion
+			s.submitReplacement(leader, followers[3].id, learner.id)
+			learner.startProcess()
+			require.True(t, s.retryRequest(scenarioTimeout, learner, s.submitRead))
+			s.runFor(time.Second)
+			if leader = s.findLeader(); leader == damaged {
+				damaged = followers[1]
+			}
+
+			promotionIndex := leader.core.storage.lastIndex + 1
+			s.isDropped = func(message Message) bool {
+				if isPromotionApplied {
+					return isAppend(message) && message.Raft.GetIndex() >= promotionIndex
+				}
+				return message.Raft.GetType() == raftpb.MsgAppResp && message.Raft.GetIndex() >= promotionIndex
+			}
+			s.runFor(time.Second)
+			require.Equal(t, promotionIndex, damaged.core.applied.lastChangeIndex)
+			require.Equal(t, isPromotionApplied, len(damaged.core.applied.membership.OutgoingVoters) > 0)
+
+			s.isDropped = func(message Message) bool { return message.Raft != nil }
+			leader.crashProcess(false)
+			damaged.replaceDisk(newSimulatedDisk())
+			damaged.startProcess()
+			require.False(t, s.runUntil(scenarioTimeout, func() bool { return damaged.core.node != nil }), "the probing ended without the leader")
+
+			s.isDropped = nil
+			leader.startProcess()
+			require.True(t, s.retryRequest(scenarioTimeout, damaged, s.submitRead), s.describeReplicas())
+		})
+	}
+}
