@@ -87,3 +87,14 @@ Commit `ae4b8eb` ran the tests with 400 members one at a time, which only hid th
   longest failover 1.9 s, memory 91 to 116 MiB.
 - Eight separate machines in three sites at `317e132`, 400 members and 40M parameters: 18 rounds under 27 faults (power loss of
   one and of all coordinators and of aggregators, two-way and one-way partitions, pauses), no violation.
+
+## Input/output errors after a power loss
+
+The remounted disk answered `input/output error` in runs as root on two cores. The core count was a wrong lead: the
+power-loss tests passed under `taskset` on two cores, as did 30 repetitions of the disk test. One `unshare --mount` between
+the mount and the power loss reproduces the error every time. The new namespace copies the mount, so `umount` succeeds
+without ending the file system, and `mount -o loop` reuses the loop device and its superblock, which is still shut down.
+No Go test created a namespace, so the failing runs must have shared their machine with a program that did.
+
+A new loop device would leave two superblocks on one image, and a copy of the image lengthens the outage with the disk's size.
+Deleting the mount point detaches it from all namespaces, and is what the test bed does now.

@@ -66,6 +66,11 @@ func (d *loopDisk) discardUnsyncedWrites() error {
 	if err := d.unmountImage(); err != nil {
 		return err
 	}
+	// A mount namespace that was created meanwhile still holds the file system that was shut down, and mount would reuse
+	// it. Deleting the mount point detaches it from every namespace.
+	if err := errors.Join(os.Remove(d.mountPath), os.Mkdir(d.mountPath, 0o700)); err != nil {
+		return err
+	}
 	return d.mountImage()
 }
 

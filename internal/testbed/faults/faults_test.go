@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -90,4 +92,18 @@ func TestDroppedRepliesStillDeliverRequests(t *testing.T) {
 	}
 	require.NoError(t, readByte(server, time.Minute))
 	require.ErrorIs(t, readByte(client, 100*time.Millisecond), os.ErrDeadlineExceeded)
+}
+
+// Every container, sandbox or `ip netns exec` that starts on the machine copies the mounts that exist at that time.
+func TestPowerLossRemountsDiskThatAnotherMountNamespaceHolds(t *testing.T) {
+	disk := mountTestDisk(t)
+	holder := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", "echo; exec sleep 600")
+	output, err := holder.StdoutPipe()
+	require.NoError(t, errors.Join(err, holder.Start()))
+	t.Cleanup(func() { _ = holder.Wait() })
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	require.NoError(t, disk.discardUnsyncedWrites())
+	require.NoError(t, durable.WriteFile(filepath.Join(disk.mountPath, "file"), nil))
 }
