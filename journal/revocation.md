@@ -26,3 +26,20 @@ Members at first checked no revocation, so a replaced coordinator that kept runn
 
 Both marked options are built. Not solved: the signing key cannot be rotated, so the thief of a coordinator's directory can
 forge a view for a member that has not learnt of the revocation. That still needs a new cluster.
+
+## Nodes that have forgotten a revocation
+
+A coordinator with an empty disk, whose only reachable peer had missed the revocation, obeyed `override-recovery` from a
+revoked operator certificate, and four saved updates became stale. Three more paths acted without a read barrier: the
+replacement of a coordinator, heartbeats, and every request to an aggregator that had just started.
+
+| Option for the override | Flaw |
+| --- | --- |
+| Store the list outside the data directory | A restored machine has an old list, and nothing that it reaches knows better |
+| Accept only the newest operator certificate that the node has seen | The same |
+| A flag on the coordinator's own machine | Sound, but needs a restart and can be left in a unit file |
+| **A certificate that the authority issues for the one command** | Needs `authority/`, as the replacement that follows an override does anyway |
+
+The other paths now need a quorum. What remains without one is a node's report on its own health, from which `status` learns
+that an override is needed, and the peer protocol, through which the node recovers. For those, coordinators also store the list
+beside their credentials. Aggregators have no writable disk, so they wait for a heartbeat's reply instead.

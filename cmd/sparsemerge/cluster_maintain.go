@@ -154,7 +154,8 @@ func newOverrideRecoveryCommand() *cobra.Command {
 		Short: "Let a recovering coordinator stop waiting for lost peers",
 		Long: "After a reboot, a coordinator cannot tell its disk from an old copy, so it waits for the answers of a\n" +
 			"majority that does not include itself: both peers of three coordinators, or three of five.\n" +
-			"This command states that its disk is current, and lets it continue without the peers that do not answer.\n\n" +
+			"This command states that its disk is current, and lets it continue without the peers that do not answer.\n" +
+			"It needs the authority/ directory, because the coordinator may have forgotten that an operator certificate is revoked.\n\n" +
 			"If the disk is in fact old or empty, acknowledged updates can be lost and versions can go back.",
 		Args: cobra.ExactArgs(1),
 	}

@@ -18,7 +18,7 @@ const (
 	heartbeatTimeout = 5 * time.Second
 	// retentionPeriod is how long a coordinator that no reply lists still gets heartbeats.
 	retentionPeriod = 10 * time.Minute
-	// busyHeartbeatInterval applies while a request is in progress, when the leader must tell a busy
+	// busyHeartbeatInterval applies after a failure, and while a request is in progress, when the leader must tell a busy
 	// aggregator from a paused one.
 	busyHeartbeatInterval = 200 * time.Millisecond
 )
@@ -63,20 +63,22 @@ func (s *Server) RunHeartbeats(ctx context.Context) error {
 }
 
 func (s *Server) sendHeartbeats(ctx context.Context, address string, message []byte, replies chan<- shard.HeartbeatReply) {
-	ticker := time.NewTicker(shard.HeartbeatInterval)
-	defer ticker.Stop()
 	for failing := false; ; {
 		reply, err := s.sendHeartbeat(ctx, address, message)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.config.Logger.Warn("coordinator does not accept heartbeats", "coordinator", address, "error", err)
 		}
-		failing = err != nil
+		interval := busyHeartbeatInterval
+		if failing = err != nil; !failing {
+			interval = shard.HeartbeatInterval
+			s.markRegistered()
+		}
 		select {
 		case replies <- reply:
 		case <-ctx.Done():
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(interval):
 		case <-s.heartbeatSignal.GetChannel():
 		case <-ctx.Done():
 			return

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -15,6 +16,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
@@ -30,15 +32,14 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
-		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server.NewHandler()), logger)
+		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server), logger)
 	})
 	return group.Wait()
 }
 
-func newHandler(credentials *identity.Credentials, merge http.Handler) http.Handler {
-	mux := http.NewServeMux()
-	handle := func(pattern string, handler http.Handler, roles ...identity.Role) {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+func newHandler(credentials *identity.Credentials, server *Server) http.Handler {
+	restrict := func(handler http.Handler, roles ...identity.Role) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if role := credentials.IdentifyPeer(request.TLS).Role; !slices.Contains(roles, role) {
 				writer.Header().Set("Connection", "close")
 				http.Error(writer, fmt.Sprintf("role %q may not call this path", role), http.StatusForbidden)
@@ -50,12 +51,26 @@ func newHandler(credentials *identity.Credentials, merge http.Handler) http.Hand
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Namespace: monitoring.Namespace, Name: "merge_request_duration_seconds", Help: "Duration of the coordinators' merge requests, by HTTP status.",
 	}, []string{"code"})
-	handle("/", promhttp.InstrumentHandlerDuration(durations, merge), identity.RoleCoordinator)
+	mux := http.NewServeMux()
+	mux.Handle("/", server.requireRegistration(restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
 
-	// An aggregator has no state to catch up on, so it is ready as soon as it serves requests.
-	acknowledge := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") })
-	handle(string(protocol.RouteHealth), acknowledge, identity.RoleOperator, identity.RoleMonitor)
-	handle(string(protocol.RouteReadiness), acknowledge, identity.RoleOperator, identity.RoleMonitor)
-	handle(monitoring.Route, monitoring.NewHandler(credentials, durations), identity.RoleOperator, identity.RoleMonitor)
+	monitors := []identity.Role{identity.RoleOperator, identity.RoleMonitor}
+	acknowledge := restrict(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") }), monitors...)
+	mux.Handle(string(protocol.RouteHealth), acknowledge)
+	mux.Handle(string(protocol.RouteReadiness), server.requireRegistration(acknowledge))
+	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations), monitors...))
 	return mux
+}
+
+// requireRegistration refuses requests until the aggregator knows which certificates are revoked. It waits briefly,
+// because the leader's first request can overtake its reply to the first heartbeat.
+func (s *Server) requireRegistration(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-s.registered:
+			handler.ServeHTTP(writer, request)
+		case <-time.After(shard.HeartbeatInterval):
+			http.Error(writer, "no coordinator with a quorum has answered this aggregator since its start", http.StatusServiceUnavailable)
+		}
+	})
 }

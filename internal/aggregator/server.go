@@ -31,6 +31,9 @@ type Server struct {
 	config ServerConfig
 	// heartbeatSignal requests a heartbeat at once.
 	heartbeatSignal wait.Broadcaster
+	// registered closes at the first accepted heartbeat, whose reply carries the cluster's current revocations.
+	registered     chan struct{}
+	markRegistered func()
 
 	mutex sync.Mutex
 	// sessions holds the idle sessions, least recently used first. A request takes its session out.
@@ -44,7 +47,8 @@ type serverSession struct {
 
 // NewServer returns a server. The caller serves NewHandler and calls RunHeartbeats.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config}
+	registered := make(chan struct{})
+	return &Server{config: config, registered: registered, markRegistered: sync.OnceFunc(func() { close(registered) })}
 }
 
 // NewHandler serves shard.UpdatesPath and shard.SumsPath. The caller admits only coordinators.

@@ -5,6 +5,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
 )
 
@@ -63,7 +64,11 @@ func (c *coordinator) handleReplaceReplica(call *apiCall) (any, error) {
 	return acknowledged, err
 }
 
-func (c *coordinator) handleOverrideRecovery(*apiCall) (any, error) {
+func (c *coordinator) handleOverrideRecovery(call *apiCall) (any, error) {
+	if call.peer.Name != identity.OverrideName {
+		return nil, protocol.NewRefusal(protocol.CodeForbidden,
+			"a recovering coordinator cannot check certificate %q for revocation; run `sparsemerge cluster override-recovery` with authority/ in the cluster directory", call.peer.Name)
+	}
 	if err := c.node.OverrideRecovery(); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)
 	}

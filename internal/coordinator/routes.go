@@ -72,7 +72,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteRestore, operator, c.handleRestore)
 	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)
 	handle(protocol.RouteAddRevocations, operator, c.handleAddRevocations)
-	handle(protocol.RouteReplaceReplica, access{roles: operator.roles, skipsBarrier: true}, c.handleReplaceReplica)
+	handle(protocol.RouteReplaceReplica, operator, c.handleReplaceReplica)
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 
 	handle(protocol.RouteStatus, monitor, c.handleStatus)
@@ -85,7 +85,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 
 	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.NewHandler()))
-	mux.Handle("/v1/aggregation/", c.restrictToRole(identity.RoleAggregator, c.pool.NewHandler()))
+	mux.Handle("/v1/aggregation/", c.newRouteHandler(access{roles: []identity.Role{identity.RoleAggregator}, skipsBarrier: true}, serveHandler(c.pool.NewHandler())))
 	return mux
 }
 
@@ -125,8 +125,9 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 		return nil, protocol.NewRefusal(protocol.CodeForbidden, "role %s may not call %s", call.peer.Role, call.request.Pattern)
 	}
 	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
-	// Only a current roster may refuse a member, and a replica that is cut off or catching up answers no member.
-	if !rule.skipsBarrier || (needsRoster && (!c.isConnected.Load() || c.authenticateMember(call) != nil)) {
+	needsQuorum := needsRoster || call.peer.Role == identity.RoleAggregator
+	// A replica that is cut off or catching up answers no member or aggregator, and only a current roster may refuse a member.
+	if !rule.skipsBarrier || (needsQuorum && !c.isConnected.Load()) || (needsRoster && c.authenticateMember(call) != nil) {
 		if err := c.waitForBarrier(ctx); err != nil {
 			return nil, err
 		}

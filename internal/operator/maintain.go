@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
@@ -60,19 +62,40 @@ func (o *Operator) ReplaceCoordinator(ctx context.Context, oldID uint64, server 
 	})
 }
 
-// OverrideRecovery makes coordinator id stop waiting for unreachable peers.
+// OverrideRecovery makes coordinator id stop waiting for unreachable peers. It needs the authority's key.
 func (o *Operator) OverrideRecovery(ctx context.Context, id uint64) error {
 	server, err := provision.FindCoordinator(o.Cluster, id)
 	if err != nil {
 		return err
 	}
-	return o.Client.OverrideRecovery(ctx, server.Address)
+	certificate, err := provision.IssueOverrideCertificate(o.Directory)
+	if err != nil {
+		return err
+	}
+	tlsConfig := o.Credentials.GetClientTLSForRole(identity.RoleCoordinator)
+	tlsConfig.GetClientCertificate, tlsConfig.Certificates = nil, []tls.Certificate{certificate}
+	httpClient := client.NewHTTPClient(tlsConfig, client.TransportOptions{UseEnvironmentProxy: true})
+	return client.NewClient(client.Config{HTTP: httpClient}).OverrideRecovery(ctx, server.Address)
+}
+
+// addRevocations commits revocations, and stores them in the directories from which coordinators are installed again.
+func (o *Operator) addRevocations(ctx context.Context, revocations protocol.Revocations) error {
+	if err := o.Client.AddRevocations(ctx, revocations); err != nil {
+		return err
+	}
+	o.Credentials.AddRevocations(revocations) // The response has supplied the earlier ones.
+	for _, node := range o.ListNodes()[:len(o.Cluster.Coordinators)] {
+		if err := identity.StoreRevocations(node.Directory, o.Credentials.GetRevocations()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RemoveAggregator revokes the certificates of an aggregator and removes it from the cluster file.
 func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.Node, error) {
 	return provision.RemoveAggregator(o.Directory, id, func(name string, cutoff time.Time) error {
-		return o.Client.AddRevocations(ctx, protocol.Revocations{name: cutoff})
+		return o.addRevocations(ctx, protocol.Revocations{name: cutoff})
 	})
 }
 
@@ -88,7 +111,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protoco
 		return nil, err
 	}
 	revocations := protocol.Revocations{name: cutoff}
-	if err := reopened.Client.AddRevocations(ctx, revocations); err != nil {
+	if err := reopened.addRevocations(ctx, revocations); err != nil {
 		return nil, fmt.Errorf("the earlier certificates of %s may still be valid; repeat the command: %w", name, err)
 	}
 	return revocations, nil

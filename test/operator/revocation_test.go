@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
@@ -164,4 +165,66 @@ func TestAggregatorIsNotRemovedWithoutRevocation(t *testing.T) {
 	s.expectError(3, "aggregator-1 was not removed", "cluster", "remove-aggregator", "1", "--timeout", "200ms")
 	require.NoError(t, cluster.ReloadDefinition())
 	require.Len(t, cluster.Aggregators, 1)
+}
+
+// Coordinator 3 misses the revocation, coordinator 1 is down, and coordinator 2 has lost its whole disk.
+func TestRevokedOperatorCannotCommandNodesThatForgotTheRevocation(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 1)
+	revoked := c.copyCredentials("operator")
+	down, erased, lagging, aggregator := c.cluster.Coordinators[0], c.cluster.Coordinators[1], c.cluster.Coordinators[2], c.cluster.Aggregators[0]
+	lagging.KillProcess()
+	c.runCommand("cluster", "revoke", "operator")
+	down.KillProcess()
+	aggregator.KillProcess()
+	c.eraseNode(erased)
+	for _, node := range []*localcluster.Node{erased, lagging, aggregator} {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.Directory, identity.RevocationFile)))
+		require.NoError(t, node.StartProcess())
+	}
+
+	require.Equal(t, http.StatusForbidden, c.getStatusCode(revoked, erased, protocol.RouteOverrideRecovery))
+	require.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(revoked, lagging, protocol.RouteReplaceReplica))
+	require.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(revoked, aggregator, protocol.RouteReadiness))
+	require.NoError(t, os.RemoveAll(c.getPath("cluster", "authority")))
+	c.expectError(1, "load the certificate authority", "cluster", "override-recovery", "2")
+}
+
+func TestCoordinatorWithoutPeersOrDataRefusesRevokedCertificates(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	revoked, informed, reinstalled := c.copyCredentials("monitor"), c.findLeader(), c.cluster.Coordinators[0]
+	if reinstalled == informed {
+		reinstalled = c.cluster.Coordinators[1]
+	}
+	// The operator has its own copy of the cluster directory, as on separate machines.
+	for _, name := range []string{"authority", "operator", "monitor"} {
+		require.NoError(t, os.CopyFS(c.getPath("copy", name), os.DirFS(c.getPath("cluster", name))))
+	}
+	require.NoError(t, os.Link(c.getPath("cluster", provision.ClusterFile), c.getPath("copy", provision.ClusterFile)))
+	reinstalled.KillProcess()
+	c.runCommand("cluster", "revoke", "monitor", "--cluster", "copy")
+	require.NoError(t, c.cluster.StopNodes())
+	require.NoError(t, os.CopyFS(reinstalled.Directory, os.DirFS(c.getPath("copy", reinstalled.Name))))
+
+	for _, node := range []*localcluster.Node{informed, reinstalled} {
+		c.eraseNode(node)
+		require.NoError(t, node.StartProcess())
+		require.Equal(t, http.StatusUnauthorized, c.getStatusCode(revoked, node, protocol.RouteReplicaStatus), node.Name)
+		node.KillProcess()
+	}
+}
+
+// getStatusCode waits until node answers a request without a body.
+func (c *consortium) getStatusCode(credentials *identity.Credentials, node *localcluster.Node, route protocol.Route) (statusCode int) {
+	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{})
+	c.waitUntil(func(t *assert.CollectT) {
+		request, err := http.NewRequestWithContext(c.t.Context(), route.GetMethod(), "https://"+node.Address+route.FormatPath(), nil)
+		require.NoError(t, err)
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		statusCode = response.StatusCode
+	})
+	return statusCode
 }

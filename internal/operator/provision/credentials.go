@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/tls"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,6 +30,19 @@ func ReissueCertificate(directory string, cluster config.Cluster, name string) (
 		return time.Time{}, fmt.Errorf("the name is %q, expected operator, monitor or a node of %s, such as %s", name, ClusterFile, subjects[len(subjects)-1].Name)
 	}
 	return issueCertificates(directory, cluster, subjects[index])
+}
+
+// IssueOverrideCertificate returns a certificate for identity.OverrideName that exists only in memory.
+func IssueOverrideCertificate(directory string) (tls.Certificate, error) {
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	content, err := authority.IssueIdentity(identity.Subject{Name: identity.OverrideName, Role: identity.RoleOperator, Lifetime: identity.ClockTolerance})
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(content, content)
 }
 
 func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {

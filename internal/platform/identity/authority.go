@@ -97,25 +97,30 @@ func LoadAuthority(directory string) (*Authority, error) {
 	return &Authority{certificate: certificate, key: key, signingKey: signingKey}, nil
 }
 
-// IssueCredentials writes a new key and certificate for subject to directory, replacing earlier ones.
-// Only a coordinator receives the cluster's signing key.
-func (a *Authority) IssueCredentials(directory string, subject Subject) error {
+// IssueIdentity returns a new key and certificate for subject, in the form of an IdentityFile.
+func (a *Authority) IssueIdentity(subject Subject) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return fmt.Errorf("generate key of %s: %w", subject.Name, err)
+		return nil, err
 	}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, newTemplate(subject), a.certificate, key.Public(), a.key)
 	keyPEM, keyErr := EncodePrivateKey(key)
+	return slices.Concat(encodePEM(certificateBlock, certificate), encodePEM(certificateBlock, a.certificate.Raw), keyPEM), errors.Join(certificateErr, keyErr)
+}
+
+// IssueCredentials writes a new key and certificate for subject to directory, replacing earlier ones.
+// Only a coordinator receives the cluster's signing key.
+func (a *Authority) IssueCredentials(directory string, subject Subject) error {
+	identityPEM, identityErr := a.IssueIdentity(subject)
 	signingKeyPEM, signingKeyErr := EncodePrivateKey(a.signingKey)
 	clusterKey, clusterKeyErr := x509.MarshalPKIXPublicKey(a.signingKey.Public())
-	if err := errors.Join(certificateErr, keyErr, signingKeyErr, clusterKeyErr); err != nil {
+	if err := errors.Join(identityErr, signingKeyErr, clusterKeyErr); err != nil {
 		return fmt.Errorf("issue certificate of %s: %w", subject.Name, err)
 	}
-	authorityPEM := encodePEM(certificateBlock, a.certificate.Raw)
 	files := map[string][]byte{
-		AuthorityFile:  authorityPEM,
+		AuthorityFile:  encodePEM(certificateBlock, a.certificate.Raw),
 		ClusterKeyFile: encodePEM(publicKeyBlock, clusterKey),
-		IdentityFile:   slices.Concat(encodePEM(certificateBlock, certificate), authorityPEM, keyPEM),
+		IdentityFile:   identityPEM,
 	}
 	if subject.Role == RoleCoordinator {
 		files[signingKeyFile] = signingKeyPEM

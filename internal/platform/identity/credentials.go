@@ -59,8 +59,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err := credentials.reloadCertificate(); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
+	if credentials.known, err = readRevocations(directory); err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
 	credentials.Role = getRole(credentials.certificate.Leaf)
 	if credentials.Role == RoleCoordinator {
+		credentials.storageDirectory = directory
 		credentials.SigningKey, err = ReadPrivateKey(filepath.Join(directory, signingKeyFile))
 		if err != nil {
 			return nil, fmt.Errorf("load credentials: %w", err)
@@ -116,7 +120,7 @@ func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
 		}
 		c.issuedCertificates.Store(string(leaf.Raw), struct{}{})
 	}
-	return Peer{Role: getRole(leaf)}
+	return Peer{Role: getRole(leaf), Name: leaf.Subject.CommonName}
 }
 
 func (c *Credentials) verifyIssuer(leaf *x509.Certificate) error {

@@ -49,6 +49,10 @@ const (
 	RoleMember      Role = "member"
 )
 
+// OverrideName is the common name of the only operator certificate that may override a recovery. A recovering
+// coordinator may have forgotten any revocation, so that certificate is issued for one command and never stored.
+const OverrideName = "recovery-override"
+
 // FormatNodeName returns the name of a node, which is also the common name of its certificates.
 func FormatNodeName(role Role, id uint64) string {
 	return fmt.Sprintf("%s-%d", role, id)
@@ -57,6 +61,8 @@ func FormatNodeName(role Role, id uint64) string {
 // Peer is the authenticated other end of a connection.
 type Peer struct {
 	Role Role
+	// Name is the certificate's common name. It is empty for RoleMember.
+	Name string
 	// MemberKey is set only for RoleMember.
 	MemberKey ed25519.PublicKey
 }

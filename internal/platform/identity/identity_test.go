@@ -65,7 +65,7 @@ func TestServerIdentifiesEachRole(t *testing.T) {
 		for _, serverName := range []string{"node.example", "192.0.2.1", "2001:db8::1"} {
 			peer, err := performHandshake(t, server, credentials.GetClientTLS(), serverName)
 			require.NoError(t, err)
-			require.Equal(t, Peer{Role: role}, peer)
+			require.Equal(t, Peer{Role: role, Name: string(role)}, peer)
 		}
 	}
 	_, err := performHandshake(t, server, server.GetClientTLS(), "192.0.2.2")

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
@@ -26,6 +27,8 @@ var PermanentCutoff = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 type RevocationList struct {
 	mutex sync.RWMutex
 	known protocol.Revocations
+	// storageDirectory, if set, receives the RevocationFile.
+	storageDirectory string
 	// peerCertificates loses an entry when its connection is garbage collected.
 	peerCertificates map[weak.Pointer[tls.Conn]]*x509.Certificate
 }
@@ -49,6 +52,12 @@ func (l *RevocationList) AddRevocations(added protocol.Revocations) {
 		if connection := pointer.Value(); connection != nil && l.known.IsRevoked(certificate) {
 			abortConnection(connection)
 		}
+	}
+	if l.storageDirectory == "" {
+		return
+	}
+	if err := StoreRevocations(l.storageDirectory, l.known); err != nil {
+		slog.Error("the revocations are not stored beside the credentials; copy "+RevocationFile+" from the cluster directory", "error", err)
 	}
 }
 
@@ -98,7 +107,7 @@ func (l *RevocationList) RefuseRevokedServers(config *tls.Config) *tls.Config {
 }
 
 // PublishRevocations adds protocol.HeaderRevocations to a coordinator's responses to nodes, operator and monitor.
-// So an aggregator needs no stored list: it learns the current one before it receives any payload.
+// So an aggregator needs no stored list: it serves no request until a coordinator with a quorum has answered it.
 func (c *Credentials) PublishRevocations(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if revocations := c.GetRevocations(); len(revocations) > 0 && c.Role == RoleCoordinator {

@@ -1,0 +1,48 @@
+package identity
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+)
+
+const (
+	// RevocationFile lies beside a coordinator's credentials, so it applies before the log is read and outlives the data directory.
+	RevocationFile = "revocations.json"
+
+	revocationFormatVersion = 1
+)
+
+type storedRevocations struct {
+	FormatVersion int                  `json:"format_version"`
+	Revocations   protocol.Revocations `json:"revocations"`
+}
+
+func readRevocations(directory string) (protocol.Revocations, error) {
+	stored, err := durable.ReadIndexFile[storedRevocations](filepath.Join(directory, RevocationFile), "sparsemerge cluster revoke", revocationFormatVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return stored.Revocations, err
+}
+
+// StoreRevocations adds revocations to the RevocationFile in directory.
+func StoreRevocations(directory string, revocations protocol.Revocations) error {
+	stored, err := readRevocations(directory)
+	if err != nil {
+		return err
+	}
+	union, isChanged := stored.ComputeUnion(revocations)
+	if !isChanged {
+		return nil
+	}
+	content, err := json.Marshal(storedRevocations{FormatVersion: revocationFormatVersion, Revocations: union})
+	if err != nil {
+		return err
+	}
+	return writeFiles(directory, map[string][]byte{RevocationFile: content})
+}
