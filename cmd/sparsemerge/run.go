@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,7 +19,7 @@ import (
 func newRunCommand() *cobra.Command {
 	command := newGroupCommand("run", "Create and control training runs")
 	command.AddCommand(
-		newRunCreateCommand(), newRunUpdateCommand(), newRunListCommand(), newRunDefaultsCommand(),
+		newRunCreateCommand(), newRunContinueCommand(), newRunUpdateCommand(), newRunListCommand(), newRunDefaultsCommand(),
 		newRunControlCommand(protocol.ActionPause, "Let the open round finish, and open no further round"),
 		newRunControlCommand(protocol.ActionResume, "Continue a paused run"),
 		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run permanently"),
@@ -72,25 +73,62 @@ func newRunCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		run, err := cluster.WaitForRun(ctx, id)
-		if err != nil {
-			return err
-		}
-		status, err := cluster.Client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		return printResult(command, run, func(output io.Writer) {
-			fmt.Fprintf(output, "Created run %q (%s) with %s parameters; it is %s.\n", run.Name, run.ID, formatCount(run.ParameterCount), run.State)
-			fmt.Fprintf(output, "The run is %s.\n", describePrivacy(run.Settings))
-			if message := health.DescribeMissingMembers(status); message != "" {
-				fmt.Fprintf(output, "Note: %s.\n", message)
-			}
-		})
+		return printCreatedRun(ctx, command, cluster, id, "")
 	})
 	return command
+}
+
+func newRunContinueCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "continue",
+		Short: "Start a new run from the result of a run",
+		Long: "Stop a run unless it has ended, and start a new one from its result: the best version if the last one is\n" +
+			"clearly worse, and otherwise the last. The new run has the same settings, except those that are given.\n" +
+			"Trainers that run with --follow join it.",
+		Example: "  sparsemerge run continue --rounds 40",
+		Args:    cobra.NoArgs,
+		PreRun:  reduceHeapGrowth,
+	}
+	selector := addRunFlag(command)
+	name := command.Flags().String("name", "", "name of the new run (default: that of the previous run)")
+	overrideSettings := addSettingsFlags(command, 0)
+	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		previous, err := cluster.FindRun(ctx, *selector)
+		if err != nil {
+			return err
+		}
+		settings, err := overrideSettings(previous.Settings)
+		if err != nil {
+			return err
+		}
+		id, version, err := cluster.ContinueRun(ctx, previous.ID, cmp.Or(*name, previous.Name), settings)
+		if err != nil {
+			return err
+		}
+		return printCreatedRun(ctx, command, cluster, id, fmt.Sprintf(" from version %d of run %s", version, previous.ID))
+	})
+	return command
+}
+
+// printCreatedRun describes run id once it has opened a round or waits for members. origin follows the run's name.
+func printCreatedRun(ctx context.Context, command *cobra.Command, cluster *operator.Operator, id protocol.RunID, origin string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	run, err := cluster.WaitForRun(ctx, id)
+	if err != nil {
+		return err
+	}
+	status, err := cluster.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(command, run, func(output io.Writer) {
+		fmt.Fprintf(output, "Created run %q (%s)%s with %s parameters; it is %s.\n", run.Name, run.ID, origin, formatCount(run.ParameterCount), run.State)
+		fmt.Fprintf(output, "The run is %s.\n", describePrivacy(run.Settings))
+		if message := health.DescribeMissingMembers(status); message != "" {
+			fmt.Fprintf(output, "Note: %s.\n", message)
+		}
+	})
 }
 
 func newRunUpdateCommand() *cobra.Command {

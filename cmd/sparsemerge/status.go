@@ -104,6 +104,9 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		}
 		fmt.Fprintln(output)
 	}
+	if run.LossRegression != nil && run.ResultVersion != run.Version {
+		fmt.Fprintf(output, "Result\tversion %d, because the last version is clearly worse\n", run.ResultVersion)
+	}
 	if merge := run.LastMerge; merge != nil {
 		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",
 			merge.SavedCount, formatBytes(int64(merge.UploadBytes)), formatBytes(merge.DeltaBytes), merge.Scale, merge.MergeSeconds)

@@ -54,6 +54,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteSpecification, reader, c.handleSpecification)
 	handle(protocol.RouteCoordinateMap, reader, c.handleCoordinateMap)
 	handle(protocol.RouteManifest, reader, c.handleManifest)
+	handle(protocol.RouteResult, reader, c.newResultHandler())
 	handle(protocol.RoutePlan, reader, c.handlePlan)
 	handle(protocol.RouteDelta, reader, c.handleDelta)
 	handle(protocol.RouteCheckpoint, reader, c.handleCheckpoint)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -63,8 +64,15 @@ func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaRepo
 
 // getStatus combines the local state with the replicas' reports. The state is current only after a barrier.
 func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
+	var readiness map[uint32]protocol.Readiness
+	var group sync.WaitGroup
+	group.Go(func() { readiness = c.collectReadiness(ctx) })
 	reports := c.collectReports(ctx)
+	group.Wait()
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { status = state.GetStatus(elapsed) })
+	for index, member := range status.Members {
+		status.Members[index].Readiness = cmp.Or(readiness[member.ID], protocol.ReadinessIdle)
+	}
 	for _, report := range reports {
 		status.Replicas = append(status.Replicas, report.Replica)
 		// Only the leader learns that an aggregator is slow or wrong.

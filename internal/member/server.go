@@ -154,6 +154,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		task, err := a.waitForTask(request.Context(), previousID, protocol.ParseLevel(request.Header.Get(protocol.HeaderProtocol)))
 		return task, task != nil, err
 	})
+	handle(routeResult, a.handleResult)
 	handle(routeWithdrawal, func(request *http.Request) (any, error) {
 		withdrawal, err := decodeRequest[WithdrawalRequest](request)
 		if err != nil {

@@ -140,7 +140,7 @@ func (r *runState) listFiles() []string {
 	if r.ID.IsZero() {
 		return nil
 	}
-	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), r.getPartialVersionName()}
+	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), r.getPartialVersionName(), resultFileName}
 	if r.Version != nil {
 		names = append(names, r.getFileName(kindVersion, uint64(r.Version.Number)))
 	}

@@ -16,6 +16,9 @@ import (
 	"sparsemerge/internal/platform/durable"
 )
 
+// labelFileName names the run and the version of an adapter. The trainer writes the same file for a member's adapter.
+const labelFileName = "training.json"
+
 // Export describes an exported version.
 type Export struct {
 	Directory      string         `json:"directory"`
@@ -36,27 +39,38 @@ func CheckExportDirectory(directory string) error {
 	return nil
 }
 
-// ExportVersion downloads a version, verifies it against its signed manifest and writes it as a PEFT adapter.
+// ExportVersion downloads a version, verifies it against its signed manifest and writes it as a labelled PEFT adapter.
 func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, version uint32, directory string) (Export, error) {
-	specification, _, err := o.Client.GetSpecification(ctx, run)
+	exported, copied, err := o.downloadVersion(ctx, run, version)
 	if err != nil {
 		return Export{}, err
 	}
-	copied, err := model.NewModel(run, specification.ParameterCount)
-	if err != nil {
+	if err := adapter.WriteVersion(durable.WriteWithDirectory, directory, exported); err != nil {
 		return Export{}, err
 	}
-	if err := copied.SynchronizeVersion(ctx, o.Client, version); err != nil {
-		return Export{}, fmt.Errorf("download version %d: %w", version, err)
+	label := fmt.Appendf(nil, `{"run_id": "%s", "version": %d, "format_version": 1}`, run, version)
+	return Export{Directory: directory, Run: run, Version: version, Weights: copied.Weights, ParameterCount: len(copied.Values)},
+		durable.WriteFile(filepath.Join(directory, labelFileName), label)
+}
+
+// downloadVersion returns a verified version, and the model that shares its values.
+func (o *Operator) downloadVersion(ctx context.Context, run protocol.RunID, version uint32) (downloaded adapter.Version, copied *model.Model, err error) {
+	if downloaded.Specification, _, err = o.Client.GetSpecification(ctx, run); err != nil {
+		return downloaded, nil, err
 	}
-	export := Export{Directory: directory, Run: run, Version: version, Weights: copied.Weights, ParameterCount: specification.ParameterCount}
-	exported := adapter.Version{Specification: specification, Values: copied.Values}
-	if specification.HasCoordinateMap() {
-		if exported.CoordinateMap, err = o.downloadCoordinateMap(ctx, run, specification); err != nil {
-			return Export{}, fmt.Errorf("download the coordinate map: %w", err)
+	if downloaded.Specification.HasCoordinateMap() {
+		if downloaded.CoordinateMap, err = o.downloadCoordinateMap(ctx, run, downloaded.Specification); err != nil {
+			return downloaded, nil, fmt.Errorf("download the coordinate map: %w", err)
 		}
 	}
-	return export, adapter.WriteVersion(durable.WriteWithDirectory, directory, exported)
+	if copied, err = model.NewModel(run, downloaded.Specification.ParameterCount); err != nil {
+		return downloaded, nil, err
+	}
+	if err := copied.SynchronizeVersion(ctx, o.Client, version); err != nil {
+		return downloaded, nil, fmt.Errorf("download version %d: %w", version, err)
+	}
+	downloaded.Values = copied.Values
+	return downloaded, copied, nil
 }
 
 func (o *Operator) downloadCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {

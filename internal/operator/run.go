@@ -72,6 +72,29 @@ func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol
 	return request.Run, o.Client.CreateRun(ctx, request, blobs...)
 }
 
+// ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly its result.
+func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, name string, settings protocol.RunSettings) (id protocol.RunID, version uint32, err error) {
+	if err := protocol.ValidateName(name); err != nil { // Stopping a run cannot be undone.
+		return id, 0, err
+	}
+	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
+		return id, 0, err
+	}
+	if _, err := o.WaitForRun(ctx, previous); err != nil {
+		return id, 0, err
+	}
+	result, err := o.Client.WaitForResult(ctx, previous)
+	if err != nil {
+		return id, 0, err
+	}
+	initial, _, err := o.downloadVersion(ctx, previous, result.Version)
+	if err != nil {
+		return id, 0, err
+	}
+	id, err = o.CreateRun(ctx, name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
+	return id, result.Version, err
+}
+
 func stageBlob(content []byte) client.StagedBlob {
 	reference := protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
 	return client.StagedBlob{BlobReference: reference, Content: bytes.NewReader(content)}

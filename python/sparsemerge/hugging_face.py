@@ -63,7 +63,7 @@ class _RoundCallback(TrainerCallback):
 
 
 def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text") -> None:
-    """Trains in every round of the current run, and returns with the final version in `trainer.model`.
+    """Trains in every round of the current run, and returns with the run's result in `trainer.model`.
 
     The run sets the learning rate and the number of steps. The Trainer keeps its optimizer state between rounds, and
     writes no checkpoints. If it has an `eval_dataset`, the loss of each version on it is reported to the operator.

@@ -53,6 +53,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "out of contact")
 	case member.State == protocol.MemberActive && member.LastContactSeconds == nil:
 		notes = append(notes, "joined, not connected yet")
+	case member.Weight > 0 && member.Readiness == protocol.ReadinessIdle:
+		notes = append(notes, "not training")
 	case isTooLate(member):
 		notes = append(notes, fmt.Sprintf("too late for its last %d reservations", member.ExpiredReservations))
 	}

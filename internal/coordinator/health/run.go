@@ -7,21 +7,24 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// trainerStartSeconds is how long a round may lack trainers without a warning, if the previous round had its quorum.
+const trainerStartSeconds = 15
+
 func (r *Report) checkRun() {
 	if len(r.Runs) == 0 {
 		return
 	}
 	run := r.Runs[len(r.Runs)-1]
 	if regression := run.LossRegression; regression != nil {
-		flag := "--best"
-		if run.Settings.Privacy.IsRequired() {
-			flag = fmt.Sprintf("--version %d", regression.ReferenceVersion)
+		remedy := fmt.Sprintf("`sparsemerge export` writes version %d, and `sparsemerge run continue` starts a new run from it", run.ResultVersion)
+		if run.ResultVersion == run.Version {
+			remedy = fmt.Sprintf("compare with `sparsemerge export DIRECTORY --version %d`", regression.ReferenceVersion)
 		}
 		if regression.CausedPause && run.State == protocol.RunPaused {
-			r.addWarning("loss_regression", SeverityCritical, "the run has paused itself: %s; keep the best version with `sparsemerge export DIRECTORY %s`, "+
-				"or remove the cause and run `sparsemerge run resume`", DescribeRegression(*regression), flag)
+			r.addWarning("loss_regression", SeverityCritical, "the run has paused itself: %s; %s. `sparsemerge run resume` trains on from the last version",
+				DescribeRegression(*regression), remedy)
 		} else {
-			r.addWarning("loss_regression", SeverityWarning, "%s; `sparsemerge export DIRECTORY %s` writes the best version", DescribeRegression(*regression), flag)
+			r.addWarning("loss_regression", SeverityWarning, "%s; %s", DescribeRegression(*regression), remedy)
 		}
 	}
 	// `run stop` publishes the open round even if it is empty.
@@ -32,7 +35,40 @@ func (r *Report) checkRun() {
 	}
 	if message := DescribeMissingMembers(r.Status); message != "" {
 		r.addWarning("run_waiting", SeverityWarning, "%s", message)
+	} else {
+		r.checkTrainers(run)
 	}
+}
+
+// checkTrainers warns if too few members have a running trainer for the open round to reach its quorum.
+func (r *Report) checkTrainers(run protocol.RunStatus) {
+	round := run.Round
+	if round == nil || round.AwaitsTrainers {
+		return
+	}
+	quorumCount, trainerCount := round.Descriptor.QuorumCount, 0
+	if last := run.LastPublication; round.ElapsedSeconds < trainerStartSeconds && (last == nil || last.SavedCount >= quorumCount) {
+		return
+	}
+	var idle []string
+	for _, member := range r.Members {
+		switch {
+		case member.Weight == 0:
+		case member.Readiness.IsReady() || member.LastSavedRound == round.Descriptor.Round:
+			trainerCount++
+		default:
+			idle = append(idle, member.Name)
+		}
+	}
+	if trainerCount >= quorumCount || len(idle) == 0 {
+		return
+	}
+	severity, consequence := SeverityWarning, fmt.Sprintf("the quorum (%d), so each round lasts until its deadline", quorumCount)
+	if trainerCount < run.Settings.MinimumUpdates {
+		severity, consequence = SeverityCritical, fmt.Sprintf("minimum_updates (%d), so no round can be saved", run.Settings.MinimumUpdates)
+	}
+	r.addWarning("too_few_trainers", severity, "%d of %d members are training, fewer than %s; ask %s to start or check `sparsemerge-train`",
+		trainerCount, round.Descriptor.RosterCount, consequence, formatNames(idle))
 }
 
 // DescribeRegression returns one clause that states regression.

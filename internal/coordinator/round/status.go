@@ -59,7 +59,7 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 		ID: r.ID, Name: r.Name, State: r.GetState(), Settings: r.Settings, ParameterCount: r.ParameterCount,
 		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.Losses.ListPoints(), LastPublication: r.LastPublication,
 	}
-	status.CurrentLoss = findCurrentLoss(status.Losses)
+	status.CurrentLoss, status.ResultVersion = findCurrentLoss(status.Losses), r.GetResult().Version
 	if !status.Settings.Privacy.IsRequired() { // A private run's losses are of a short public text, which cannot rank versions.
 		status.BestVersion = getBestVersion(r.Losses.getRecentTrend(), status.Losses)
 	}

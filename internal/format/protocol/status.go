@@ -52,6 +52,8 @@ type RunStatus struct {
 	BestVersion        *uint32      `json:"best_version,omitempty"`
 	Round              *RoundStatus `json:"round,omitempty"`
 	LastPublication    *Publication `json:"last_publication,omitempty"`
+	// ResultVersion is RunResult.Version.
+	ResultVersion uint32 `json:"result_version"`
 	// LastMerge is the newest publication that has updates.
 	LastMerge *Publication `json:"last_merge,omitempty"`
 	// CurrentLoss is the newest representative point of Losses, or the newest point if none is representative.
@@ -128,6 +130,8 @@ type MemberStatus struct {
 	StateLossCount      int `json:"state_loss_count"`
 	// ExpiredReservations is MemberView.ExpiredReservations while the member is ready to train, and otherwise 0.
 	ExpiredReservations int `json:"expired_reservations,omitzero"`
+	// Readiness is what the member's agent reports now. It is ReadinessIdle also if the member is out of contact.
+	Readiness Readiness `json:"readiness,omitempty"`
 	// LastContactSeconds is absent when no running replica has heard from the member.
 	LastContactSeconds *float64 `json:"last_contact_seconds,omitempty"`
 

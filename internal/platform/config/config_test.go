@@ -24,6 +24,7 @@ func loadChangedExample(t *testing.T, change func(string) string) (Cluster, erro
 func TestClusterFileAsWindowsSavesIt(t *testing.T) {
 	expected, err := LoadCluster(examplePath)
 	require.NoError(t, err)
+	require.Len(t, expected.Coordinators, 5, "the operator guide recommends 5")
 	require.Equal(t, []string{"c3.consortium.example", "192.0.2.13"}, expected.Coordinators[2].ListHosts())
 	actual, err := loadChangedExample(t, func(text string) string {
 		encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(text, "\n", "\r\n"))
@@ -40,7 +41,7 @@ func TestInvalidClusterFileNamesTheCause(t *testing.T) {
 		{"= 365", `= "365"`, "cluster.toml:2:"},
 		{"= 365", "= 0", "certificate_days is 0"},
 		{"certificate_days = 365", "format_version = 2", "format_version is 2"},
-		{"[[coordinator]]\nid = 3", "[[aggregator]]\nid = 3", "2 coordinators"},
+		{"[[coordinator]]\nid = 3", "[[aggregator]]\nid = 3", "4 coordinators"},
 		{"id = 2", "id = 1", "two coordinators have id 1"},
 		{"id = 2\n", "", "[[coordinator]] number 2: id is missing"},
 		{"c2.consortium", "c1.consortium", "two nodes have address"},

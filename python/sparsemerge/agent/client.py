@@ -98,6 +98,10 @@ class AgentClient:
         """Returns a task other than `previous`, or None if there is none within the long poll."""
         return self._poll_message(Task, "/v1/task", previous.id if previous else "")
 
+    def get_result(self, run_id: str) -> dict[str, Any]:
+        """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
+        return self._send_request("GET", "/v1/result", params={"run_id": run_id}, timeout=None).json()
+
     def get_status(self) -> dict[str, Any]:
         """Returns the agent's view of the round, and its counters."""
         return self._send_request("GET", "/v1/status").json()

@@ -42,7 +42,7 @@ def train_on_corpus(
     accumulation_steps: int = 1,
     epsilon: float | None = None,
 ) -> None:
-    """Trains until the run finishes, and saves the final version in the member's directory.
+    """Trains until the run finishes, and saves its result in the member's directory.
 
     A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
     member's own privacy budget.
@@ -169,8 +169,7 @@ def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord
     model.save_pretrained(staging_directory, save_embedding_layers=False)
     save_file(member.final_tensors, staging_directory / "adapter_model.safetensors", {"format": "pt"})
     settings.write_file(staging_directory)
-    assert member.final_task
-    record.version = member.final_task.version
+    record.version = member.result_version
     record.write_file(staging_directory)
     if member.coordinate_map:
         member.coordinate_map.write_file(staging_directory / coordinate_map.FILE_NAME)
@@ -183,4 +182,4 @@ def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord
             name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
             (member.directory / "adapters").mkdir(exist_ok=True)
             logger.info("the previous adapter is now in %s", directory.rename(member.directory / "adapters" / name))
-    logger.info("the final adapter is in %s", staging_directory.rename(directory))
+    logger.info("the final adapter is in %s (version %d)", staging_directory.rename(directory), record.version)

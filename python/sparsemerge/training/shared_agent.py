@@ -51,6 +51,10 @@ class SharedAgent:
         self.get_status()
         run_on_main(self._client.announce_preparation)
 
+    def wait_for_result(self, run_id: str) -> dict[str, Any]:
+        """Returns the agent's description of the version that a finished run delivers."""
+        return run_on_main(lambda: self._repeat_request(lambda: self._client.get_result(run_id)))
+
     def wait_for_next_run(self, final_task: Task) -> None:
         """Waits until `final_task` is not the last task any more."""
         self.announce_preparation()

@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// WaitForResult returns the result of run once it is not pending.
+func (c *Client) WaitForResult(ctx context.Context, run protocol.RunID) (protocol.RunResult, error) {
+	for {
+		result, err := callJSON[protocol.RunResult](ctx, c, newRequest(protocol.RouteResult, run), nil)
+		if err != nil || !result.IsPending {
+			return result, err
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	routeResult    protocol.Route = "GET /v1/result"
+	resultFileName                = "result.f32"
+)
+
+// Result is the version that a finished run delivers. The held version remains the last one.
+type Result struct {
+	protocol.RunResult
+	// VersionPath holds Version. It is empty if that is the last version, which the finished task provides.
+	VersionPath string `json:"version_path"`
+}
+
+// GetResult waits for the result of run, and for its download.
+func (c *TrainerClient) GetResult(ctx context.Context, run protocol.RunID) (result Result, err error) {
+	err = c.sendRequest(ctx, routeResult, "?run_id="+run.String(), nil, &result)
+	return result, err
+}
+
+// handleResult does not use the agent's state, because a next run may have replaced that already.
+func (a *agent) handleResult(request *http.Request) (any, error) {
+	var run protocol.RunID
+	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
+	}
+	a.trainer.beginTaskRequest() // This ends the preparation that the trainer announced for its last evaluation.
+	a.trainer.endTaskRequest(nil)
+	selected, err := a.cluster.WaitForResult(request.Context(), run)
+	if err != nil || selected.Version == selected.LastVersion {
+		return Result{RunResult: selected}, err
+	}
+	result := Result{RunResult: selected, VersionPath: filepath.Join(a.tensorDirectory, resultFileName)}
+	return result, a.downloadResult(request.Context(), run, result)
+}
+
+func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, result Result) error {
+	a.logger.Warn("the run's loss has regressed; downloading its best version", "version", result.Version, "last_version", result.LastVersion)
+	specification, _, err := a.cluster.GetSpecification(ctx, run)
+	if err != nil {
+		return err
+	}
+	weights, err := model.NewModel(run, specification.ParameterCount)
+	if err != nil {
+		return err
+	}
+	if err := weights.SynchronizeVersion(ctx, a.cluster, result.Version); err != nil {
+		return fmt.Errorf("download version %d: %w", result.Version, err)
+	}
+	return writeRecomputable(a.tensorDirectory, result.VersionPath, func(file *os.File) error { return writeValues(file, weights.Values, 0) })
+}
