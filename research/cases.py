@@ -8,7 +8,18 @@ from typing import Any
 
 RESULTS_DIRECTORY = Path(__file__).parent / "results"
 COMMON_FLAGS = "data=cuad.jsonl.xz base-model=distilbert/distilgpt2 rank=32 precision=bfloat16"
+LEGAL_FLAGS = "data=legal.jsonl sequence-length=128 size-spread=4"
+PYTHIA_FLAGS = f"{LEGAL_FLAGS} base-model=EleutherAI/pythia-14m precision=float32"
+# Members do not run out of data, and the simulator's clock decides their steps.
+TIMED_WORKLOADS = {
+    "quick": f"{PYTHIA_FLAGS} members=100 step-seconds=3.75 duration-seconds=3680",
+    "scale": f"{PYTHIA_FLAGS} members=400 step-seconds=3.75 duration-seconds=5520",
+    "long": f"{PYTHIA_FLAGS} members=40 step-seconds=3.75 duration-seconds=27600",
+    "tokens": f"{PYTHIA_FLAGS} members=16 batch-size=8 step-seconds=0.9375 duration-seconds=2232",
+    "wide": f"{LEGAL_FLAGS} members=100 step-seconds=7.5 duration-seconds=3680",
+}
 WORKLOADS = {
+    **TIMED_WORKLOADS,
     "many": "members=200 local-steps=8 sequence-length=64 rounds=40",
     "steps": "members=20 local-steps=48 sequence-length=128 rounds=20",
     "few": "members=4 local-steps=320 sequence-length=64 rounds=8",

@@ -26,7 +26,7 @@ def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> di
     arm = "sparse" if baseline in ("", "alone") else baseline.replace("-", "_")
     command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json", *simulator_flags]
     if arm != "sparse":
-        command += ["--baseline-only", f"--evaluation-interval={case.get_value('rounds')}"]
+        command += ["--baseline-only", f"--evaluation-interval={sys.maxsize}"]
     command += [*(f"--{flag}" for flag in case.list_all_flags()), f"--data={data_directory / case.get_value('data')}"]
     start_time = time.monotonic()
     report = json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL))
@@ -35,6 +35,7 @@ def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> di
         **{f"initial_{key}": report["initial"][key] for key in LOSS_KEYS},
         **{key: report[key] for key in REPORT_KEYS if key in report},
         **{key: value for key, value in report.get("alone", {}).items() if key.endswith("_loss")},
+        "round_count": len(report[arm]["curve"]),
         "wall_seconds": round(time.monotonic() - start_time),
     }
     # JSON has no NaN, so the losses of a diverged run are null.
@@ -47,7 +48,7 @@ def run_sweep() -> int:
         description=__doc__, epilog="Other flags, such as --workers=4, go to the simulator.", allow_abbrev=False
     )
     parser.add_argument("--results", type=Path, required=True, help="JSON Lines file to append to")
-    parser.add_argument("--data-directory", type=Path, required=True, help="holds cuad.jsonl.xz and clauses.jsonl.xz")
+    parser.add_argument("--data-directory", type=Path, required=True, help="holds the workloads' data files")
     parser.add_argument("--jobs", type=int, default=1, help="cases that run at the same time")
     arguments, simulator_flags = parser.parse_known_args()
     cases = dict.fromkeys(Case.from_text(line) for line in sys.stdin if line.strip())

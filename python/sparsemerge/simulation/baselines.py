@@ -7,6 +7,7 @@ from typing import Any
 import torch
 
 from sparsemerge.agent.tensor_files import read_tensor, write_tensor
+from sparsemerge.simulation.clock import BaselineSchedule
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
@@ -19,6 +20,9 @@ class BaselineSettings:
     """The server applies `server_step` times the Nesterov step, with linear warm-up and annealing.
 
     With a `local_divergence`, members steer their rate from `learning_rate` to that set point, as in a run.
+
+    With overlap, a member continues from a prediction of the version in transfer: the server's step for `eager_factor`
+    times the previous average, plus `own_delta_factor` times its own delta. Its change moves to the version on arrival.
     """
 
     learning_rate: float
@@ -29,6 +33,14 @@ class BaselineSettings:
     local_divergence: float = 0.0
     adam_beta1: float = 0.8
     adam_beta2: float = 0.99
+    own_delta_factor: float = 1.0
+    eager_factor: float = 0.0
+
+    def compute_server_step(self, round_number: int, round_count: int) -> float:
+        """Returns `server_step` after warm-up and annealing."""
+        remaining_fraction = 1 - (round_number - 1) / round_count
+        anneal = min(1.0, remaining_fraction / self.anneal_fraction) if self.anneal_fraction else 1.0
+        return self.server_step * min(1.0, round_number / (self.warmup_rounds + 1)) * anneal
 
 
 # Tuned on the validation split of CUAD with the default base model and local steps (journal/learning-baselines.md).
@@ -48,7 +60,7 @@ CLASSIFICATION_LEARNING_RATE = 0.001
 
 def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSettings:
     """Returns the baseline's defaults with the --baseline-* overrides."""
-    defaults = DEFAULT_SETTINGS[name.removesuffix("-2bit")]
+    defaults = DEFAULT_SETTINGS["diloco" if name.startswith("diloco") else name]
     if options.task == "classification" and name != "dense-whitened":
         defaults = dataclasses.replace(defaults, learning_rate=CLASSIFICATION_LEARNING_RATE, anneal_fraction=0.4)
     elif name == "dense" and options.members < SMALL_MEMBER_COUNT:
@@ -57,22 +69,31 @@ def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSett
     return dataclasses.replace(defaults, **{key: value for key, value in values.items() if value is not None})
 
 
-def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
-    """Trains one baseline and returns its part of the report."""
-    settings, round_count = get_baseline_settings(name, experiment.options), experiment.options.rounds
-    members = [member for member in experiment.local_members if not member.is_hostile]
+def compute_member_weights(experiment: Experiment, name: str) -> dict[int, float]:
+    """Returns each honest member's share of the average, by member index."""
     weights = {member.index: float(member.contract_count) for member in experiment.members if not member.is_hostile}
-    if name == "dense-whitened":
+    if experiment.options.baseline_equal_weights:
+        weights = dict.fromkeys(weights, 1.0)
+    elif name == "dense-whitened":
         weight_cap = WEIGHT_CAP_RATIO * statistics.median_low(weights.values())
         weights = {index: min(weight, weight_cap) for index, weight in weights.items()}
     total_weight = sum(weights.values())
+    return {index: weight / total_weight for index, weight in weights.items()}
+
+
+def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
+    """Trains one baseline and returns its part of the report."""
+    settings = get_baseline_settings(name, experiment.options)
+    schedule = BaselineSchedule.from_options(experiment.options, has_overlap=name == "diloco-overlap")
+    members = [member for member in experiment.local_members if not member.is_hostile]
+    weights = compute_member_weights(experiment, name)
     controllers = {member.index: RateController() for member in members}
     version = experiment.initial_values.clone()
-    velocity, delta = torch.zeros_like(version), torch.empty_like(version)
+    velocity, average, delta = (torch.zeros_like(version) for _ in range(3))
     version_path = experiment.directory / "baseline.f32"
     write_tensor(version_path, version)
     experiment.workers.reset_optimizers()
-    curve = LearningCurve(experiment, name)
+    curve = LearningCurve(experiment, name, schedule.round_count)
     is_quantized = name == "diloco-2bit"
     uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()
 
@@ -85,6 +106,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
             TrainingJob(
                 member,
                 round_number,
+                *schedule.count_steps(member, round_number),
                 controllers[member.index],
                 version_path,
                 version_path.with_stem(member.name),
@@ -93,28 +115,33 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
             for member in members
         ]
         controllers = {index: result.controller for index, result in experiment.workers.train_members(jobs).items()}
-        average = torch.zeros_like(version)
+
+        server_step = settings.compute_server_step(round_number, schedule.round_count)
+        average_factor = server_step * (1 + settings.momentum)
+        # This part of the Nesterov step does not depend on the round's deltas, so members know it before the transfers.
+        version.add_(velocity.mul_(settings.momentum), alpha=server_step * settings.momentum)
+        prediction = version.add(average, alpha=average_factor * settings.eager_factor)
+        average.zero_()
         for job in jobs:
             read_tensor(job.result_path, delta)
+            if schedule.has_overlap:
+                own_factor = settings.own_delta_factor * server_step / settings.server_step
+                torch.add(prediction, delta, alpha=own_factor, out=experiment.workers.get_adapter(job.member))
             if is_quantized:
                 uploads[job.member.index].quantize_delta(delta)
-            average.add_(delta, alpha=weights[job.member.index] / total_weight)
+            average.add_(delta, alpha=weights[job.member.index])
             job.result_path.unlink()
         experiment.machines.sum_tensor(average)
         if is_quantized:
             download.quantize_delta(average)
-
-        remaining_fraction = 1 - (round_number - 1) / round_count
-        anneal = min(1.0, remaining_fraction / settings.anneal_fraction) if settings.anneal_fraction else 1.0
-        warmup = min(1.0, round_number / (settings.warmup_rounds + 1))
-        velocity.mul_(settings.momentum).add_(average)
-        version.add_(average.add_(velocity, alpha=settings.momentum), alpha=settings.server_step * warmup * anneal)
-        write_tensor(version_path, version)
+        velocity.add_(average)
+        write_tensor(version_path, version.add_(average, alpha=average_factor))
         curve.record_round(round_number, version_path)
 
     return {
         **experiment.evaluate_test_split(version_path),
         "validation_loss": curve.points[-1]["validation_loss"],
+        "modeled_seconds": schedule.round_count * schedule.round_seconds or None,
         "settings": dataclasses.asdict(settings),
         "curve": curve.points,
     }

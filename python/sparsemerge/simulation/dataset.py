@@ -19,6 +19,8 @@ logger = logging.getLogger(__name__)
 SPLIT_PERIOD, VALIDATION_OFFSET, TEST_OFFSET = 10, 2, 7
 # Separates the positions of two contract types by more than any contract count.
 TYPE_DISTANCE = 1 << 32
+# The tokenizer's result takes far more memory per token than an array, so it gets this many records at a time.
+TOKENIZER_BATCH_SIZE = 256
 
 
 @dataclasses.dataclass(frozen=True)
@@ -126,7 +128,11 @@ def _create_text_examples(
 ) -> Examples:
     prefix = np.array(get_prefix(tokenizer), np.int32)
     width = sequence_length + 1 - len(prefix)
-    encodings = tokenizer([record.text for record in records], add_special_tokens=False, verbose=False)["input_ids"]
+    texts = [record.text for record in records]
+    batches = (texts[start : start + TOKENIZER_BATCH_SIZE] for start in range(0, len(texts), TOKENIZER_BATCH_SIZE))
+    encodings = (
+        tokens for batch in batches for tokens in tokenizer(batch, add_special_tokens=False, verbose=False)["input_ids"]
+    )
     parts = [np.array(tokens[: len(tokens) // width * width], np.int32).reshape(-1, width) for tokens in encodings]
     windows = np.concatenate(parts)
     return Examples(

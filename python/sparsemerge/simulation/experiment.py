@@ -64,16 +64,17 @@ class Experiment:
 class LearningCurve:
     """One point per round of one arm. Its `seconds` exclude the evaluations."""
 
-    def __init__(self, experiment: Experiment, arm_name: str) -> None:
+    def __init__(self, experiment: Experiment, arm_name: str, round_count: int) -> None:
         self.experiment = experiment
         self.arm_name = arm_name
+        self.round_count = round_count
         self.points: list[dict[str, Any]] = []
         self._elapsed_seconds = 0.0
         self._resume_time = time.monotonic()
 
     def iterate_rounds(self) -> Iterable[int]:
         """Returns the round numbers, with a progress bar on a terminal."""
-        return trange(1, self.experiment.options.rounds + 1, desc=self.arm_name, unit="round", disable=None)
+        return trange(1, self.round_count + 1, desc=self.arm_name, unit="round", disable=None)
 
     def record_round(self, round_number: int, adapter_path: Path, **fields: Any) -> np.ndarray | None:
         """Adds a point. If an evaluation is due, returns the loss of each validation example."""
@@ -81,13 +82,13 @@ class LearningCurve:
         self._elapsed_seconds += time.monotonic() - self._resume_time
         point = {"round": round_number, "seconds": round(self._elapsed_seconds, 2), **fields}
         losses = None
-        if round_number % options.evaluation_interval == 0 or round_number == options.rounds:
+        if round_number % options.evaluation_interval == 0 or round_number == self.round_count:
             losses = self.experiment.evaluate_examples(adapter_path, self.experiment.dataset.validation)
             point["validation_loss"] = float(losses.mean())
         self.points.append(point)
         names = {"validation_loss"} if sys.stderr.isatty() else point.keys() - {"round"}
         values = {name: f"{value:.5g}" if isinstance(value, float) else value for name, value in point.items()}
         if details := ", ".join(f"{name} {value}" for name, value in values.items() if name in names):
-            logger.info("%s round %d/%d: %s", self.arm_name, round_number, options.rounds, details)
+            logger.info("%s round %d/%d: %s", self.arm_name, round_number, self.round_count, details)
         self._resume_time = time.monotonic()
         return losses

@@ -170,6 +170,11 @@ class AdapterChange:
     def scale_values(self, factor: float) -> None:
         self.adapter.lerp_(self.start, 1 - factor)
 
+    def rebase_change(self, start: torch.Tensor) -> None:
+        self.adapter.sub_(self.start).add_(start)
+        self.start.copy_(start)
+        vars(self).pop("_start_predictions", None)
+
     @functools.cached_property
     def _start_predictions(self) -> Predictions:
         return self.trainer.compute_predictions(self.start, self.get_probe_tokens())

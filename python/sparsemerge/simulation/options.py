@@ -7,7 +7,7 @@ from typing import Any
 from sparsemerge.errors import SparsemergeError
 
 ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate", "report-high", "report-low")
-BASELINE_NAMES = ("dense", "diloco", "diloco-2bit", "dense-whitened")
+BASELINE_NAMES = ("dense", "diloco", "diloco-2bit", "diloco-overlap", "dense-whitened")
 TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
 
 
@@ -22,6 +22,7 @@ class SimulationOptions:
 
     data: Path = define_option(None, "directory of contracts, or JSON Lines file", type=Path, required=True)
     contract_limit: int | None = define_option(None, "read only this many contracts (default: all)", 1, type=int)
+    cache_directory: Path | None = define_option(None, "keeps the tokens of --data here for later runs", type=Path)
     members: int = define_option(20, "member count", 1)
     rounds: int = define_option(40, "round count", 1)
     seed: int = define_option(0, "seed of member sizes, speeds, batches and the initial adapter", 0)
@@ -31,8 +32,13 @@ class SimulationOptions:
     no_calibration: bool = define_option(False, "run without a coordinate map", action="store_true")
 
     local_steps: int = define_option(8, "steps per round of the fastest member", 1)
+    step_seconds: float | None = define_option(
+        None, "modeled time of one step of the fastest member; members take the steps that fit", 1e-3, type=float
+    )
+    duration_seconds: float | None = define_option(None, "modeled time of each arm, instead of --rounds", 1, type=float)
     compute_spread: float = define_option(4.0, "speed of the fastest member over that of the slowest", 1)
     size_spread: float = define_option(40.0, "data of the largest member over that of the smallest", 1)
+    slow_large_members: bool = define_option(False, "a member with more data is slower", action="store_true")
     batch_size: int = define_option(1, "sequences per step", 1)
     sequence_length: int = define_option(64, "tokens per sequence", 2)
     evaluation_tokens: int = define_option(32768, "tokens evaluated per split", 1)
@@ -66,6 +72,13 @@ class SimulationOptions:
     )
     baseline_adam_beta1: float | None = define_option(None, "overrides its AdamW beta1", 0, type=float)
     baseline_adam_beta2: float | None = define_option(None, "overrides its AdamW beta2", 0, type=float)
+    baseline_own_delta_factor: float | None = define_option(
+        None, "overrides the multiple of its delta that a member keeps during overlapped transfers", 0, type=float
+    )
+    baseline_eager_factor: float | None = define_option(
+        None, "overrides the multiple of the last average that stands in for the one in transfer", 0, type=float
+    )
+    baseline_equal_weights: bool = define_option(False, "baselines weigh all members equally", action="store_true")
     baseline_report: Path | None = define_option(None, "take the baselines from this earlier report", type=Path)
 
     workers: int | None = define_option(None, "training processes (default: one per core, or 4 per GPU)", 1, type=int)
@@ -82,8 +95,12 @@ class SimulationOptions:
             value, minimum = getattr(self, field.name), field.metadata["minimum"]
             if value is not None and minimum is not None and not value >= minimum:
                 raise SparsemergeError(f"--{field.name.replace('_', '-')} is {value}, expected at least {minimum}")
+        if self.cache_directory and not self.data.is_file():
+            raise SparsemergeError(f"--cache-directory needs --data to be one file, but it is {self.data}")
         if self.hostile >= 0.5:
             raise SparsemergeError(f"--hostile is {self.hostile}, expected less than 0.5")
+        if not self.step_seconds and (self.duration_seconds or "diloco-overlap" in (self.baseline or [])):
+            raise SparsemergeError("--duration-seconds and --baseline diloco-overlap need --step-seconds")
         if self.baseline_only and not self.baseline:
             raise SparsemergeError("--baseline-only needs --baseline, such as --baseline dense")
         if self.baseline_only and "alone" in (self.baseline or []):

@@ -33,6 +33,8 @@ def create_members(options: SimulationOptions, example_count: int) -> list[Simul
     exponents = np.linspace(-1, 0, options.members) if options.members > 1 else np.zeros(1)
     sizes = options.size_spread ** generator.permutation(exponents)
     speeds = options.compute_spread ** generator.permutation(exponents)
+    if options.slow_large_members:
+        speeds[np.argsort(-sizes)] = options.compute_spread**exponents
     hostile_indices = set(generator.permutation(options.members)[: round(options.hostile * options.members)])
     boundaries = np.round(np.append(0, sizes.cumsum()) / sizes.sum() * example_count).astype(int)
     if np.diff(boundaries).min() < 1:

@@ -16,6 +16,7 @@ FORMAT_VERSION = 1
 WORKLOAD_OPTIONS = (
     *("members", "rounds", "seed", "task", "base_model", "rank", "local_steps", "compute_spread", "size_spread"),
     *("batch_size", "sequence_length", "evaluation_tokens", "hostile", "contract_limit", "canaries"),
+    *("step_seconds", "duration_seconds", "slow_large_members"),
 )
 # Twice the change of the loss that the precision rule allows.
 INITIAL_LOSS_TOLERANCE = 0.02
@@ -40,7 +41,7 @@ def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
     """Returns the baselines of an earlier report with the same workload."""
     try:
         report = json.loads(path.read_text())
-        values = {name: report["options"].get(name) for name in WORKLOAD_OPTIONS}
+        values = {name: report["options"].get(name, getattr(SimulationOptions, name)) for name in WORKLOAD_OPTIONS}
         data_name = Path(report["options"]["data"]).name
     except (ValueError, KeyError, TypeError) as error:
         raise SparsemergeError(f"{path} is not the --json output of sparsemerge-simulate: {error!r}") from error

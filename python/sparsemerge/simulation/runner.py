@@ -17,7 +17,8 @@ from sparsemerge.agent.tensor_files import write_tensor
 from sparsemerge.simulation.alone import compare_with_training_alone
 from sparsemerge.simulation.baselines import run_baseline
 from sparsemerge.simulation.canaries import Canaries, CanaryAudit
-from sparsemerge.simulation.dataset import Dataset, load_dataset
+from sparsemerge.simulation.dataset import Dataset
+from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.initial_version import broadcast_directory, create_adapter_directory
 from sparsemerge.simulation.machines import MachineGroup
@@ -45,14 +46,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
     os.environ.setdefault("TOKENIZERS_PARALLELISM", "true")  # Silences the warning at fork; workers never tokenize.
     tokenizer = load_tokenizer(options.base_model)
     tokenizer.pad_token = tokenizer.pad_token or tokenizer.eos_token
-    dataset = load_dataset(
-        options.data,
-        tokenizer,
-        options.sequence_length,
-        options.evaluation_tokens,
-        options.task == "classification",
-        options.contract_limit,
-    )
+    dataset = load_cached_dataset(options, tokenizer)
     members = create_members(options, len(dataset.train))
     canaries = Canaries.generate_canaries(options, dataset, tokenizer) if options.canaries else None
     if canaries:

@@ -89,7 +89,7 @@ class _SparseRun:
         status = self._wait_for_version(0)
         version_path = self._wait_for_tasks(status)
         shutil.copyfile(version_path, self.previous_path)
-        curve = LearningCurve(experiment, "sparse")
+        curve = LearningCurve(experiment, "sparse", experiment.options.rounds)
         for round_number in curve.iterate_rounds():
             start_time = time.monotonic()
             jobs = {agent: self._create_job(agent.member, agent.task) for agent in self.agents if agent.task}
@@ -149,7 +149,17 @@ class _SparseRun:
         privacy = PrivateSampling.plan_steps(options, train, member, task.privacy) if task.privacy else None
         learning_rate = privacy.get_learning_rate(task, options.sequence_length) if privacy else task.learning_rate
         controller.start_round(learning_rate, task.local_divergence, task.divergence_per_token, task.gain)
-        return TrainingJob(member, task.round, controller, Path(start_path), Path(task.result_path), attack, privacy)
+        return TrainingJob(
+            member,
+            task.round,
+            member.step_count,
+            0,
+            controller,
+            Path(start_path),
+            Path(task.result_path),
+            attack,
+            privacy,
+        )
 
     def _submit_deltas(
         self, jobs: dict[SimulatedAgent, TrainingJob], round_number: int, version_divergence: float

@@ -40,10 +40,15 @@ WORKERS_PER_GPU = 4
 
 @dataclasses.dataclass(frozen=True)
 class TrainingJob:
-    """One member's round: trains from the file `start_path` and writes the delta to `result_path`."""
+    """One member's round: trains from the file `start_path` and writes the delta to `result_path`.
+
+    The first `overlap_step_count` of its steps continue from the member's own adapter, before the start point arrives.
+    """
 
     member: SimulatedMember
     round: int
+    step_count: int
+    overlap_step_count: int
     controller: RateController
     start_path: Path
     result_path: Path
@@ -66,6 +71,7 @@ class _WorkerState:
     dataset: Dataset
     trainer: BatchedTrainer
     optimizer_vectors: dict[int, torch.Tensor]
+    adapters: dict[int, torch.Tensor]
     adapter_directory: Path
 
     @functools.cached_property
@@ -106,12 +112,10 @@ class WorkerPool:
             pack_frozen_layers(model, self.dtype, pass_tokens)
 
         layout = AdapterLayout(model)
-        vector_length = 2 * layout.parameter_count + 1
-        self._optimizer_vectors = {
-            member.index: torch.frombuffer(mmap.mmap(-1, 4 * vector_length), dtype=torch.float32) for member in members
-        }
+        self._optimizer_vectors = _create_shared_vectors(members, 2 * layout.parameter_count + 1)
+        self._adapters = _create_shared_vectors(members, layout.parameter_count)
         _state = _WorkerState(
-            options, dataset, BatchedTrainer(model, layout), self._optimizer_vectors, adapter_directory
+            options, dataset, BatchedTrainer(model, layout), self._optimizer_vectors, self._adapters, adapter_directory
         )
         self._executor = create_process_pool(self.worker_count, lambda: _initialize_worker(gpu_count))
         self._executor.submit(os.getpid).result()  # The first job forks every worker.
@@ -131,17 +135,21 @@ class WorkerPool:
         for vector in self._optimizer_vectors.values():
             vector.zero_()
 
+    def get_adapter(self, member: SimulatedMember) -> torch.Tensor:
+        """Returns the shared vector from which the member's next overlapped steps continue."""
+        return self._adapters[member.index]
+
     def train_members(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         """Runs one round's jobs in batches of similar step counts, longest first. Returns results by member index."""
-        jobs = sorted(jobs, key=lambda job: -job.member.step_count)
-        remaining_steps = sum(job.member.step_count for job in jobs)
+        jobs = sorted(jobs, key=lambda job: -job.step_count)
+        remaining_steps = sum(job.step_count for job in jobs)
         batches = []
         while jobs:
             # A batch takes at most half of a worker's share of the remaining steps, so the workers finish together.
-            share = math.ceil(remaining_steps / (2 * self.worker_count * jobs[0].member.step_count))
+            share = math.ceil(remaining_steps / (2 * self.worker_count * jobs[0].step_count))
             size = min(self._members_per_pass, share)
             batches.append(jobs[:size])
-            remaining_steps -= sum(job.member.step_count for job in jobs[:size])
+            remaining_steps -= sum(job.step_count for job in jobs[:size])
             jobs = jobs[size:]
         futures = [self._submit_call(_train_members, batch) for batch in batches]
         return {index: result for future in futures for index, result in future.result().items()}
@@ -176,6 +184,10 @@ class WorkerPool:
         return self._executor.submit(_call_in_coordinates, self._uses_map, function, *arguments)
 
 
+def _create_shared_vectors(members: list[SimulatedMember], length: int) -> dict[int, torch.Tensor]:
+    return {member.index: torch.frombuffer(mmap.mmap(-1, 4 * length), dtype=torch.float32) for member in members}
+
+
 def _call_in_coordinates(uses_map: bool, function: Callable[..., Any], *arguments: Any) -> Any:
     _state.trainer.coordinate_map = _state.coordinate_map if uses_map else CoordinateMap({})
     return function(*arguments)
@@ -196,7 +208,10 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
     options, trainer = _state.options, _state.trainer
     starts = torch.empty(len(jobs), trainer.layout.parameter_count)
     for job, start in zip(jobs, starts, strict=True):
-        read_tensor(job.start_path, start)
+        if job.overlap_step_count:
+            start.copy_(_state.adapters[job.member.index])
+        else:
+            read_tensor(job.start_path, start)
     starts = starts.to(trainer.device)
     adapters = starts.clone()
     changes = [
@@ -207,8 +222,8 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
     states = [OptimizerState.from_vector(vector, job.adam_betas) for vector, job in zip(vectors, jobs, strict=True)]
     generators = [np.random.default_rng([options.seed, job.member.index, job.round]) for job in jobs]
 
-    for step in range(jobs[0].member.step_count):
-        count = sum(step < job.member.step_count for job in jobs)
+    for step in range(jobs[0].step_count):
+        count = sum(step < job.step_count for job in jobs)
         gradients = _compute_gradients(jobs[:count], adapters[:count], generators[:count])
         learning_rates = [job.controller.learning_rate for job in jobs[:count]]
         if jobs[0].privacy:
@@ -216,10 +231,12 @@ def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         else:
             trainer.apply_gradients(adapters[:count], states[:count], gradients, learning_rates)
         for job, change in zip(jobs[:count], changes, strict=False):
+            if step + 1 == job.overlap_step_count:
+                change.rebase_change(_read_adapter(job.start_path))
             if not job.privacy:
                 job.controller.add_tokens(options.batch_size * options.sequence_length)
-            if step + 1 < job.member.step_count:
-                job.controller.finish_step(change, step + 1, (step + 1) / job.member.step_count)
+            if step + 1 < job.step_count:
+                job.controller.finish_step(change, step + 1, (step + 1) / job.step_count)
             else:
                 job.controller.finish_round(change, step + 1)
 
