@@ -1,6 +1,5 @@
 """Private training on a member's corpus, for `sparsemerge-train`."""
 
-import math
 import random
 import time
 
@@ -9,8 +8,7 @@ import torch
 from sparsemerge.agent.client import Task
 from sparsemerge.documents.corpus import PASSAGE_LENGTH, Corpus
 from sparsemerge.privacy.mechanism import GaussianMechanism
-from sparsemerge.privacy.spending import round_contract_count
-from sparsemerge.privacy.step_size import choose_step_count
+from sparsemerge.privacy.steps import choose_batches
 from sparsemerge.privacy.training import PrivateTraining
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
 from sparsemerge.training.language_model import LanguageModelTrainer
@@ -67,11 +65,7 @@ class PrivateCorpusTraining(PrivateTraining):
         if not task.local_steps:
             seconds = self._measure_example_seconds(CALIBRATION_TIME_FRACTION * task.training_seconds)
             example_count = max(1, int(GRADIENT_TIME_FRACTION * task.training_seconds / seconds * count_processes()))
-        plan = self._plan_steps(task, example_count, 1)
-        step_count = choose_step_count(task, self._sequence_length, self._compute_signal(plan)) if plan else 1
-        step_count = min(step_count, task.local_steps or example_count)
-        contract_count = math.ceil(round_contract_count(len(self._contracts)))
-        return min(example_count // step_count, contract_count), step_count
+        return choose_batches(task, self._sequence_length, example_count, len(self._contracts), self._plan_steps)
 
     def _measure_example_seconds(self, duration_seconds: float) -> float:
         """Uses public text, because the batch size must not depend on the contracts."""

@@ -13,8 +13,9 @@ from sparsemerge.agent.client import Run, Task
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.accounting import DEFAULT_DELTA, Budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
-from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate, round_contract_count
-from sparsemerge.privacy.step_size import compute_learning_rate, normalize_gradients
+from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate
+from sparsemerge.privacy.step_size import compute_learning_rate
+from sparsemerge.privacy.steps import apply_step, compute_signal
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main, sum_gradients
 from sparsemerge.training.shared_agent import SharedAgent
 
@@ -75,8 +76,7 @@ class PrivateTraining:
                 losses.append(self._add_gradient(mechanism, examples[secrets.randbelow(len(examples))]))
         mechanism.release_gradients(0 if get_rank() else self._plan.noise_multiplier)
         sum_gradients(self._parameters, torch.zeros((), device=self._parameters[0].device))
-        for parameter, gradient in zip(self._parameters, normalize_gradients(self._take_gradients()), strict=True):
-            parameter.detach().sub_(gradient, alpha=learning_rate)
+        apply_step(self._parameters, self._take_gradients(), learning_rate)
         return torch.tensor(losses).nanmean()
 
     # Member.iterate_rounds calls the remaining methods.
@@ -115,7 +115,7 @@ class PrivateTraining:
     def get_learning_rate(self, task: Task) -> float:
         """Returns the rate that replaces the task's in the planned round."""
         assert self._plan
-        signal = self._compute_signal(self._plan)
+        signal = compute_signal(self._plan, len(self._contracts))
         return compute_learning_rate(task, self._sequence_length, self._plan.step_count, signal)
 
     def has_steps_left(self) -> bool:
@@ -142,9 +142,6 @@ class PrivateTraining:
 
     def _plan_steps(self, task: Task, batch_size: int, step_count: int) -> RoundPlan | None:
         return self._account.plan_round(task, compute_sample_rate(batch_size, len(self._contracts)), step_count)
-
-    def _compute_signal(self, plan: RoundPlan) -> float:
-        return plan.sample_rate * round_contract_count(len(self._contracts)) / plan.noise_multiplier
 
     def _add_gradient(self, mechanism: GaussianMechanism, example: Any) -> float:
         """One backward pass per example is exact for every layer and for the coordinate map, unlike Opacus's hooks."""

@@ -34,10 +34,10 @@ class ModelChange:
         """Implements LocalChange."""
         self._swap_values()
         try:
-            start = _probe_model(self._model, self._tokens)
+            start = probe_model(self._model, self._tokens)
         finally:
             self._swap_values()
-        return start.compute_divergence(_probe_model(self._model, self._tokens))
+        return start.compute_divergence(probe_model(self._model, self._tokens))
 
     @torch.no_grad()
     def scale_values(self, factor: float) -> None:
@@ -54,21 +54,7 @@ class ModelChange:
             part.copy_(values)
 
 
-class VersionProbe:
-    """Compares each version with the one before it."""
-
-    def __init__(self, model: Any, tokens: torch.Tensor) -> None:
-        self._model = model
-        self._tokens = tokens
-        self._predictions: dict[int, Predictions] = {}
-
-    def measure_divergence(self, version: int) -> float:
-        """Returns the divergence of `version`, which the model holds, or 0 if it did not see the previous one."""
-        previous = self._predictions.get(version - 1)
-        self._predictions = {version: _probe_model(self._model, self._tokens)}
-        return max(0.0, previous.compute_divergence(self._predictions[version])) if previous else 0.0
-
-
-def _probe_model(model: Any, tokens: torch.Tensor) -> Predictions:
+def probe_model(model: Any, tokens: torch.Tensor) -> Predictions:
+    """Returns the predictions of `model` without dropout."""
     with torch.no_grad(), disable_dropout(model):
         return compute_predictions(model, tokens)

@@ -20,10 +20,10 @@ from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.privacy.public_loss import compute_public_loss
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.member_recipe import MemberRecipe
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
-from sparsemerge.training.step_control import LOCAL_PASS_COUNT, SharedProbes
-from sparsemerge.training.step_size import RateController, compute_hand_over_factor
+from sparsemerge.training.step_control import ModelWeights
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
 
 if TYPE_CHECKING:
@@ -34,9 +34,6 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_SECONDS = 0.5
 # A loss scaler skips its first steps, which can be all those of one short round.
 MAXIMUM_UNCHANGED_ROUNDS = 1
-# A member whose version probe takes more than this share of a round probes only one pair of versions per interval,
-# unless the last version exceeded the limit.
-MAXIMUM_PROBE_SHARE, SLOW_PROBE_INTERVAL = 0.05, 8
 # A late member that evaluates starts the next round late too, so it may skip this many versions in a row.
 MAXIMUM_SKIPPED_EVALUATIONS = 3
 
@@ -144,12 +141,13 @@ class RoundLoop:
         self._reference = torch.empty(layout.parameter_count)
         self._probe_tokens = probe_tokens
         self._has_probes = bool(probe_tokens)
-        self._probes = SharedProbes(model, layout, self._reference, torch.tensor(probe_tokens))
-        self._controller = RateController()
+        self._weights = ModelWeights(
+            model, layout, self._reference, torch.tensor(probe_tokens), lambda _: self._map_file(self.task.version_path)
+        )
+        self._recipe = MemberRecipe(self._has_probes)
         self._is_overlapping = self._is_round_discarded = False
-        self._round_start_time = self._step_start_time = self._longest_training_seconds = 0.0
+        self._round_start_time = self._step_start_time = 0.0
         self._unchanged_round_count = self._skipped_evaluation_count = self._token_count = 0
-        self._hand_over_factor = 1.0
         self._base_loss: float | None = None
 
     def __iter__(self) -> Iterator[Round]:
@@ -165,7 +163,7 @@ class RoundLoop:
                     self._layout.store_values(self._reference)
                     self._start_step_control()
                 number = self.task.round + self._is_overlapping
-                current_round = Round(number, self._controller.learning_rate, functools.partial(self._finish_step, bar))
+                current_round = Round(number, self._recipe.learning_rate, functools.partial(self._finish_step, bar))
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
                 bar.set_postfix_str("")
                 self._is_round_discarded, self._token_count = False, 0
@@ -188,8 +186,8 @@ class RoundLoop:
         if not self._is_overlapping and not self._has_budget(current_round.step_count, step_seconds):
             return False
         self._report_tokens()
-        self._controller.finish_step(self._probes, current_round.step_count, self._get_progress(current_round))
-        current_round.learning_rate, self._step_start_time = self._controller.learning_rate, time.monotonic()
+        self._recipe.finish_step(self._weights, current_round.step_count, self._get_progress(current_round))
+        current_round.learning_rate, self._step_start_time = self._recipe.learning_rate, time.monotonic()
         return True
 
     def _count_tokens(self) -> contextlib.AbstractContextManager[object]:
@@ -202,7 +200,7 @@ class RoundLoop:
         return self._model.get_input_embeddings().register_forward_hook(add_inputs)
 
     def _report_tokens(self) -> None:
-        self._controller.add_tokens(int(sum_number(self._token_count)))
+        self._recipe.add_tokens(int(sum_number(self._token_count)))
         self._token_count = 0
 
     def _get_progress(self, current_round: Round) -> float:
@@ -218,27 +216,11 @@ class RoundLoop:
             return False
         if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
             return self._privacy.has_steps_left()
-        pass_count = LOCAL_PASS_COUNT * self._controller.is_measurement_due(step_count + 1) + self._is_probe_due()
-        return run_on_main(lambda: self._schedule.has_time(step_seconds + pass_count * self._probes.pass_seconds))
+        seconds = self._recipe.estimate_probe_seconds(step_count + 1, self.task.version, self._weights.pass_seconds)
+        return run_on_main(lambda: self._schedule.has_time(step_seconds + seconds))
 
     def _start_step_control(self) -> None:
-        task = self.task
-        self._longest_training_seconds = max(self._longest_training_seconds, task.training_seconds)
-        learning_rate = self._privacy.get_learning_rate(task) if self._privacy else task.learning_rate
-        self._controller.start_round(
-            learning_rate, task.local_divergence if self._has_probes else 0, task.divergence_per_token, task.gain
-        )
-
-    def _is_probe_due(self) -> bool:
-        """Returns whether this member reports the divergence of the task's version."""
-        is_fast = self._probes.pass_seconds <= MAXIMUM_PROBE_SHARE * self._longest_training_seconds
-        is_requested = self._has_probes and self.task.version_divergence > 0
-        return is_requested and (is_fast or self._hand_over_factor < 1 or self.task.version % SLOW_PROBE_INTERVAL < 2)
-
-    def _measure_version(self) -> float:
-        if not run_on_main(self._is_probe_due):
-            return 0
-        return self._probes.measure_version(self.task.version, self._map_file(self.task.version_path))
+        self._recipe.start_round(self.task, self._privacy.get_learning_rate(self.task) if self._privacy else None)
 
     def _finish_round(self, current_round: Round) -> None:
         release_memory()  # The probes, the evaluation and the agent need it next.
@@ -247,12 +229,10 @@ class RoundLoop:
         if self._privacy:
             self._privacy.record_round(current_round.number, current_round.step_count)
         self._report_tokens()
-        self._controller.finish_round(self._probes, max(1, current_round.step_count))
-        version_divergence = self._measure_version()
-        self._hand_over_factor = compute_hand_over_factor(version_divergence, self.task.version_divergence)
-        run_on_main(lambda: self._write_delta(current_round))
+        submission = self._recipe.finish_round(self._weights, current_round.step_count, self.task.version)
+        run_on_main(lambda: self._write_delta(current_round, submission.factor))
         is_late = run_on_main(self._schedule.is_round_closed)
-        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, version_divergence)
+        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, submission.version_divergence)
         self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
         self._is_overlapping &= not self._privacy  # A private round is planned from its task.
         if self._is_overlapping:
@@ -273,7 +253,7 @@ class RoundLoop:
         self._wait_for_task()
         self._is_round_discarded = self.task.state != "train" or self.task.round != current_round.number
         if not self._is_round_discarded:
-            self._layout.rebase_changes(self._reference, self._map_file(self.task.start_path))
+            self._recipe.move_start_point(self._weights, self._map_file(self.task.start_path))
             self._start_step_control()
 
     def _wait_for_task(self) -> None:
@@ -282,7 +262,7 @@ class RoundLoop:
             raise RunReplacedError
         self.task, self._schedule = task, Schedule(self._agent, task)
 
-    def _write_delta(self, current_round: Round) -> None:
+    def _write_delta(self, current_round: Round, factor: float) -> None:
         if any(change.any() for change in self._layout.iterate_changes(self._reference)):
             self._unchanged_round_count = 0
         elif current_round.step_count and current_round.learning_rate:
@@ -294,7 +274,7 @@ class RoundLoop:
             if self._unchanged_round_count > MAXIMUM_UNCHANGED_ROUNDS:
                 raise SparsemergeError(message)
             logger.warning("%s", message)
-        changes = (change * self._hand_over_factor for change in self._layout.iterate_changes(self._reference))
+        changes = (change * factor for change in self._layout.iterate_changes(self._reference))
         write_tensors(Path(self.task.result_path), changes)
 
     def _evaluate_version(self) -> None:
