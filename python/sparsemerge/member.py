@@ -17,7 +17,7 @@ from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.requirement import check_private_tensors, check_training_without_privacy
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.coordinate_map import CoordinateMap
-from sparsemerge.training.models import keep_quantized_layers_differentiable
+from sparsemerge.training.models import center_attention_keys, keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
@@ -125,6 +125,7 @@ class Member:
         settings = TrainerSettings.from_specification(specification)
         probe_tokens = settings.probe_tokens or create_probe_tokens(model, tokenizer, settings.sequence_length)
         keep_quantized_layers_differentiable(model)
+        center_attention_keys()
         check_precision(model, settings.probe_tokens)
         task = self._agent.wait_for_task(None)
         if task.run_id != run.run_id:

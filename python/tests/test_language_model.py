@@ -1,6 +1,7 @@
 """The training step, against the loss and the gradients of unmodified transformers and PEFT."""
 
 import copy
+import functools
 import shutil
 
 import pytest
@@ -11,7 +12,7 @@ from peft import LoraConfig, get_peft_model
 from tiny_models import SIZES, create_model
 
 from sparsemerge import SparsemergeError
-from sparsemerge.training import kernels, memory, precision
+from sparsemerge.training import kernels, memory, models, precision
 from sparsemerge.training.calibration import calibrate_coordinates
 from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import choose_device
@@ -134,6 +135,57 @@ def test_4_bit_quantization_that_changes_the_predictions_is_refused(base_directo
     load_trainer(config, settings, ModelOptions(str(directory), precision="float32"))
     with pytest.raises(SparsemergeError, match="omit --load-in-4bit"):
         load_trainer(config, settings, ModelOptions(str(directory), precision="float32", load_in_4bit=True))
+
+
+@pytest.fixture
+def large_logit_directory(base_directory, tmp_path):
+    """A model whose keys share a large component, as those of Pythia do."""
+    directory = shutil.copytree(base_directory, tmp_path / "base")
+    model = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
+    for block in model.transformer.h:
+        block.attn.c_attn.bias.data[:64], block.attn.c_attn.bias.data[64:128] = 3, 5000
+    model.save_pretrained(directory)
+    return directory
+
+
+def check_loaded_trainer(directory):
+    """Compares a loaded trainer's gradients with those of eager attention in float64, and returns the trainer."""
+    options = ModelOptions(str(directory), "cpu", "float32")
+    trainer, _ = load_trainer(config := create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
+    assert not any(item.any() for name, item in trainer.model.named_parameters() if "lora_B" in name)
+    reference = models.load_model(str(directory), config, attn_implementation="eager").double()
+    reference.load_state_dict(trainer.model.state_dict())
+    reference(TOKENS, labels=LABELS).loss.backward()
+    trainer.compute_gradients(EXAMPLES)
+    expected = torch.cat([item.grad.flatten() for item in reference.parameters() if item.requires_grad])
+    assert (torch.cat([item.grad.flatten() for item in trainer.parameters]) - expected).norm() < 0.02 * expected.norm()
+    return trainer
+
+
+def test_fused_attention_has_correct_gradients_with_large_logits(large_logit_directory):
+    assert check_loaded_trainer(large_logit_directory).uses_fast_kernels
+
+
+def test_attention_with_wrong_gradients_is_replaced(large_logit_directory, monkeypatch, request, caplog):
+    register_attention = transformers.AttentionInterface.register
+    request.addfinalizer(functools.partial(register_attention, "sdpa", models._attend_with_centered_keys))
+    monkeypatch.setattr(models, "_attend_with_centered_keys", models.sdpa_attention_forward)
+    assert not check_loaded_trainer(large_logit_directory).uses_fast_kernels
+    assert "using slower kernels" in caplog.text
+
+
+@pytest.mark.parametrize("gradient_index", [0, 4, 5], ids=["inputs", "lora_A", "lora_B"])
+def test_fused_layer_with_a_wrong_gradient_is_replaced(base_directory, monkeypatch, gradient_index):
+    compute_gradients = kernels._FrozenLinear.backward
+
+    def compute_wrong_gradients(*arguments):
+        gradients = compute_gradients(*arguments)
+        if gradients[gradient_index] is not None:
+            gradients[gradient_index].mul_(1.05)
+        return gradients
+
+    monkeypatch.setattr(kernels._FrozenLinear, "backward", staticmethod(compute_wrong_gradients))
+    assert not check_loaded_trainer(base_directory).uses_fast_kernels
 
 
 def test_bfloat16_is_chosen_only_if_it_preserves_the_predictions(base_directory, monkeypatch):

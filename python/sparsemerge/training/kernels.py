@@ -4,12 +4,16 @@ PEFT converts each layer's input to float32, stores that copy for the backward p
 passes over the output. journal/trainer-throughput.md has the gain of each difference.
 """
 
+import contextlib
 import functools
 import platform
+from collections.abc import Iterator
 from typing import Any
 
 import torch
 from peft.tuners import lora
+from torch.nn.attention import SDPBackend, sdpa_kernel
+from torch.utils.checkpoint import checkpoint
 from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.training.factor_cache import get_factor
@@ -34,6 +38,24 @@ def fuse_linear_layers(model: torch.nn.Module) -> list[torch.Tensor]:
             if not layer.lora_variant and not any(layer.lora_bias.values()):
                 layer.forward = functools.partial(_apply_lora, layer)
     return base_weights
+
+
+@contextlib.contextmanager
+def use_reference_kernels(model: torch.nn.Module) -> Iterator[None]:
+    """Makes the model compute with PEFT's LoRA layers, PyTorch's linear function and unfused attention."""
+    methods = {layer: layer.forward for layer in model.modules() if hasattr(layer.forward, "func")}
+    try:
+        for layer, method in methods.items():
+            if method.func is _apply_lora:
+                del layer.forward
+            elif method.func is _apply_linear:
+                # The checkpoint keeps autograd from storing a float32 copy of each 16-bit weight.
+                layer.forward = functools.partial(checkpoint, _apply_reference_linear, layer, use_reentrant=False)
+        with sdpa_kernel(SDPBackend.MATH):
+            yield
+    finally:
+        for layer, method in methods.items():
+            layer.forward = method
 
 
 def list_fused_factors(model: torch.nn.Module) -> list[torch.nn.Module]:
@@ -88,6 +110,10 @@ def _apply_linear(layer: Any, inputs: torch.Tensor, factors: tuple[Any, Any, flo
         weights = _get_weight(layer), _get_weight(layer).T
     outputs = _FrozenLinear.apply(inputs.reshape(-1, inputs.shape[-1]), *weights, layer.bias, *factors)
     return outputs.view(*inputs.shape[:-1], outputs.shape[-1])
+
+
+def _apply_reference_linear(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
+    return torch.nn.functional.linear(inputs, _get_weight(layer).to(inputs.dtype), layer.bias)
 
 
 def _compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:

@@ -1,8 +1,10 @@
 """Loads a causal language model for training, and runs its training steps and evaluations. It needs no cluster."""
 
 import argparse
+import contextlib
 import dataclasses
 import importlib.util
+import itertools
 import logging
 from collections.abc import Iterator, Sequence
 
@@ -16,7 +18,7 @@ from sparsemerge.training import processes
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
 from sparsemerge.training.factor_cache import cache_factors
 from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator, supports_bfloat16
-from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors
+from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors, use_reference_kernels
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
@@ -34,6 +36,9 @@ LOSS_ROWS_PER_THREAD = 4
 MAXIMUM_16_BIT_SUMMANDS = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
 LENGTH_MULTIPLE = 16
+# The relative difference from the reference gradients that rounding explains (journal/attention-gradients.md).
+GRADIENT_TOLERANCES = {torch.float32: 0.01, torch.bfloat16: 0.25}
+GRADIENT_CHECK_TOKEN_COUNT = 128
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,6 +70,7 @@ class LanguageModelTrainer:
         self.parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         self.device = self.parameters[0].device
         self.optimizer = torch.optim.AdamW(self.parameters, betas=ROUND_ADAM_BETAS, weight_decay=0, fused=True)
+        self.uses_fast_kernels = True
         self._factor_modules = list_fused_factors(model)
         self._dtype = model.get_input_embeddings().weight.dtype
         self._position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", None)
@@ -88,25 +94,50 @@ class LanguageModelTrainer:
         """Adds the gradients of `scale` times the summed loss in this process, and returns that product."""
         passes = list(self._iterate_passes(examples))
         total = torch.zeros((), device=self.device)
-        with cache_factors(
-            self._factor_modules, self._dtype if len(passes) <= MAXIMUM_16_BIT_SUMMANDS else torch.float32
-        ):
+        dtype = self._dtype if len(passes) <= MAXIMUM_16_BIT_SUMMANDS else torch.float32
+        with self._select_kernels(), cache_factors(self._factor_modules if self.uses_fast_kernels else [], dtype):
             for inputs, targets in passes:
                 loss = self._sum_losses(inputs, targets) * scale
                 loss.backward()
                 total += loss.detach()
         return total
 
-    def compute_loss(self, example: Example) -> torch.Tensor:
-        """Returns the differentiable summed loss of one example in this process."""
-        return self._sum_losses(*next(self._iterate_passes([example])))
+    def check_gradients(self, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> float:
+        """Returns the relative error of the fast kernels' gradients on public text, and disables them if it is large.
+
+        It covers the attention, the fused and packed layers, and the factor cache with any attached coordinate map.
+        """
+        tokens = encode_public_text(tokenizer, min(sequence_length, GRADIENT_CHECK_TOKEN_COUNT))[0].tolist()
+        # While lora_B is 0, so is the gradient of lora_A. Their norms differ, so they are compared separately.
+        is_zero = torch.tensor([not parameter.any() for parameter in self.parameters])
+        zero_parameters = list(itertools.compress(self.parameters, is_zero))
+        for parameter in zero_parameters:
+            parameter.data.normal_(std=1e-6)
+        gradients = []
+        for self.uses_fast_kernels in (False, True):
+            self.accumulate_gradients([Example(tokens, tokens)], 1)
+            gradients.append([torch.zeros_like(item) if item.grad is None else item.grad for item in self.parameters])
+            self.optimizer.zero_grad()
+        for parameter in zero_parameters:
+            parameter.data.zero_()
+        pairs = zip(*gradients, strict=True)
+        norms = torch.tensor([[(actual - expected).norm(), expected.norm()] for expected, actual in pairs])
+        differences, sizes = torch.stack([norms[is_zero].norm(dim=0), norms[~is_zero].norm(dim=0)], 1)
+        error = (differences / sizes.clamp(min=torch.finfo().tiny)).max().item()
+        self.uses_fast_kernels = error <= GRADIENT_TOLERANCES[self._dtype]
+        if not self.uses_fast_kernels:
+            logger.warning("using slower kernels, because the gradients of the fast ones are %.0f%% wrong", 100 * error)
+        return error
 
     @torch.no_grad()
     def compute_mean_loss(self, examples: Sequence[Example]) -> float:
         """Returns the mean loss over the examples of all processes."""
-        with parametrize.cached():
+        with self._select_kernels(), parametrize.cached():
             total = sum(self._sum_losses(*tensors).item() for tensors in self._iterate_passes(examples))
         return processes.sum_number(total) / processes.sum_number(sum(item.count_targets() for item in examples))
+
+    def _select_kernels(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext() if self.uses_fast_kernels else use_reference_kernels(self.model)
 
     def _iterate_passes(self, examples: Sequence[Example]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Yields the inputs and targets of each forward pass. Examples of similar length share one."""
@@ -165,10 +196,12 @@ def load_trainer(
     configure_allocator()
     name = torch.cuda.get_device_name() if device.type == "cuda" else f"{torch.get_num_threads()} CPU threads"
     logger.info("computing in %s on %s", str(dtype).removeprefix("torch."), name)
-    if device.type != "cpu":
-        return LanguageModelTrainer(model, settings.batch_size), tokenizer
-    sequence = tokens[:1, torch.arange(settings.sequence_length) % tokens.shape[1]]
-    return LanguageModelTrainer(model, fit_passes(model, sequence, settings.batch_size)), tokenizer
+    trainer = LanguageModelTrainer(model, settings.batch_size)
+    if device.type == "cpu":
+        sequence = tokens[:1, torch.arange(settings.sequence_length) % tokens.shape[1]]
+        trainer.batch_size = fit_passes(model, sequence, settings.batch_size)
+    trainer.check_gradients(tokenizer, settings.sequence_length)
+    return trainer, tokenizer
 
 
 def prepare_model(model: PeftModel, device: torch.device, dtype: torch.dtype) -> None:
