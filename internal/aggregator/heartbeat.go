@@ -56,6 +56,7 @@ func (s *Server) RunHeartbeats(ctx context.Context) error {
 		}
 		select {
 		case reply = <-replies:
+			s.origin.SetCoordinators(reply.Coordinators)
 		case <-ctx.Done():
 			return nil
 		}

@@ -1,5 +1,5 @@
-// Package aggregator is the merge service: it sums the ranges of partitions that the leader sends to it, and holds only
-// state that can be recomputed.
+// Package aggregator is the merge service: it sums the ranges of partitions that the leader sends to it, and caches
+// downloads for members. It holds only state that can be recomputed.
 package aggregator
 
 import (
@@ -29,15 +29,19 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
 		Client: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), client.TransportOptions{Proxy: node.Proxy})),
 	})
+	cache, err := newDownloadCache(credentials, server.origin)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
-		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server), logger)
+		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server, cache), logger)
 	})
 	return group.Wait()
 }
 
-func newHandler(credentials *identity.Credentials, server *Server) http.Handler {
+func newHandler(credentials *identity.Credentials, server *Server, cache http.Handler) http.Handler {
 	restrict := func(handler http.Handler, roles ...identity.Role) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if role := credentials.IdentifyPeer(request.TLS).Role; !slices.Contains(roles, role) {
@@ -54,11 +58,17 @@ func newHandler(credentials *identity.Credentials, server *Server) http.Handler 
 	mux := http.NewServeMux()
 	mux.Handle("/", server.requireRegistration(restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
 
+	sizes := prometheus.NewSummaryVec(prometheus.SummaryOpts{
+		Namespace: monitoring.Namespace, Name: "cache_response_bytes", Help: "Size of the download cache's responses to members, by HTTP status.",
+	}, []string{"code"})
+	mux.Handle(string(protocol.RouteCacheIndex), restrict(cache, identity.RoleMember))
+	mux.Handle(string(protocol.RouteCacheBlob), restrict(promhttp.InstrumentHandlerResponseSize(sizes, cache), identity.RoleMember))
+
 	monitors := []identity.Role{identity.RoleOperator, identity.RoleMonitor}
 	acknowledge := restrict(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") }), monitors...)
 	mux.Handle(string(protocol.RouteHealth), acknowledge)
 	mux.Handle(string(protocol.RouteReadiness), server.requireRegistration(acknowledge))
-	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations), monitors...))
+	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations, sizes), monitors...))
 	return mux
 }
 

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/wait"
@@ -29,6 +30,8 @@ type ServerConfig struct {
 // Server merges the shards that coordinators send to it.
 type Server struct {
 	config ServerConfig
+	// origin reaches the coordinators that the last heartbeat reply listed.
+	origin *client.Client
 	// heartbeatSignal requests a heartbeat at once.
 	heartbeatSignal wait.Broadcaster
 	// registered closes at the first accepted heartbeat, whose reply carries the cluster's current revocations.
@@ -48,7 +51,8 @@ type serverSession struct {
 // NewServer returns a server. The caller serves NewHandler and calls RunHeartbeats.
 func NewServer(config ServerConfig) *Server {
 	registered := make(chan struct{})
-	return &Server{config: config, registered: registered, markRegistered: sync.OnceFunc(func() { close(registered) })}
+	origin := client.NewClient(client.Config{HTTP: config.Client, Coordinators: config.Coordinators, AttemptLimit: len(config.Coordinators)})
+	return &Server{config: config, origin: origin, registered: registered, markRegistered: sync.OnceFunc(func() { close(registered) })}
 }
 
 // NewHandler serves shard.UpdatesPath and shard.SumsPath. The caller admits only coordinators.

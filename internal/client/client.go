@@ -41,6 +41,8 @@ type Config struct {
 	HTTP         *http.Client
 	Coordinators []string // host:port
 	ClusterKey   ed25519.PublicKey
+	// CacheHTTP, if set, accepts only aggregators. A member's downloads then use the caches that its views list.
+	CacheHTTP *http.Client
 	// AttemptLimit bounds the attempts of one call; 0 retries until the context ends.
 	AttemptLimit int
 	// OnFailure, if set, observes each attempt that failed without a conclusive answer.
@@ -58,6 +60,7 @@ type Client struct {
 	downloadTime atomic.Pointer[time.Time]
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
+	cache         cacheSelection
 
 	mutex        sync.Mutex
 	coordinators []string

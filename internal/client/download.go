@@ -18,8 +18,8 @@ const unknownSize = -1
 
 var errWrongDigest = errors.New("wrong content")
 
-// download reads immutable content. It resumes at its offset, on any replica, after a failure, and fails at the end
-// if the bytes do not have the expected digest.
+// download reads immutable content. It starts at the member's cache, resumes at its offset on any replica after a failure,
+// and fails at the end if the bytes do not have the expected digest.
 type download struct {
 	ctx      context.Context
 	client   *Client
@@ -29,10 +29,15 @@ type download struct {
 	body     io.ReadCloser
 	address  string
 	result   error
+	// isFromCache is true while body is the response of a cache.
+	isFromCache bool
 }
 
 func (c *Client) openDownload(ctx context.Context, message request, expected protocol.BlobReference) (io.ReadCloser, error) {
 	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New()}
+	if reader.openFromCache() {
+		return reader, nil
+	}
 	// Connect now, so that a refusal is reported before the caller consumes anything.
 	if err := c.retryAttempts(ctx, reader.openResponse); err != nil {
 		return nil, err
@@ -101,7 +106,10 @@ func (d *download) Close() error {
 	if d.body == nil {
 		return nil
 	}
+	if d.isFromCache { // A caller that cannot decode the bytes closes the download before their digest is known.
+		d.client.cache.recordDownload(errors.Is(d.result, io.EOF))
+	}
 	body := d.body
-	d.body = nil
+	d.body, d.isFromCache = nil, false
 	return body.Close()
 }

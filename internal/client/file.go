@@ -32,6 +32,7 @@ func (c *Client) DownloadCoordinateMap(ctx context.Context, run protocol.RunID, 
 		}
 	}
 	onProgress(reader.message.offset)
+	reader.openFromCache()
 	_, err = io.Copy(file, io.TeeReader(reader, ByteCounter(func(int) { onProgress(reader.message.offset) })))
 	if errors.Is(err, errWrongDigest) {
 		return errors.Join(err, file.Truncate(0))

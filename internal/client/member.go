@@ -67,6 +67,9 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 		c.config.AddRevocations(view.Revocations)
 		c.viewAddresses.Store(address, nil)
 	}
+	if err == nil {
+		c.selectCache(ctx, view.View)
+	}
 	return view, err
 }
 

@@ -26,6 +26,7 @@ type request struct {
 	idempotencyKey string
 	offset         int64
 	isDownload     bool
+	isForCache     bool
 	// onResponse, if set, receives the header of a successful response and the time since the attempt got its connection.
 	onResponse func(header http.Header, duration time.Duration)
 }
@@ -105,6 +106,9 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 	}
 	if message.offset > 0 {
 		httpRequest.Header.Set("Range", fmt.Sprintf("bytes=%d-", message.offset))
+	}
+	if message.isForCache {
+		return c.config.CacheHTTP.Do(httpRequest)
 	}
 	return c.config.HTTP.Do(httpRequest)
 }

@@ -2,11 +2,16 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/identity"
 )
 
 // TransportOptions adjust how connections are made.
@@ -43,4 +48,17 @@ func NewHTTPClient(tlsConfig *tls.Config, options TransportOptions) *http.Client
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+}
+
+// NewMemberHTTP returns Config.HTTP and Config.CacheHTTP for the member with the given key.
+func NewMemberHTTP(key ed25519.PrivateKey, authority digest.Digest, revocations *identity.RevocationList, options TransportOptions) (coordinators, caches *http.Client, err error) {
+	coordinatorTLS, coordinatorError := identity.NewMemberTLS(key, authority)
+	cacheTLS, cacheError := identity.NewMemberTLSForRole(key, authority, identity.RoleAggregator)
+	if err := errors.Join(coordinatorError, cacheError); err != nil {
+		return nil, nil, err
+	}
+	newClient := func(config *tls.Config) *http.Client {
+		return revocations.EnforceRevocations(NewHTTPClient(revocations.RefuseRevokedServers(config), options))
+	}
+	return newClient(coordinatorTLS), newClient(cacheTLS), nil
 }

@@ -33,6 +33,7 @@ func (c *coordinator) newHandler() http.Handler {
 		member   = access{roles: []identity.Role{identity.RoleMember}}
 		reader   = access{roles: []identity.Role{identity.RoleMember, identity.RoleOperator}}
 		operator = access{roles: []identity.Role{identity.RoleOperator}}
+		cache    = access{roles: []identity.Role{identity.RoleAggregator}}
 		monitor  = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor}}
 		probe    = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor, identity.RoleCoordinator}, skipsBarrier: true}
 	)
@@ -60,6 +61,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteCheckpoint, reader, c.handleCheckpoint)
 	handle(protocol.RouteWeights, reader, c.handleWeights)
 	handle(protocol.RouteDeltaPrefix, reader, c.handleDeltaPrefix)
+	handle(protocol.RouteCacheIndex, cache, c.handleCacheIndex)
+	handle(protocol.RouteCacheBlob, cache, c.handleCacheBlob)
 
 	handle(protocol.RouteAudit, operator, c.handleAudit)
 	handle(protocol.RouteGetBlob, operator, c.handleGetBlob)

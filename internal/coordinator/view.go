@@ -74,7 +74,7 @@ func (c *coordinator) readView(call *apiCall) (view protocol.View, descriptor *p
 }
 
 func (c *coordinator) completeView(view protocol.View, descriptor *protocol.Descriptor) (protocol.View, error) {
-	view.Coordinators = c.listCoordinators()
+	view.Coordinators, view.Caches = c.listCoordinators(), c.listCaches()
 	if descriptor == nil {
 		return view, nil
 	}

@@ -84,8 +84,12 @@ func (p *Pool) NewHandler() http.Handler {
 func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request) {
 	var message shard.Heartbeat
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, shard.MaximumControlSize)).Decode(&message)
+	var host string
 	if err == nil {
-		_, _, err = net.SplitHostPort(message.Address)
+		host, _, err = net.SplitHostPort(message.Address)
+	}
+	if err == nil && request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
+		err = request.TLS.PeerCertificates[0].VerifyHostname(host) // Coordinators and members connect to the address.
 	}
 	if err != nil {
 		http.Error(writer, "invalid heartbeat: "+err.Error(), http.StatusBadRequest)

@@ -3,6 +3,7 @@ package mergepool
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"io"
 	"log/slog"
 	"net/http"
@@ -290,6 +291,15 @@ func TestServerLearnsNewCoordinators(t *testing.T) {
 	worker := &testAggregator{address: "127.0.0.1:1"}
 	runServer(t, aggregator.NewServer(aggregator.ServerConfig{Address: worker.address, Coordinators: []string{first.address}, Client: first.client, Logger: slog.New(slog.DiscardHandler)}))
 	second.waitForHealth(worker, true)
+}
+
+func TestPoolRefusesAddressThatTheCertificateDoesNotName(t *testing.T) {
+	for address, expected := range map[string]int{"own.invalid:1": http.StatusOK, "other.invalid:1": http.StatusBadRequest} {
+		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "https://pool.invalid"+shard.HeartbeatPath, strings.NewReader(`{"address":"`+address+`"}`))
+		request.TLS.PeerCertificates = []*x509.Certificate{{DNSNames: []string{"own.invalid"}}}
+		NewPool(PoolConfig{}).NewHandler().ServeHTTP(recorder, request)
+		require.Equal(t, expected, recorder.Code, address)
+	}
 }
 
 func TestPoolRefusesInvalidHeartbeats(t *testing.T) {

@@ -61,6 +61,8 @@ type View struct {
 	// Tag changes when the run state, version, round state, revocations, the member's state or its hold changes.
 	Tag          string   `json:"tag"`
 	Coordinators []string `json:"coordinators"`
+	// Caches are the aggregators that serve RouteCacheBlob. A change does not change Tag.
+	Caches []string `json:"caches,omitempty"`
 	// Revocations has the certificates that the member must refuse from now on.
 	Revocations Revocations `json:"revocations,omitempty"`
 

@@ -23,6 +23,11 @@ var ErrWrongAuthority = errors.New("the server's certificate is not from the clu
 // crypto/tls reports no server name for an IP address, so only DNS names are compared with the certificate.
 // The pinned authority and the role authenticate a coordinator in both cases.
 func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.Config, error) {
+	return NewMemberTLSForRole(key, authorityDigest, RoleCoordinator)
+}
+
+// NewMemberTLSForRole is NewMemberTLS for servers of the given role.
+func NewMemberTLSForRole(key ed25519.PrivateKey, authorityDigest digest.Digest, role Role) (*tls.Config, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "sparsemerge member"},
 		NotBefore:   GetWallTime().Add(-ClockTolerance),
@@ -38,7 +43,7 @@ func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.C
 	config.Certificates = []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}
 	config.InsecureSkipVerify = true // VerifyConnection verifies the chain against the pinned authority.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := verifyCoordinator(state, authorityDigest); err != nil {
+		if err := verifyServer(state, authorityDigest, role); err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		return nil
@@ -46,7 +51,7 @@ func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.C
 	return config, nil
 }
 
-func verifyCoordinator(state tls.ConnectionState, authorityDigest digest.Digest) error {
+func verifyServer(state tls.ConnectionState, authorityDigest digest.Digest, role Role) error {
 	index := slices.IndexFunc(state.PeerCertificates, func(certificate *x509.Certificate) bool {
 		return digest.ComputeSHA256(certificate.Raw) == authorityDigest
 	})
@@ -59,7 +64,7 @@ func verifyCoordinator(state tls.ConnectionState, authorityDigest digest.Digest)
 	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: state.ServerName, CurrentTime: GetWallTime()}); err != nil {
 		return err
 	}
-	return checkServerRole(leaf, RoleCoordinator)
+	return checkServerRole(leaf, role)
 }
 
 func checkServerRole(leaf *x509.Certificate, expected Role) error {

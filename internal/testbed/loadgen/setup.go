@@ -137,14 +137,15 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig, err := identity.NewMemberTLS(key, invitation.Authority)
+	transport := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
+	httpClient, cacheHTTP, err := client.NewMemberHTTP(key, invitation.Authority, new(identity.RevocationList), transport)
 	if err != nil {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
 	reverseIndex := w.config.getHonestCount() - 1 - index
 	m := &member{
-		workload: w, index: index, key: key, random: random, fixedTrainingTime: protocol.ConvertSeconds(w.config.TrainingSeconds),
+		workload: w, index: index, key: key, http: httpClient, random: random, fixedTrainingTime: protocol.ConvertSeconds(w.config.TrainingSeconds),
 		isScheduled: 100*index < w.config.ScheduledPercent*w.config.getHonestCount(),
 		isDelaying:  reverseIndex >= 0 && reverseIndex < w.config.DelayingCount,
 		isInCohort:  reverseIndex >= w.config.DelayingCount && reverseIndex < w.config.DelayingCount+w.config.CohortCount,
@@ -152,10 +153,8 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if index > 0 { // Member 0 has both the slowest link and the longest training time.
 		m.fixedTrainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
 	}
-	options := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
-	m.http = client.NewHTTPClient(tlsConfig, options)
 	m.client = client.NewClient(client.Config{
-		HTTP: m.http, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,
+		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,
 		OnFailure: func(string, error) { w.recorder.addCount(countRetries) },
 	})
 	enrolment, err := m.client.EnrolMember(ctx, invitation.Token)

@@ -1,0 +1,105 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+)
+
+// startWithCache returns a member that is assigned to a cache, and has read a view from a coordinator that serves content.
+func startWithCache(t *testing.T, content []byte, cacheAddress string, cacheHTTP *http.Client) *client.Client {
+	coordinator := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == protocol.RouteView.FormatPath() {
+			_ = json.NewEncoder(writer).Encode(protocol.View{Caches: []string{cacheAddress}})
+		} else {
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+		}
+	}))
+	t.Cleanup(coordinator.Close)
+	member := client.NewClient(client.Config{HTTP: coordinator.Client(), CacheHTTP: cacheHTTP, Coordinators: []string{coordinator.Listener.Addr().String()}})
+	_, err := member.GetView(t.Context(), "")
+	require.NoError(t, err)
+	return member
+}
+
+func readDelta(t *testing.T, member *client.Client, manifest protocol.Manifest, size int) ([]byte, error) {
+	reader, err := member.OpenDelta(t.Context(), manifest)
+	require.NoError(t, err)
+	content := make([]byte, size)
+	_, err = io.ReadFull(reader, content)
+	return content, errors.Join(err, reader.Close())
+}
+
+func TestFaultyCacheCostsOneRetry(t *testing.T) {
+	content, manifest := createDelta()
+	sendZeros := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, len(content))) }
+	for name, fault := range map[string]struct {
+		serve        http.HandlerFunc
+		readSize     int
+		losesAttempt bool
+	}{
+		"false refusal": {func(writer http.ResponseWriter, _ *http.Request) { writeRefusal(writer, protocol.CodeRevoked) }, len(content), false},
+		"stall":         {func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }, len(content), false},
+		"disconnection": {func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+			_, _ = writer.Write(content[:100_000])
+		}, len(content), false},
+		"wrong digest":       {sendZeros, len(content), true},
+		"undecodable prefix": {sendZeros, 100, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requestCount atomic.Int64
+			cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
+					requestCount.Add(1)
+					fault.serve(writer, request)
+				}
+			}))
+			defer cache.Close()
+			member := startWithCache(t, content, cache.Listener.Addr().String(), cache.Client())
+			for startTime := time.Now(); requestCount.Load() == 0; {
+				actual, err := readDelta(t, member, manifest, fault.readSize)
+				require.Equal(t, fault.losesAttempt && requestCount.Load() > 0, err != nil || !bytes.HasPrefix(content, actual), err)
+				require.Less(t, time.Since(startTime), time.Minute, "the member does not use its cache")
+			}
+			actual, err := readDelta(t, member, manifest, len(content))
+			require.NoError(t, err)
+			require.Equal(t, content, actual)
+			require.EqualValues(t, 1, requestCount.Load())
+		})
+	}
+}
+
+func TestDownloadsDoNotWaitForCacheBehindFirewall(t *testing.T) {
+	content, manifest := createDelta()
+	dials := make(chan struct{}, 100)
+	member := startWithCache(t, content, "cache.invalid:1", client.NewHTTPClient(nil, client.TransportOptions{
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			dials <- struct{}{}
+			<-t.Context().Done()
+			return nil, t.Context().Err()
+		},
+	}))
+	<-dials
+	for range 10 {
+		_, viewError := member.GetView(t.Context(), "")
+		_, err := readDelta(t, member, manifest, len(content))
+		require.NoError(t, errors.Join(viewError, err))
+	}
+	require.Empty(t, dials, "only the probe may connect to the cache")
+}
