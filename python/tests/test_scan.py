@@ -2,6 +2,7 @@ import argparse
 import json
 import os
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -85,6 +86,16 @@ def test_exclusion_survives_a_restart_without_the_flag(tmp_path):
         arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=patterns, scan_only=False)
         with open_corpus(arguments) as corpus:
             assert list(map(corpus.get_record, corpus.list_passages(is_held_out=False))) == [{"text": "shared"}]
+
+
+def test_failed_write_keeps_the_stored_exclusions(tmp_path):
+    (tmp_path / "member").mkdir()
+    (tmp_path / "member" / "exclusions.txt").write_text("acme*\n")
+    (tmp_path / "board.txt").write_text("withheld")
+    arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=["board*"], scan_only=False)
+    with mock.patch("os.fsync", side_effect=OSError), pytest.raises(OSError), open_corpus(arguments):
+        pass
+    assert (tmp_path / "member" / "exclusions.txt").read_text() == "acme*\n"
 
 
 def test_parser_crash_affects_one_file(scan_files, monkeypatch, caplog):

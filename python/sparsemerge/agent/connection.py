@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from filelock import FileLock, Timeout
+from filelock import BaseFileLock, FileLock, Timeout
 
 from sparsemerge.agent.binary import run_command, stop_process
 from sparsemerge.agent.client import AgentClient, AgentUnavailableError, start_agent
@@ -34,6 +34,14 @@ def run_preflight(member_directory: Path) -> None:
             logger.warning("%s", message)
 
 
+def acquire_trainer_lock(member_directory: Path) -> BaseFileLock:
+    """Returns the directory's held lock, or raises SparsemergeError if another trainer holds it."""
+    try:
+        return FileLock(member_directory / "trainer.lock", mode=0o600, thread_local=False).acquire(timeout=0).lock
+    except Timeout as error:
+        raise SparsemergeError(f"another trainer is using {member_directory}; stop it first") from error
+
+
 class AgentConnection:
     """Uses the directory's running agent, or starts one. One directory admits one connection."""
 
@@ -41,11 +49,7 @@ class AgentConnection:
         run_preflight(member_directory)
         self.client = AgentClient(member_directory)
         self._process: subprocess.Popen[bytes] | None = None
-        self._lock = FileLock(member_directory / "trainer.lock", mode=0o600, thread_local=False)
-        try:
-            self._lock.acquire(timeout=0)
-        except Timeout as error:
-            raise SparsemergeError(f"another trainer is using {member_directory}; stop it first") from error
+        self._lock = acquire_trainer_lock(member_directory)
         # The address file of a copied directory names the socket of the original's agent.
         if not self._is_agent_running():
             (member_directory / "agent.address").unlink(missing_ok=True)

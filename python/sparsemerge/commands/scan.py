@@ -19,6 +19,7 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import check_exclusions
 from sparsemerge.documents.parallel_reading import list_files_with_progress, read_files
+from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -75,11 +76,17 @@ def open_corpus(arguments: argparse.Namespace) -> Iterator[Corpus]:
     except filelock.Timeout:
         raise SparsemergeError(f"another trainer is using {directory}; stop it first") from None
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
-        exclusions = _list_exclusions(arguments)
-        if not arguments.scan_only and arguments.exclude:
-            (directory / EXCLUSIONS_FILE_NAME).write_bytes(os.fsencode("\n".join(exclusions) + "\n"))
+        exclusions = _list_exclusions(arguments) if arguments.scan_only else store_exclusions(arguments)
         _scan_contracts(corpus, arguments.data, exclusions, directory / "data-problems.log")
         yield corpus
+
+
+def store_exclusions(arguments: argparse.Namespace) -> list[str]:
+    """Adds the --exclude patterns to those in the member directory, and returns all of them."""
+    exclusions = _list_exclusions(arguments)
+    if arguments.exclude:
+        replace_file(arguments.directory / EXCLUSIONS_FILE_NAME, os.fsencode("\n".join(exclusions) + "\n"))
+    return exclusions
 
 
 def _list_exclusions(arguments: argparse.Namespace) -> list[str]:
