@@ -31,7 +31,8 @@ func newClusterRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restart -- COMMAND...",
 		Short: "Restart the nodes one at a time, without stopping the run",
-		Long: "Run COMMAND once for each node, the leader last, and wait before each until all nodes are healthy.\n" +
+		Long: "Run COMMAND once for each node, and wait before each until all nodes are healthy. The order is that of an\n" +
+			"upgrade: the coordinators, with the leader last, and then the aggregators.\n" +
 			"In COMMAND, {role}, {id} and {host} stand for the node's. The first failure ends the procedure.",
 		Example: "  sparsemerge cluster restart -- ssh {host} sudo systemctl restart sparsemerge-{role}@{id}",
 		Args:    cobra.MinimumNArgs(1),

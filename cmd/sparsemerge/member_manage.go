@@ -88,19 +88,12 @@ func newMemberListCommand() *cobra.Command {
 				if member.LastContactSeconds != nil {
 					lastContact = formatSeconds(*member.LastContactSeconds) + " ago"
 				}
-				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, describeMemberState(member),
+				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
 					formatCount(member.ContractCount), member.SavedCount, member.EligibleCount, member.CountRefusals(), lastContact, escapeText(member.Note))
 			}
 		})
 	})
 	return command
-}
-
-func describeMemberState(member protocol.MemberStatus) string {
-	if member.State == protocol.MemberActive && member.Withdrawn {
-		return "withdrawn"
-	}
-	return string(member.State)
 }
 
 func newMemberChangeCommands() []*cobra.Command {

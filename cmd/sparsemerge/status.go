@@ -48,7 +48,7 @@ func printReport(output io.Writer, report *health.Report) {
 		}
 		stateCounts := map[string]uint64{}
 		for _, member := range report.Members {
-			stateCounts[describeMemberState(member)]++
+			stateCounts[member.DisplayState]++
 		}
 		fmt.Fprintf(output, "Members\t%s\n", formatCounts(stateCounts))
 		fmt.Fprintf(output, "Refusals\t%s\nStale updates\t%d\n\n", formatCounts(report.RunRefusals.Refusals), report.RunRefusals.StaleCount)

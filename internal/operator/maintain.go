@@ -17,8 +17,8 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-// RestartNodes calls restart for each node, the leader last, and only while all nodes are healthy.
-// It returns the nodes in that order.
+// RestartNodes calls restart for each node, only while all nodes are healthy, in the order of an upgrade: the
+// followers, the leader, and then the aggregators. It returns the nodes in that order.
 func (o *Operator) RestartNodes(ctx context.Context, restart func(provision.Node) error) ([]provision.Node, error) {
 	if err := o.WaitUntilHealthy(ctx); err != nil {
 		return nil, fmt.Errorf("no node was restarted, because the cluster is not healthy: %w", err)
@@ -28,11 +28,16 @@ func (o *Operator) RestartNodes(ctx context.Context, restart func(provision.Node
 		return nil, err
 	}
 	nodes := o.ListNodes()
-	if index := slices.IndexFunc(nodes, func(node provision.Node) bool {
-		return node.Role == identity.RoleCoordinator && node.Server.ID == leader
-	}); index >= 0 {
-		nodes = slices.Concat(nodes[:index], nodes[index+1:], nodes[index:index+1])
+	getPriority := func(node provision.Node) int {
+		switch {
+		case node.Role != identity.RoleCoordinator:
+			return 2
+		case node.Server.ID == leader:
+			return 1
+		}
+		return 0
 	}
+	slices.SortStableFunc(nodes, func(left, right provision.Node) int { return getPriority(left) - getPriority(right) })
 	for _, node := range nodes {
 		slog.Info("restarting", "node", node.Name, "address", node.Address)
 		if err := restart(node); err != nil {

@@ -63,7 +63,8 @@ func TestRollingRestartKeepsTheRunGoing(t *testing.T) {
 		return nodes[node.Name].StartProcess()
 	})
 	require.NoError(t, err)
-	require.Equal(t, leader.Name, order[len(order)-1].Name)
+	require.Equal(t, leader.Name, order[len(c.cluster.Coordinators)-1].Name)
+	require.Equal(t, c.cluster.Aggregators[0].Name, order[len(c.cluster.Coordinators)].Name)
 	require.EqualValues(t, 1+len(nodes), c.getRun().Version)
 
 	c.runCommand("cluster", "restart", "--", "touch", "restarted-{role}-{id}-{host}")

@@ -101,8 +101,42 @@ func TestRefreshKeepsOrderSelectionAndFocus(t *testing.T) {
 	cluster.setStatus(changed, true)
 	p.WaitForText("#members tbody tr:first-child", "36 of 37 rounds")
 	require.Equal(t, names, p.ListTexts(nameCells))
+	require.Empty(t, p.ListTexts("[aria-sort]"), "the rows are no longer sorted")
 	require.Equal(t, "Firm 121", browsertest.EvaluateScript[string](p, "getSelection().toString()"))
 	require.Equal(t, "Firm 121", browsertest.EvaluateScript[string](p, "document.activeElement.textContent"))
+}
+
+func TestPageOpenedBeforeTheRunSortsByInclusion(t *testing.T) {
+	t.Parallel()
+	status := generateStatus()
+	for index := range status.Members {
+		status.Members[index].EligibleCount = 0
+	}
+	cluster := startFakeCluster(t, status)
+	p := browsertest.OpenPage(t, cluster.pageURL)
+	p.WaitForText("#members tbody tr:first-child", "Firm 001")
+	cluster.setStatus(generateStatus(), true)
+	p.WaitForText("#members tbody tr:first-child", "Firm 121")
+	require.Equal(t, []string{"Inclusion"}, p.ListTexts("[aria-sort]"))
+}
+
+func TestWithdrawnMemberAndNotesAreReadableAtEveryWidth(t *testing.T) {
+	t.Parallel()
+	status := generateStatus()
+	status.Members[4].Withdrawn, status.Members[4].WithdrawalReason = true, `the "pilot" is over`
+	status.Members[77].Name = "O`Neil \"Law\" `sparsemerge run stop` \\ Co"
+	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
+	p.WaitForText(".alert", status.Members[77].Name)
+	require.Equal(t, []string{"sparsemerge member list", "sparsemerge member suspend NAME"}, p.ListTexts(".alert code"))
+	for _, width := range []int64{768, 1001, 1024, 1301} {
+		require.NoError(t, chromedp.Do(p.Context, chromedp.EmulateViewport(width, 768)))
+		p.SaveScreenshot(fmt.Sprint("width-", width))
+		require.Less(t, browsertest.EvaluateScript[int](p, `Math.max(...[...document.querySelectorAll("#members tr")].map(row => row.offsetHeight))`), 250, width)
+		require.Zero(t, measureOverflow(p, "html, .scroll"), width)
+	}
+	require.Equal(t, []string{"Firm 005"}, filterMembers(t, p, "withdrawn"))
+	require.Equal(t, []string{"withdrawn"}, p.ListTexts("#members .badge.neutral"))
+	p.WaitForText("#members .note", status.Members[4].WithdrawalReason)
 }
 
 func TestScrollingReachesEveryMember(t *testing.T) {

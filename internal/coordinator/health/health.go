@@ -5,6 +5,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -30,6 +31,8 @@ type Warning struct {
 	Code     string   `json:"code"`
 	Severity Severity `json:"severity"`
 	Message  string   `json:"message"`
+	// Parts is Message without the backticks around its commands, which are at the odd indices.
+	Parts []string `json:"parts"`
 }
 
 // Report is a status with its warnings. Without a quorum, only Status.Replicas is set.
@@ -102,10 +105,10 @@ func (r *Report) checkAggregators(addresses []string) {
 		index := slices.IndexFunc(r.Aggregators, func(aggregator protocol.AggregatorStatus) bool { return aggregator.Address == address })
 		if index < 0 {
 			r.Aggregators = append(r.Aggregators, protocol.AggregatorStatus{Address: address, Problem: "no heartbeat"})
-			r.addWarning("aggregator_missing", SeverityWarning, "aggregator %s sends no heartbeat; start it, or run `sparsemerge cluster remove-aggregator`", address)
+			r.addWarning("aggregator_missing", SeverityWarning, "aggregator %s sends no heartbeat; start or restart it, or run `sparsemerge cluster remove-aggregator`", address)
 		} else if aggregator := r.Aggregators[index]; !aggregator.Healthy {
 			r.addWarning("aggregator_unhealthy", SeverityWarning,
-				"aggregator %s is not in use (%s); restart it, or run `sparsemerge cluster remove-aggregator`", address, aggregator.Problem)
+				"aggregator %s is not in use (%s); restart it, or run `sparsemerge cluster remove-aggregator`", address, escapeBackticks(aggregator.Problem))
 		}
 	}
 }
@@ -113,16 +116,16 @@ func (r *Report) checkAggregators(addresses []string) {
 func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64) {
 	switch {
 	case replica.Error != "" && !r.HasQuorum: // A replacement needs a quorum.
-		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; start it", replica.ID, replica.Address)
+		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; restart it (kill its process first if it hangs)", replica.ID, replica.Address)
 	case replica.Error != "":
 		r.addWarning("replica_unreachable", SeverityWarning,
-			"coordinator %d at %s does not answer; start it or, if it is permanently lost, run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`",
-			replica.ID, replica.Address, replica.ID)
+			"coordinator %d at %s does not answer; restart it (kill its process first if it hangs) or, if it is permanently lost, "+
+				"run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`", replica.ID, replica.Address, replica.ID)
 	case replica.DiskError != "":
-		r.addWarning("replica_disk_error", SeverityCritical, "coordinator %d cannot write to its disk (%s); free space or replace the disk", replica.ID, replica.DiskError)
+		r.addWarning("replica_disk_error", SeverityCritical, "coordinator %d cannot write to its disk (%s); free space or replace the disk", replica.ID, escapeBackticks(replica.DiskError))
 	case replica.Recovering && len(replica.AwaitedPeers) > 0:
 		r.addWarning("replica_awaiting_peers", SeverityWarning,
-			"coordinator %d cannot trust its disk until coordinators %v answer; start them or, if they are permanently lost and this disk is current, "+
+			"coordinator %d cannot trust its disk until coordinators %v answer; start or restart them or, if they are permanently lost and this disk is current, "+
 				"run `sparsemerge cluster override-recovery %d`", replica.ID, replica.AwaitedPeers, replica.ID)
 	case replica.Recovering:
 		r.addWarning("replica_recovering", SeverityWarning, "coordinator %d is catching up and does not vote yet; stop no other coordinator", replica.ID)
@@ -133,6 +136,17 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	r.checkCertificate(fmt.Sprintf("coordinator %d", replica.ID), replica.CertificateExpiry)
 }
 
+// escapedBacktick stands for a backtick that does not delimit a command, in the arguments of addWarning.
+const escapedBacktick = "\x00"
+
+func escapeBackticks(text string) string {
+	return strings.ReplaceAll(text, "`", escapedBacktick)
+}
+
 func (r *Report) addWarning(code string, severity Severity, format string, arguments ...any) {
-	r.Warnings = append(r.Warnings, Warning{Code: code, Severity: severity, Message: fmt.Sprintf(format, arguments...)})
+	parts := strings.Split(fmt.Sprintf(format, arguments...), "`")
+	for index, part := range parts {
+		parts[index] = strings.ReplaceAll(part, escapedBacktick, "`")
+	}
+	r.Warnings = append(r.Warnings, Warning{Code: code, Severity: severity, Message: strings.Join(parts, "`"), Parts: parts})
 }

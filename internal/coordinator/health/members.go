@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,11 +17,14 @@ const (
 	listedNameCount       = 3
 )
 
-// AnnotateMembers returns a copy of members with OutOfContact and Note set for the time now.
+// AnnotateMembers returns a copy of members with the derived fields set for the time now.
 func AnnotateMembers(members []protocol.MemberStatus, now time.Time) []protocol.MemberStatus {
 	annotated := make([]protocol.MemberStatus, len(members))
 	for index, member := range members {
-		member.OutOfContact = isOutOfContact(member)
+		member.DisplayState, member.OutOfContact = string(member.State), isOutOfContact(member)
+		if member.State == protocol.MemberActive && member.Withdrawn {
+			member.DisplayState = "withdrawn"
+		}
 		member.Note = strings.Join(listNotes(member, now), "; ")
 		annotated[index] = member
 	}
@@ -48,7 +50,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	case member.State == protocol.MemberInvited:
 		notes = append(notes, "invitation "+describeExpiry(member.InvitationExpiry, now))
 	case member.Withdrawn:
-		notes = append(notes, fmt.Sprintf("withdrew from the run: %q", member.WithdrawalReason))
+		notes = append(notes, `withdrew from the run: "`+member.WithdrawalReason+`"`)
 	case member.OutOfContact:
 		notes = append(notes, "out of contact")
 	case member.State == protocol.MemberActive && member.LastContactSeconds == nil:
@@ -117,7 +119,7 @@ func (r *Report) checkMembers() {
 func formatNames(names []string) string {
 	var quoted []string
 	for _, name := range names[:min(len(names), listedNameCount)] {
-		quoted = append(quoted, strconv.Quote(name))
+		quoted = append(quoted, `"`+escapeBackticks(name)+`"`)
 	}
 	if len(names) > listedNameCount {
 		return fmt.Sprintf("%s and %d more", strings.Join(quoted, ", "), len(names)-listedNameCount)

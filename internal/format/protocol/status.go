@@ -146,7 +146,8 @@ type MemberStatus struct {
 	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity
 
-	// OutOfContact and Note are derived by the operator's commands; coordinators leave them empty.
+	// These are derived by the operator's commands; coordinators leave them empty. DisplayState is State, or "withdrawn".
+	DisplayState string `json:"display_state,omitempty"`
 	OutOfContact bool   `json:"out_of_contact,omitempty"`
 	Note         string `json:"note,omitempty"`
 }

@@ -8,8 +8,8 @@ import { countRefusals, createMemberButton } from "./member-detail.js";
 const listedMemberCount = 3;
 
 export function renderWarnings(warnings) {
-  const formatMessage = (message) => message.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
-  updateContent("warnings", warnings.map((warning) => createElement("div", { class: `alert ${warning.severity}` }, formatMessage(warning.message))));
+  const formatMessage = ({ message, parts = message.split("`") }) => parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+  updateContent("warnings", warnings.map((warning) => createElement("div", { class: `alert ${warning.severity}` }, formatMessage(warning))));
 }
 
 function createReplicaBadge(replica) {

@@ -10,7 +10,7 @@ let shown = { run: undefined, members: [] };
 let selectedId;
 
 export const countRefusals = (member) => sumValues(Object.values(member.refusals ?? {}).map((refusals) => refusals.count));
-export const createStateBadge = (member) => createBadge(stateTones[member.state] ?? "neutral", member.state);
+export const createStateBadge = (member) => createBadge(stateTones[member.display_state] ?? "neutral", member.display_state);
 export const formatContact = (member) => (member.last_contact_seconds === undefined ? "–" : `${formatSeconds(member.last_contact_seconds)} ago`);
 
 export function createMemberButton(member) {
@@ -56,7 +56,7 @@ function createRefusals(member) {
       createElement("div", {}, refusals.last_message ?? ""),
     ] : [],
   ));
-  const hint = createElement("p", { class: "muted" }, createElement("code", {}, "sparsemerge audit --member NAME"), " lists each record.");
+  const hint = createElement("p", { class: "muted" }, createElement("code", {}, "sparsemerge audit --member NAME"), " lists them. Frequent refusals have one record for each round.");
   return createSection("Refused updates", createElement("ul", {}, items), hint);
 }
 

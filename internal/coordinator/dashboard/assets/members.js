@@ -1,4 +1,4 @@
-// The member table. Rows are sorted when the user chooses a column, and keep their order through refreshes.
+// The member table. A refresh sorts the rows, unless the user is reading them.
 
 import { createBar, createElement, formatCount, formatPercent, updateChildren, updateContent } from "./elements.js";
 import { countRefusals, createMemberButton, createStateBadge, formatContact } from "./member-detail.js";
@@ -24,17 +24,17 @@ function formatInclusion(member) {
 
 const columns = [
   { title: "Name", kind: "text name", getKey: (member) => member.name, format: createMemberButton },
-  { title: "State", kind: "", getKey: (member) => member.state, format: createStateBadge },
-  { title: "Contracts", kind: "number secondary", getKey: (member) => member.contract_count, format: (member) => formatCount(member.contract_count) },
+  { title: "State", kind: "", getKey: (member) => member.display_state, format: createStateBadge },
+  { title: "Contracts", kind: "number tertiary", getKey: (member) => member.contract_count, format: (member) => formatCount(member.contract_count) },
   { title: "Inclusion", kind: "", getKey: getInclusion, format: formatInclusion },
   { title: "Refused", kind: "number", getKey: countRefusals, format: (member) => highlightText(formatCount(countRefusals(member)), countRefusals(member) > 0) },
-  { title: "Last saved", kind: "number secondary", getKey: (member) => member.last_saved_round, format: (member) => member.last_saved_round || "–" },
-  { title: "Longest gap", kind: "number secondary", getKey: (member) => member.longest_missed_streak },
+  { title: "Last saved", kind: "number tertiary", getKey: (member) => member.last_saved_round, format: (member) => member.last_saved_round || "–" },
+  { title: "Longest gap", kind: "number tertiary", getKey: (member) => member.longest_missed_streak },
   {
     title: "Last contact", kind: "number secondary", getKey: (member) => member.last_contact_seconds ?? Infinity,
     format: (member) => highlightText(formatContact(member), member.out_of_contact),
   },
-  { title: "Note", kind: "text secondary", getKey: (member) => member.note ?? "" },
+  { title: "Note", kind: "text note secondary", getKey: (member) => member.note ?? "" },
 ];
 
 const table = document.getElementById("members");
@@ -55,13 +55,18 @@ function compareMembers(left, right) {
 
 function sortMembers() {
   membersById = new Map([...membersById].sort(([, left], [, right]) => compareMembers(left, right)));
+}
+
+// renderOrder marks the chosen column only while the rows are in its order.
+function renderOrder(members) {
+  const isSorted = members.every((member, index) => index === 0 || compareMembers(members[index - 1], member) < 0);
   columns.forEach((column, index) => {
-    table.tHead.rows[0].cells[index].ariaSort = column !== order.column ? null : order.direction > 0 ? "ascending" : "descending";
+    table.tHead.rows[0].cells[index].ariaSort = column !== order.column || !isSorted ? null : order.direction > 0 ? "ascending" : "descending";
   });
 }
 
 const normalizeText = (text) => text.normalize().toLowerCase().replaceAll("_", " ");
-const getSearchText = (member) => normalizeText([member.name, member.state, member.note, ...Object.keys(member.refusals ?? {})].join("\n"));
+const getSearchText = (member) => normalizeText([member.name, member.display_state, member.note, ...Object.keys(member.refusals ?? {})].join("\n"));
 
 function renderRows() {
   const query = normalizeText(filter.value.trim());
@@ -76,6 +81,7 @@ function renderRows() {
     rowSources.set(row, source);
     updateChildren(row, columns.map((column) => createElement("td", { class: column.kind }, (column.format ?? column.getKey)(member))));
   });
+  renderOrder(matches);
   const total = formatCount(membersById.size);
   updateContent("member-count", query ? `${formatCount(matches.length)} of ${total}` : total);
 }
@@ -99,9 +105,10 @@ function extendTableAtEnd({ target: container }) {
 export function renderMembers(members) {
   // The member count falls only when a backup is restored.
   if (members.length < membersById.size) membersById.clear();
-  const isFirst = membersById.size === 0;
+  const [body] = table.tBodies;
+  const isInUse = body.matches(":hover, :focus-within") || body.contains(getSelection().anchorNode) || table.parentElement.scrollTop > 0;
   for (const member of members) membersById.set(member.id, member);
-  if (isFirst) sortMembers();
+  if (!isInUse && !document.querySelector("dialog[open]")) sortMembers();
   renderRows();
 }
 

@@ -28,7 +28,7 @@ function createPrivacyBadge({ privacy }) {
 export function renderSummary(run, members) {
   updateContent("run-name", run?.name ?? "No run");
   updateContent("run-state", run ? [createBadge(runTones[run.state] ?? "neutral", run.state), " ", createPrivacyBadge(run.settings)] : []);
-  const activeCount = members.filter((member) => member.state === "active" && !member.withdrawn).length;
+  const activeCount = members.filter((member) => member.display_state === "active").length;
   const outOfContactCount = members.filter((member) => member.out_of_contact).length;
   const merge = run?.last_merge;
   const missing = ["–", run?.trained_round_count ? "the last round was empty" : "no merged round yet"];
@@ -48,8 +48,7 @@ export function renderSummary(run, members) {
 
 function classifyMember(member, roundNumber) {
   if (member.last_saved_round === roundNumber) return "saved";
-  if (member.state !== "active") return member.state;
-  if (member.withdrawn) return "withdrawn";
+  if (member.display_state !== "active") return member.display_state;
   return member.out_of_contact ? "out of contact" : "not saved";
 }
 
