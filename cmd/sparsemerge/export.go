@@ -19,16 +19,18 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Write a version as a PEFT adapter directory",
 		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
-			"PeftModel.from_pretrained loads. The default is the newest version of the newest run.",
-		Example: "  sparsemerge export adapter --best",
+			"PeftModel.from_pretrained loads. The default is the result of the newest run: its best version if the\n" +
+			"last one is clearly worse, and otherwise the last. training.json in DIRECTORY names the version.",
+		Example: "  sparsemerge export adapter",
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
 	}
 	selector := addRunFlag(command)
 	version := command.Flags().Uint32("version", 0, "export this version, if it is still retained")
 	best := command.Flags().Bool("best", false, "export the version with the lowest held-out loss")
+	last := command.Flags().Bool("last", false, "export the last version, even if it is clearly worse than the best")
 	force := command.Flags().Bool("force", false, "replace an adapter in DIRECTORY")
-	command.MarkFlagsMutuallyExclusive("version", "best")
+	command.MarkFlagsMutuallyExclusive("version", "best", "last")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
 		if err := operator.CheckExportDirectory(arguments[0]); err != nil && !*force {
 			return err
@@ -43,8 +45,14 @@ func newExportCommand() *cobra.Command {
 			return protocol.NewRefusal(protocol.CodeNotFound, "run %q has no best version, because no version has losses from half of the members; omit --best", run.Name)
 		case *best:
 			*version = *run.BestVersion
-		case !command.Flags().Changed("version"):
+		case *last:
 			*version = run.Version
+		case !command.Flags().Changed("version"):
+			result, err := cluster.Client.WaitForResult(ctx, run.ID)
+			if err != nil {
+				return err
+			}
+			*version, run.ResultVersion, run.Version = result.Version, result.Version, result.LastVersion
 		case *version > run.Version:
 			return protocol.NewRefusal(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)
 		}
@@ -52,7 +60,7 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result := exportResult{Export: export, BestVersion: run.BestVersion}
+		result := exportResult{Export: export, BestVersion: run.BestVersion, LastVersion: run.Version}
 		return printMessage(command, result, "Exported version %d of run %q to %s.%s", export.Version, run.Name, export.Directory, describeBestVersion(run, export.Version))
 	})
 	return command
@@ -61,10 +69,14 @@ func newExportCommand() *cobra.Command {
 type exportResult struct {
 	operator.Export
 	BestVersion *uint32 `json:"best_version,omitempty"`
+	LastVersion uint32  `json:"last_version"`
 }
 
-// describeBestVersion returns a further line of output if the best version of run is not the exported one.
+// describeBestVersion returns a further line of output if the exported version is not both the best and the last.
 func describeBestVersion(run protocol.RunStatus, exported uint32) string {
+	if exported == run.ResultVersion && exported != run.Version {
+		return fmt.Sprintf("\nIt is the best version. The last, version %d, is clearly worse; --last exports it.", run.Version)
+	}
 	if run.BestVersion == nil || *run.BestVersion == exported {
 		return ""
 	}

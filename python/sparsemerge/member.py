@@ -11,12 +11,14 @@ import torch
 from peft import PeftConfig, PeftModel
 from transformers import PreTrainedTokenizerBase
 
+from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.requirement import check_private_tensors, check_training_without_privacy
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.coordinate_map import CoordinateMap
+from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import center_attention_keys, keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
 from sparsemerge.training.rounds import Round, RoundLoop
@@ -44,7 +46,8 @@ class Member:
     Attributes:
         losses: The held-out loss of each version that the last iterate_rounds has evaluated.
         coordinate_map: The map of that run, if it has one.
-        final_task: The agent's description of the final version, once iterate_rounds has finished.
+        final_task: The agent's description of the last version, once iterate_rounds has finished.
+        result_version: The run's result: its best version if the last one is clearly worse, and otherwise the last.
         final_tensors: That version's plain tensors, before they are rounded to a 16-bit model's dtype.
     """
 
@@ -55,6 +58,7 @@ class Member:
         self.coordinate_map: CoordinateMap | None = None
         self.final_tensors: dict[str, torch.Tensor] = {}
         self.final_task: Task | None = None
+        self.result_version = 0
         self._model_changes = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
@@ -106,7 +110,7 @@ class Member:
     ) -> Iterator[Round]:
         """Yields each round with its start point in `model`, and hands over the change when the loop body ends.
 
-        A body that raises or breaks hands over nothing. When the run finishes, `model` holds the final version.
+        A body that raises or breaks hands over nothing. When the run finishes, `model` holds `result_version`.
 
         Args:
             model: A PEFT model with the run's base model and adapter layout.
@@ -146,6 +150,7 @@ class Member:
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses
             yield from rounds
+            self._load_result(run, layout)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor
             self.final_tensors = {
                 name: map_tensor(name, tensor.detach()).to("cpu", copy=True)
@@ -153,6 +158,14 @@ class Member:
             }
         self.final_task = rounds.task
         logger.info("the run finished at version %d; %s", rounds.task.version, format_counters(self.get_status()))
+
+    def _load_result(self, run: Run, layout: AdapterLayout) -> None:
+        """Replaces the last version in `layout` if the run delivers another one."""
+        result = self._agent.wait_for_result(run.run_id)
+        self.result_version = result["version"]
+        if result["version_path"]:
+            layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
+            logger.warning("the result is version %(version)d; version %(last_version)d is clearly worse", result)
 
 
 def _read_specification(run: Run) -> dict[str, Any]:

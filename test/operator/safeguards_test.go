@@ -46,7 +46,7 @@ func TestRunPausesWhenTheMajoritysLossRegresses(t *testing.T) {
 	}
 	require.Contains(t, c.runCommand("status"), "the run has paused itself")
 	require.Contains(t, c.runCommand("audit"), protocol.EventRunPausedByLoss)
-	require.Contains(t, c.runCommand("export", "newest"), "The best is version 4")
+	require.Contains(t, c.runCommand("export", "newest", "--last"), "The best is version 4")
 	require.NotContains(t, c.runCommand("export", "lowest", "--best"), "The best is")
 
 	c.runCommand("run", "resume")

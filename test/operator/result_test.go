@@ -1,0 +1,103 @@
+package operator_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/operator"
+)
+
+func TestResultIsTheBestVersionIfOnlyTheLastRoundRegresses(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=3")
+	for _, loss := range []float64{4, 3.5, 3} {
+		run = c.trainWithLosses(firms, loss, loss, loss)
+	}
+	require.Equal(t, protocol.RunFinished, run.State)
+
+	// The first firm requests the result before the others have evaluated the last version.
+	c.submitLoss(firms[0], c.waitForTask(firms[0], run), 1)
+	results := make(chan member.Result)
+	go func() {
+		result, err := firms[0].trainer.GetResult(t.Context(), run.ID)
+		assert.NoError(t, err)
+		results <- result
+	}()
+	require.EqualValues(t, 3, c.getRun().ResultVersion)
+	for _, trained := range firms[1:] {
+		c.submitLoss(trained, c.waitForTask(trained, run), 5)
+	}
+	result := <-results
+	require.Equal(t, protocol.RunResult{Version: 2, LastVersion: 3}, result.RunResult)
+
+	require.Contains(t, c.runCommand("export", "result"), "Exported version 2")
+	label, err := os.ReadFile(c.getPath("result", "training.json"))
+	require.NoError(t, err)
+	require.JSONEq(t, fmt.Sprintf(`{"run_id": %q, "version": 2, "format_version": 1}`, run.ID), string(label))
+	delivered, err := os.ReadFile(result.VersionPath)
+	require.NoError(t, err)
+	require.Equal(t, weights.ViewBytes(c.readAdapter("result")), delivered)
+	require.EqualValues(t, 3, runJSON[operator.Export](c.shell, "export", "last", "--last").Version)
+	require.Equal(t, c.readAdapter("last"), c.readVersion(firms[0]), "the held version must not decrease")
+}
+
+func TestRunContinuesFromTheBestVersion(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "version_retention=2", "checkpoint_interval=1")
+	for _, loss := range []float64{4, 3, 5, 5, 5} {
+		run = c.trainWithLosses(firms, loss)
+	}
+	c.expectError(1, "invalid run settings", "run", "continue", "--set", "quorum_percent=0")
+	require.Equal(t, protocol.RunPaused, c.getRun().State)
+	c.runCommand("export", "best", "--version=1")
+
+	next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds=7")
+	run.Settings.Rounds = 7
+	require.Equal(t, run.Settings, next.Settings)
+	require.NotEqual(t, run.ID, next.ID)
+	require.Equal(t, c.readAdapter("best"), c.readVersion(firms[0]))
+	result, err := firms[0].trainer.GetResult(t.Context(), run.ID)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.Version, "the previous run's result must remain available")
+	require.EqualValues(t, 1, c.trainRound(firms...).Version)
+}
+
+func TestPrivateRunDeliversTheBestVersionOnlyAfterALargeRise(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "privacy.epsilon=8")
+	c.trainWithLosses(firms, 6)
+	require.EqualValues(t, 2, c.trainWithLosses(firms, 6.1).ResultVersion)
+	require.EqualValues(t, 0, c.trainWithLosses(firms, 6.2).ResultVersion)
+}
+
+func TestStrictStatusFailsWithTooFewTrainers(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(4)
+	c.writeAdapter("initial")
+	c.createRun("initial", "minimum_members=4", "minimum_updates=3", "deadline_seconds=600")
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, trained := range firms[:2] {
+			c.waitForTask(trained, c.getRun())
+		}
+		require.Contains(t, listWarnings(c.getReport()), "too_few_trainers")
+	})
+	output, _ := c.expectExit(5, "status", "--strict")
+	require.Regexp(t, `critical: 2 of 4 members are training.*"firm-2", "firm-3"`, output)
+}
