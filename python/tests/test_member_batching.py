@@ -30,7 +30,8 @@ def test_batched_members_equal_separate_pytorch_training(base_directory):
     adapters = initial.repeat(4, 1)
     states = [OptimizerState.from_vector(torch.zeros(2 * len(initial) + 1), ADAM_BETAS) for _ in adapters]
     for step_tokens in tokens:
-        BatchedTrainer(shared_model, layout).run_step(adapters, states, Batch(step_tokens.flatten(0, 1)), LEARNING_RATE)
+        batch = Batch(step_tokens.flatten(0, 1))
+        BatchedTrainer(shared_model, layout).run_step(adapters, states, batch, [LEARNING_RATE] * 4)
 
     for member_index, adapter in enumerate(adapters):
         model = create_model(base_directory)

@@ -4,12 +4,10 @@ import math
 import subprocess
 import sys
 
-import pytest
 import torch
 from consortium import REPOSITORY, TIMEOUT_SECONDS
 
 from sparsemerge.simulation.quantization import BLOCK_SIZE, TwoBitChannel
-from sparsemerge.simulation.report import compute_modeled_seconds
 
 sys.path.append(str(REPOSITORY))
 
@@ -64,7 +62,3 @@ def test_two_bit_channel_sends_four_values_and_carries_the_error():
         errors.append(quantized - delta)
     assert errors[0].square().mean() < 0.14  # The best 2-bit scalar quantizer of a unit Gaussian has 0.1175.
     assert sum(errors).norm() < 1.5 * errors[0].norm()
-
-
-def test_modeled_round_with_two_bits_each_way_takes_93_seconds():
-    assert compute_modeled_seconds([{"upload_bytes_max": 250, "delta_bytes": 250}] * 10, 1000) == pytest.approx(930)

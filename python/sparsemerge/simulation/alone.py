@@ -10,11 +10,13 @@ from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.member_learner import MODEL_NAMES
 
 
-def compare_with_training_alone(experiment: Experiment, initial_path: Path, final_path: Path) -> dict[str, Any]:
+def compare_with_training_alone(experiment: Experiment, initial_path: Path, step_counts: list[int]) -> dict[str, Any]:
     """Returns the report's `alone`. Each loss is on a member's own test contracts, or the mean over honest members."""
     losses = np.zeros((len(experiment.members), len(MODEL_NAMES)))
     local_members = [member for member in experiment.local_members if not member.is_hostile]
-    for member, member_losses in experiment.workers.compare_members(local_members, initial_path, final_path):
+    local_step_counts = {member: step_counts[member.index] for member in local_members}
+    results = experiment.workers.compare_members(local_step_counts, initial_path, experiment.final_path)
+    for member, member_losses in results:
         losses[member.index] = member_losses
     experiment.machines.sum_tensor(torch.from_numpy(losses))
     keys = [f"{name}_loss" for name in MODEL_NAMES]

@@ -1,18 +1,19 @@
 """Baselines that average all honest members in every round, with the sparse arm's data and local steps."""
 
 import dataclasses
-import statistics
 from typing import Any
 
 import torch
 
+from sparsemerge.agent.client import Task
 from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.simulation.clock import BaselineSchedule
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
+from sparsemerge.simulation.local_training import TrainingJob
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
-from sparsemerge.simulation.workers import TrainingJob
-from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
+from sparsemerge.training.member_recipe import MemberRecipe
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,6 +37,13 @@ class BaselineSettings:
     own_delta_factor: float = 1.0
     eager_factor: float = 0.0
 
+    def create_task(self, round_number: int) -> Task:
+        """Returns a task that holds only the round's step sizes."""
+        fields: dict[str, Any] = dict.fromkeys((field.name for field in dataclasses.fields(Task)), 0)
+        fields["learning_rate"] = self.learning_rate
+        fields["local_divergence"] = self.local_divergence * (1 + FIRST_ROUND_EXCESS / round_number)
+        return Task(**fields)
+
     def compute_server_step(self, round_number: int, round_count: int) -> float:
         """Returns `server_step` after warm-up and annealing."""
         remaining_fraction = 1 - (round_number - 1) / round_count
@@ -50,8 +58,8 @@ DEFAULT_SETTINGS = {
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
     "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, 0.2, 1, 0.1, *ROUND_ADAM_BETAS),
 }
-# A run's defaults: the excess of round 1's set point, and weight_cap_ratio.
-FIRST_ROUND_EXCESS, WEIGHT_CAP_RATIO = 1.5, 0.5
+# As in a run, the set point of round 1 is higher by this multiple.
+FIRST_ROUND_EXCESS = 1.5
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
 SMALL_MEMBER_COUNT = 64
 SMALL_DENSE_SETTINGS = BaselineSettings(0.004, server_step=1.7, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4)
@@ -71,12 +79,9 @@ def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSett
 
 def compute_member_weights(experiment: Experiment, name: str) -> dict[int, float]:
     """Returns each honest member's share of the average, by member index."""
-    weights = {member.index: float(member.contract_count) for member in experiment.members if not member.is_hostile}
-    if experiment.options.baseline_equal_weights:
-        weights = dict.fromkeys(weights, 1.0)
-    elif name == "dense-whitened":
-        weight_cap = WEIGHT_CAP_RATIO * statistics.median_low(weights.values())
-        weights = {index: min(weight, weight_cap) for index, weight in weights.items()}
+    has_equal_weights = experiment.options.baseline_equal_weights or name == "dense-whitened"
+    honest = [member for member in experiment.members if not member.is_hostile]
+    weights = {member.index: 1 if has_equal_weights else member.contract_count for member in honest}
     total_weight = sum(weights.values())
     return {index: weight / total_weight for index, weight in weights.items()}
 
@@ -87,7 +92,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     schedule = BaselineSchedule.from_options(experiment.options, has_overlap=name == "diloco-overlap")
     members = [member for member in experiment.local_members if not member.is_hostile]
     weights = compute_member_weights(experiment, name)
-    controllers = {member.index: RateController() for member in members}
+    recipes = {member.index: MemberRecipe() for member in members}
     version = experiment.initial_values.clone()
     velocity, average, delta = (torch.zeros_like(version) for _ in range(3))
     version_path = experiment.directory / "baseline.f32"
@@ -97,24 +102,22 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     is_quantized = name == "diloco-2bit"
     uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()
 
-    for round_number in curve.iterate_rounds():
-        for controller in controllers.values():
-            controller.start_round(
-                settings.learning_rate, settings.local_divergence * (1 + FIRST_ROUND_EXCESS / round_number)
-            )
+    for round_number in range(1, schedule.round_count + 1):
+        for recipe in recipes.values():
+            recipe.start_round(settings.create_task(round_number))
         jobs = [
             TrainingJob(
                 member,
                 round_number,
-                *schedule.count_steps(member, round_number),
-                controllers[member.index],
+                schedule.plan_steps(member, round_number),
+                recipes[member.index],
                 version_path,
                 version_path.with_stem(member.name),
                 adam_betas=(settings.adam_beta1, settings.adam_beta2),
             )
             for member in members
         ]
-        controllers = {index: result.controller for index, result in experiment.workers.train_members(jobs).items()}
+        recipes = {index: result.recipe for index, result in experiment.workers.train_members(jobs).items()}
 
         server_step = settings.compute_server_step(round_number, schedule.round_count)
         average_factor = server_step * (1 + settings.momentum)
@@ -136,12 +139,11 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
             download.quantize_delta(average)
         velocity.add_(average)
         write_tensor(version_path, version.add_(average, alpha=average_factor))
-        curve.record_round(round_number, version_path)
+        step_count = int(experiment.machines.sum_number(sum(job.schedule.step_count for job in jobs)))
+        curve.record_round(version_path, round_number == schedule.round_count, step_count=step_count)
 
     return {
-        **experiment.evaluate_test_split(version_path),
-        "validation_loss": curve.points[-1]["validation_loss"],
+        **curve.summarize_arm(version_path),
         "modeled_seconds": schedule.round_count * schedule.round_seconds or None,
         "settings": dataclasses.asdict(settings),
-        "curve": curve.points,
     }

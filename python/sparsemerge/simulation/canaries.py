@@ -132,7 +132,7 @@ def _compute_alignments(
     adapter_path: Path, direction: np.ndarray, trainer: BatchedTrainer, examples: Examples
 ) -> list[float]:
     """Returns the projection of each example's sign-descent step, at the given adapter, onto `direction`."""
-    adapter = read_tensor(adapter_path, torch.empty(len(direction))).to(trainer.device)
+    adapter = trainer.read_adapter(adapter_path)
     unit_vector = torch.nn.functional.normalize(torch.from_numpy(direction), dim=0).to(trainer.device)
     batches = (Batch.from_examples(examples.select_rows(np.array([row]))) for row in range(len(examples)))
     return [-trainer.compute_gradients(adapter[None], batch)[0].sign().dot(unit_vector).item() for batch in batches]

@@ -9,6 +9,7 @@ from typing import Any
 
 from sparsemerge.agent.binary import find_binary, run_command, stop_process
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.simulation.clock import RunClock
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 
@@ -39,18 +40,29 @@ class Cluster:
         csv_path.write_text("name,contracts\n" + "".join(f"{item.name},{item.contract_count}\n" for item in members))
         return {item["name"]: item["invitation"] for item in self.run_command("member", "invite", "--csv", csv_path)}
 
-    def create_run(self, options: SimulationOptions, adapter_directory: Path) -> None:
+    def create_run(self, options: SimulationOptions, adapter_directory: Path, clock: RunClock) -> None:
         """Creates a run whose first round opens when every member has joined."""
         overrides = dict(item.partition("=")[::2] for item in options.set or [])
-        settings = [
-            f"rounds={options.rounds}",
-            f"minimum_members={options.members}",
-            f"minimum_updates={min(MINIMUM_UPDATES, options.members)}",
-            f"deadline_seconds={DEADLINE_SECONDS}",
-            *([] if "deadline_seconds" in overrides else [f"training_seconds={TRAINING_SECONDS}"]),
-            f"local_steps={options.local_steps}",
-            *(options.set or []),
-        ]
+        values: dict[str, Any] = {
+            "rounds": options.rounds,
+            "minimum_members": options.members,
+            "minimum_updates": min(MINIMUM_UPDATES, options.members),
+            "deadline_seconds": DEADLINE_SECONDS,
+        }
+        if options.step_seconds:
+            values |= {"planned_clock": "true", "slowest_link_mbit": clock.bits_per_second / 1e6}
+        else:
+            values["local_steps"] = options.local_steps
+            if "deadline_seconds" not in overrides:
+                values["training_seconds"] = TRAINING_SECONDS
+        if options.duration_seconds:
+            values["duration_seconds"] = options.duration_seconds - clock.map_download_seconds
+            if values["duration_seconds"] <= 0:
+                raise SparsemergeError(
+                    f"--duration-seconds is {options.duration_seconds:g}, but the download of the coordinate map "
+                    f"alone takes {clock.map_download_seconds:.0f} s"
+                )
+        settings = [f"{key}={value}" for key, value in (values | overrides).items()]
         self.run_command("run", "create", "--adapter", adapter_directory, *(f"--set={item}" for item in settings))
 
     def poll_version(self, version: int) -> dict[str, Any] | None:

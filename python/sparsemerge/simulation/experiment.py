@@ -4,13 +4,12 @@ import dataclasses
 import logging
 import sys
 import time
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
-from tqdm import trange
+from tqdm import tqdm
 
 from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.machines import MachineGroup
@@ -64,31 +63,39 @@ class Experiment:
 class LearningCurve:
     """One point per round of one arm. Its `seconds` exclude the evaluations."""
 
-    def __init__(self, experiment: Experiment, arm_name: str, round_count: int) -> None:
+    def __init__(self, experiment: Experiment, arm_name: str, round_count: int | None) -> None:
         self.experiment = experiment
         self.arm_name = arm_name
-        self.round_count = round_count
+        self._progress_bar = tqdm(desc=arm_name, total=round_count, unit="round", disable=None)
         self.points: list[dict[str, Any]] = []
         self._elapsed_seconds = 0.0
         self._resume_time = time.monotonic()
 
-    def iterate_rounds(self) -> Iterable[int]:
-        """Returns the round numbers, with a progress bar on a terminal."""
-        return trange(1, self.round_count + 1, desc=self.arm_name, unit="round", disable=None)
-
-    def record_round(self, round_number: int, adapter_path: Path, **fields: Any) -> np.ndarray | None:
-        """Adds a point. If an evaluation is due, returns the loss of each validation example."""
-        options = self.experiment.options
+    def record_round(self, adapter_path: Path, is_last: bool, **fields: Any) -> np.ndarray | None:
+        """Adds the next round's point. If an evaluation is due, returns the loss of each validation example."""
+        round_number = len(self.points) + 1
         self._elapsed_seconds += time.monotonic() - self._resume_time
         point = {"round": round_number, "seconds": round(self._elapsed_seconds, 2), **fields}
         losses = None
-        if round_number % options.evaluation_interval == 0 or round_number == self.round_count:
+        if round_number % self.experiment.options.evaluation_interval == 0 or is_last:
             losses = self.experiment.evaluate_examples(adapter_path, self.experiment.dataset.validation)
             point["validation_loss"] = float(losses.mean())
         self.points.append(point)
         names = {"validation_loss"} if sys.stderr.isatty() else point.keys() - {"round"}
         values = {name: f"{value:.5g}" if isinstance(value, float) else value for name, value in point.items()}
         if details := ", ".join(f"{name} {value}" for name, value in values.items() if name in names):
-            logger.info("%s round %d/%d: %s", self.arm_name, round_number, self.round_count, details)
+            logger.info("%s round %d: %s", self.arm_name, round_number, details)
+        self._progress_bar.update()
         self._resume_time = time.monotonic()
         return losses
+
+    def summarize_arm(self, final_path: Path) -> dict[str, Any]:
+        """Ends the curve, and returns the keys that every arm has in the report."""
+        self._progress_bar.close()
+        options, step_count = self.experiment.options, sum(point["step_count"] for point in self.points)
+        return {
+            **self.experiment.evaluate_test_split(final_path),
+            "validation_loss": self.points[-1]["validation_loss"],
+            "token_count": step_count * options.batch_size * options.sequence_length,
+            "curve": self.points,
+        }

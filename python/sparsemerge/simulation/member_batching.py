@@ -6,13 +6,14 @@ rounding to a 16-bit model dtype never accumulates.
 
 import dataclasses
 import functools
-from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import torch
 from peft import PeftModel
 from torch.optim.adamw import adamw
 
+from sparsemerge.agent.tensor_files import read_tensor
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.layout import AdapterLayout
@@ -66,14 +67,18 @@ class BatchedTrainer:
         self.coordinate_map = CoordinateMap({})
         self.device = layout.tensors[0].device
 
+    def read_adapter(self, path: Path) -> torch.Tensor:
+        """Returns the flat adapter in a tensor file, on the model's device."""
+        return read_tensor(path, torch.empty(self.layout.parameter_count)).to(self.device)
+
     def run_step(
-        self, adapters: torch.Tensor, states: list[OptimizerState], batch: Batch, learning_rate: float
+        self, adapters: torch.Tensor, states: list[OptimizerState], batch: Batch, learning_rates: list[float]
     ) -> None:
         """Applies one AdamW step in place to each row of `adapters`.
 
         More than one row requires a model whose trainable layers accept a leading member dimension.
         """
-        self.apply_gradients(adapters, states, self.compute_gradients(adapters, batch), [learning_rate] * len(states))
+        self.apply_gradients(adapters, states, self.compute_gradients(adapters, batch), learning_rates)
 
     def compute_gradients(self, adapters: torch.Tensor, batch: Batch) -> torch.Tensor:
         """Returns the gradient of each member's mean loss with respect to its row of `adapters`."""
@@ -128,6 +133,10 @@ class BatchedTrainer:
         """Returns what step-size control compares."""
         return compute_predictions(self.model, tokens, functools.partial(self._call_model, adapter))
 
+    def measure_divergence(self, reference: torch.Tensor, adapter: torch.Tensor, tokens: torch.Tensor) -> float:
+        """Returns the divergence of the predictions of `adapter` from those of `reference`."""
+        return self.compute_predictions(reference, tokens).compute_divergence(self.compute_predictions(adapter, tokens))
+
     def _call_model(self, values: torch.Tensor, **inputs: Any) -> Any:
         entries = zip(self.layout.names, self.layout.model_names, self.layout.split_values(values), strict=True)
         parameters = {}
@@ -147,34 +156,3 @@ class BatchedTrainer:
             inputs["attention_mask"] = batch.attention_mask.to(self.device)
         logits = self._call_model(values, **inputs).logits
         return logits.flatten(0, -2), targets.reshape(-1, 1)
-
-
-@dataclasses.dataclass
-class AdapterChange:
-    """The step_size.LocalChange of a flat adapter since `start`. `divergence` is its last measurement."""
-
-    trainer: BatchedTrainer
-    adapter: torch.Tensor
-    start: torch.Tensor
-    get_probe_tokens: Callable[[], torch.Tensor]
-    divergence: float | None = None
-
-    def compute_rms(self) -> float:
-        return torch.dist(self.adapter, self.start).item() / len(self.start) ** 0.5
-
-    def measure_divergence(self) -> float:
-        predictions = self.trainer.compute_predictions(self.adapter, self.get_probe_tokens())
-        self.divergence = self._start_predictions.compute_divergence(predictions)
-        return self.divergence
-
-    def scale_values(self, factor: float) -> None:
-        self.adapter.lerp_(self.start, 1 - factor)
-
-    def rebase_change(self, start: torch.Tensor) -> None:
-        self.adapter.sub_(self.start).add_(start)
-        self.start.copy_(start)
-        vars(self).pop("_start_predictions", None)
-
-    @functools.cached_property
-    def _start_predictions(self) -> Predictions:
-        return self.trainer.compute_predictions(self.start, self.get_probe_tokens())

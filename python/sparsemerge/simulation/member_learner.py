@@ -24,9 +24,8 @@ class MemberLearner:
         self.options = options
         self.member = member
 
-    def compare_models(self, initial: torch.Tensor, final: torch.Tensor) -> list[float]:
-        """Returns the member's test loss for each of MODEL_NAMES."""
-        run_step_count = self.options.rounds * self.member.step_count
+    def compare_models(self, initial: torch.Tensor, final: torch.Tensor, run_step_count: int) -> list[float]:
+        """Returns the member's test loss for each of MODEL_NAMES, after `run_step_count` steps in the run."""
         adaptation_step_count = count_adaptation_steps(run_step_count)
         adapted = adapt_version(self, final, adaptation_step_count)
         alone = train_alone(self, initial, run_step_count + adaptation_step_count)
@@ -39,7 +38,7 @@ class MemberLearner:
         for learning_rate in learning_rates:
             rows = generator.integers(self.member.rows.start, self.member.rows.stop, self.options.batch_size)
             batch = Batch.from_examples(self.dataset.train.select_rows(rows))
-            self.trainer.run_step(adapter[None], [state], batch, learning_rate)
+            self.trainer.run_step(adapter[None], [state], batch, [learning_rate])
         return adapter
 
     def compute_validation_loss(self, values: torch.Tensor) -> float:

@@ -20,21 +20,11 @@ WORKLOAD_OPTIONS = (
 )
 # Twice the change of the loss that the precision rule allows.
 INITIAL_LOSS_TOLERANCE = 0.02
-# The reference deployment of `modeled_seconds`.
-REFERENCE_PARAMETER_COUNT, REFERENCE_BITS_PER_SECOND = 40e6, 5e6
-TRAINING_AND_PUBLICATION_SECONDS = 61
 
 
 def get_report_key(baseline_name: str) -> str:
     """Returns the key under which the report holds a baseline."""
     return baseline_name.replace("-", "_")
-
-
-def compute_modeled_seconds(curve: list[dict[str, Any]], parameter_count: int) -> float:
-    """Returns the duration of all rounds in the reference deployment, from their measured transfer sizes."""
-    bits_per_parameter = 8 * sum(point["upload_bytes_max"] + point["delta_bytes"] for point in curve) / parameter_count
-    transfer_seconds = bits_per_parameter * REFERENCE_PARAMETER_COUNT / REFERENCE_BITS_PER_SECOND
-    return len(curve) * TRAINING_AND_PUBLICATION_SECONDS + transfer_seconds
 
 
 def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
@@ -82,7 +72,7 @@ def create_report(
                 ratio_name = f"{group}gain_ratio" if name == "dense" else f"{name}_{group}gain_ratio"
                 report[ratio_name] = (initial[key] - sparse[key]) / improvement if improvement > 0 else None
         report |= _summarize_cluster(experiment, sparse)
-        report["sparse"] = {key: value for key, value in sparse.items() if key != "status"}
+        report["sparse"] = {key: value for key, value in sparse.items() if key not in ("status", "charges")}
     options = json.loads(json.dumps(dataclasses.asdict(experiment.options), default=str))
     return {**report, "initial": initial, **baselines, "options": options, "dtype": str(experiment.workers.dtype)}
 
@@ -100,9 +90,9 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
         {
             "name": member.name,
             "hostile": member.is_hostile,
-            "step_count": member.step_count,
+            "step_count": round(sparse["step_counts"][member.index] / len(sparse["curve"])),
             "contract_count": member.contract_count,
-            "inclusion_rate": statuses[member.name]["saved_count"] / options.rounds,
+            "inclusion_rate": statuses[member.name]["saved_count"] / len(sparse["curve"]),
             "suspension_count": statuses[member.name].get("suspension_count", 0),
             **{key: statuses[member.name].get(key) for key in ("state", "state_reason", "longest_missed_streak")},
         }
@@ -112,7 +102,6 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
     suspended = [member for member in members if member["suspension_count"]]
     upload_bytes = max(point["upload_bytes_max"] for point in sparse["curve"])
     download_bytes = statistics.median(point["delta_bytes"] for point in sparse["curve"])
-    token_count = sum(point["step_count"] for point in sparse["curve"]) * options.batch_size * options.sequence_length
     worker_count = experiment.workers.worker_count * options.machine_count
     return {
         "upload_bytes_max": upload_bytes,
@@ -124,14 +113,13 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
         "suspended_honest_count": sum(not member["hostile"] for member in suspended),
         "suspended_hostile_count": sum(member["hostile"] for member in suspended),
         "pause_count": sparse["curve"][-1]["pause_count"],
-        "modeled_seconds": compute_modeled_seconds(sparse["curve"], parameter_count),
+        "modeled_seconds": sparse["curve"][-1]["modeled_seconds"],
+        **sparse["charges"],
         "seconds": sparse["curve"][-1]["seconds"],
-        "tokens_per_worker_second": token_count
+        "tokens_per_worker_second": sparse["token_count"]
         / (worker_count * sum(point["training_seconds"] for point in sparse["curve"])),
         "refusals": sparse["status"]["refusals"],
-        "privacy": describe_privacy(
-            options, experiment.dataset.train, experiment.members, sparse["status"]["runs"][-1]["settings"]
-        ),
+        "privacy": describe_privacy(options, sparse["status"]["runs"][-1]["settings"], sparse["curve"]),
         "run_settings": sparse["status"]["runs"][-1]["settings"],
         "members": members,
     }

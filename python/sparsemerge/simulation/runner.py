@@ -115,7 +115,7 @@ def _run_arms(
     if audit and sparse:
         report |= audit.create_report(initial_path, report["privacy"]["delta"] if report["privacy"] else 0)
     if "alone" in (options.baseline or []):
-        alone = compare_with_training_alone(experiment, initial_path, experiment.final_path)
+        alone = compare_with_training_alone(experiment, initial_path, report["sparse"]["step_counts"])
         report |= {"better_than_alone_fraction": alone.pop("better_than_alone_fraction"), "alone": alone}
     return report
 

@@ -17,52 +17,24 @@ import torch
 from peft import PeftModel
 from tqdm import tqdm
 
-from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.process_pool import count_cores, create_process_pool
-from sparsemerge.simulation.attacks import apply_attack
+from sparsemerge.simulation.clock import RelativeCosts
 from sparsemerge.simulation.dataset import Dataset, Examples
-from sparsemerge.simulation.member_batching import AdapterChange, Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.local_training import LocalTraining, MemberTensors, TrainingJob, TrainingResult
+from sparsemerge.simulation.member_batching import Batch, BatchedTrainer
 from sparsemerge.simulation.member_learner import MemberLearner
+from sparsemerge.simulation.operation_counts import count_relative_costs
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
-from sparsemerge.simulation.privacy import PrivateSampling
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.saved_adapter import read_coordinate_map
-from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
 WORKERS_PER_GPU = 4
-
-
-@dataclasses.dataclass(frozen=True)
-class TrainingJob:
-    """One member's round: trains from the file `start_path` and writes the delta to `result_path`.
-
-    The first `overlap_step_count` of its steps continue from the member's own adapter, before the start point arrives.
-    """
-
-    member: SimulatedMember
-    round: int
-    step_count: int
-    overlap_step_count: int
-    controller: RateController
-    start_path: Path
-    result_path: Path
-    attack: str | None = None
-    privacy: PrivateSampling | None = None
-    adam_betas: tuple[float, float] = ROUND_ADAM_BETAS
-
-
-@dataclasses.dataclass(frozen=True)
-class TrainingResult:
-    """The job's controller after the round, and the last local divergence that it measured in the round."""
-
-    controller: RateController
-    divergence: float | None
 
 
 @dataclasses.dataclass
@@ -70,8 +42,7 @@ class _WorkerState:
     options: SimulationOptions
     dataset: Dataset
     trainer: BatchedTrainer
-    optimizer_vectors: dict[int, torch.Tensor]
-    adapters: dict[int, torch.Tensor]
+    tensors: dict[int, MemberTensors]
     adapter_directory: Path
 
     @functools.cached_property
@@ -112,11 +83,9 @@ class WorkerPool:
             pack_frozen_layers(model, self.dtype, pass_tokens)
 
         layout = AdapterLayout(model)
-        self._optimizer_vectors = _create_shared_vectors(members, 2 * layout.parameter_count + 1)
-        self._adapters = _create_shared_vectors(members, layout.parameter_count)
-        _state = _WorkerState(
-            options, dataset, BatchedTrainer(model, layout), self._optimizer_vectors, self._adapters, adapter_directory
-        )
+        lengths = 2 * layout.parameter_count + 1, layout.parameter_count, layout.parameter_count
+        self._tensors = {member.index: MemberTensors(*map(_create_shared_vector, lengths)) for member in members}
+        _state = _WorkerState(options, dataset, BatchedTrainer(model, layout), self._tensors, adapter_directory)
         self._executor = create_process_pool(self.worker_count, lambda: _initialize_worker(gpu_count))
         self._executor.submit(os.getpid).result()  # The first job forks every worker.
 
@@ -132,31 +101,33 @@ class WorkerPool:
 
     def reset_optimizers(self) -> None:
         """Returns every member's AdamW state to zero."""
-        for vector in self._optimizer_vectors.values():
-            vector.zero_()
+        for tensors in self._tensors.values():
+            tensors.optimizer.zero_()
 
     def get_adapter(self, member: SimulatedMember) -> torch.Tensor:
         """Returns the shared vector from which the member's next overlapped steps continue."""
-        return self._adapters[member.index]
+        return self._tensors[member.index].adapter
 
     def train_members(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         """Runs one round's jobs in batches of similar step counts, longest first. Returns results by member index."""
-        jobs = sorted(jobs, key=lambda job: -job.step_count)
-        remaining_steps = sum(job.step_count for job in jobs)
+        jobs = sorted(jobs, key=lambda job: -job.schedule.step_count)
+        costs = [max(1, job.schedule.step_count) for job in jobs]
         batches = []
         while jobs:
             # A batch takes at most half of a worker's share of the remaining steps, so the workers finish together.
-            share = math.ceil(remaining_steps / (2 * self.worker_count * jobs[0].step_count))
-            size = min(self._members_per_pass, share)
+            size = min(self._members_per_pass, math.ceil(sum(costs) / (2 * self.worker_count * costs[0])))
             batches.append(jobs[:size])
-            remaining_steps -= sum(job.step_count for job in jobs[:size])
-            jobs = jobs[size:]
+            jobs, costs = jobs[size:], costs[size:]
         futures = [self._submit_call(_train_members, batch) for batch in batches]
         return {index: result for future in futures for index, result in future.result().items()}
 
-    def measure_divergence(self, previous_path: Path, adapter_path: Path) -> Future[float]:
-        """Starts to measure the divergence between two adapter files on the run's probe tokens."""
-        return self._submit_call(_measure_divergence, previous_path, adapter_path)
+    def measure_divergence(self, previous_path: Path, adapter_path: Path) -> float:
+        """Returns the divergence between two adapter files on the run's probe tokens."""
+        return self._submit_call(_measure_divergence, previous_path, adapter_path).result()
+
+    def count_relative_costs(self) -> RelativeCosts:
+        """Returns the operations of the map and of a probe, over those of a baseline's step."""
+        return self._submit_call(_count_relative_costs).result()
 
     def evaluate_examples(self, adapter_path: Path, examples: Examples) -> np.ndarray:
         """Returns the loss of each example under the adapter in the given file."""
@@ -173,19 +144,21 @@ class WorkerPool:
         return [future.result() for future in futures]
 
     def compare_members(
-        self, members: list[SimulatedMember], initial_path: Path, final_path: Path
+        self, step_counts: dict[SimulatedMember, int], initial_path: Path, final_path: Path
     ) -> list[tuple[SimulatedMember, list[float]]]:
         """Returns each member with its result of MemberLearner.compare_models."""
-        members = sorted(members, key=lambda member: -member.step_count)
-        futures = {member: self._submit_call(_compare_models, initial_path, final_path, member) for member in members}
+        members = sorted(step_counts, key=lambda member: -step_counts[member])
+        submit_member = functools.partial(self._submit_call, _compare_models, initial_path, final_path)
+        futures = {member: submit_member(member, step_counts[member]) for member in members}
         return [(member, futures[member].result()) for member in tqdm(members, "alone", unit="member", disable=None)]
 
     def _submit_call(self, function: Callable[..., Any], *arguments: Any) -> Future[Any]:
         return self._executor.submit(_call_in_coordinates, self._uses_map, function, *arguments)
 
 
-def _create_shared_vectors(members: list[SimulatedMember], length: int) -> dict[int, torch.Tensor]:
-    return {member.index: torch.frombuffer(mmap.mmap(-1, 4 * length), dtype=torch.float32) for member in members}
+def _create_shared_vector(length: int) -> torch.Tensor:
+    """Returns zeros, which take memory only once they are used."""
+    return torch.frombuffer(mmap.mmap(-1, 4 * length), dtype=torch.float32)
 
 
 def _call_in_coordinates(uses_map: bool, function: Callable[..., Any], *arguments: Any) -> Any:
@@ -204,88 +177,30 @@ def _initialize_worker(gpu_count: int) -> None:
 
 
 def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
-    """Trains members in descending order of step count, so that those with steps left are always a prefix."""
-    options, trainer = _state.options, _state.trainer
-    starts = torch.empty(len(jobs), trainer.layout.parameter_count)
-    for job, start in zip(jobs, starts, strict=True):
-        if job.overlap_step_count:
-            start.copy_(_state.adapters[job.member.index])
-        else:
-            read_tensor(job.start_path, start)
-    starts = starts.to(trainer.device)
-    adapters = starts.clone()
-    changes = [
-        AdapterChange(trainer, *rows, lambda: _state.probe_tokens) for rows in zip(adapters, starts, strict=True)
-    ]
-    shared_vectors = [_state.optimizer_vectors[job.member.index] for job in jobs]
-    vectors = [vector.to(trainer.device) for vector in shared_vectors]
-    states = [OptimizerState.from_vector(vector, job.adam_betas) for vector, job in zip(vectors, jobs, strict=True)]
-    generators = [np.random.default_rng([options.seed, job.member.index, job.round]) for job in jobs]
-
-    for step in range(jobs[0].step_count):
-        count = sum(step < job.step_count for job in jobs)
-        gradients = _compute_gradients(jobs[:count], adapters[:count], generators[:count])
-        learning_rates = [job.controller.learning_rate for job in jobs[:count]]
-        if jobs[0].privacy:
-            adapters[:count] -= gradients * gradients.new_tensor(learning_rates)[:, None]
-        else:
-            trainer.apply_gradients(adapters[:count], states[:count], gradients, learning_rates)
-        for job, change in zip(jobs[:count], changes, strict=False):
-            if step + 1 == job.overlap_step_count:
-                change.rebase_change(_read_adapter(job.start_path))
-            if not job.privacy:
-                job.controller.add_tokens(options.batch_size * options.sequence_length)
-            if step + 1 < job.step_count:
-                job.controller.finish_step(change, step + 1, (step + 1) / job.step_count)
-            else:
-                job.controller.finish_round(change, step + 1)
-
-    deltas = adapters.sub_(starts).cpu()
-    for index, job in enumerate(jobs):
-        shared_vectors[index].copy_(vectors[index])  # Does nothing on the CPU, where both are the same tensor.
-        if job.attack:
-            apply_attack(job.attack, deltas[index], options.seed, int(generators[index].integers(2**63)))
-        write_tensor(job.result_path, deltas[index])
-    return {
-        job.member.index: TrainingResult(job.controller, change.divergence)
-        for job, change in zip(jobs, changes, strict=True)
-    }
-
-
-def _compute_gradients(
-    jobs: list[TrainingJob], adapters: torch.Tensor, generators: list[np.random.Generator]
-) -> torch.Tensor:
-    trainer, train = _state.trainer, _state.dataset.train
-    if private_gradients := [
-        job.privacy.compute_gradient(trainer, adapter, train, generator)
-        for job, adapter, generator in zip(jobs, adapters, generators, strict=True)
-        if job.privacy
-    ]:
-        return torch.stack(private_gradients)
-    rows = [
-        generator.integers(job.member.rows.start, job.member.rows.stop, _state.options.batch_size)
-        for job, generator in zip(jobs, generators, strict=True)
-    ]
-    return trainer.compute_gradients(adapters, Batch.from_examples(train.select_rows(np.concatenate(rows))))
+    train, trainer = _state.dataset.train, _state.trainer
+    return LocalTraining(_state.options, train, trainer, _state.tensors, lambda: _state.probe_tokens).run_jobs(jobs)
 
 
 def _call_with_trainer(function: Callable[[BatchedTrainer, Any], Any], item: Any) -> Any:
     return function(_state.trainer, item)
 
 
-def _read_adapter(path: Path) -> torch.Tensor:
-    return read_tensor(path, torch.empty(_state.trainer.layout.parameter_count)).to(_state.trainer.device)
-
-
 def _measure_divergence(*paths: Path) -> float:
-    previous, current = (_state.trainer.compute_predictions(_read_adapter(path), _state.probe_tokens) for path in paths)
-    return previous.compute_divergence(current)
+    previous, current = map(_state.trainer.read_adapter, paths)
+    return _state.trainer.measure_divergence(previous, current, _state.probe_tokens)
 
 
-def _compare_models(initial_path: Path, final_path: Path, member: SimulatedMember) -> list[float]:
+def _count_relative_costs() -> RelativeCosts:
+    batch = Batch.from_examples(_state.dataset.train.select_rows(np.zeros(_state.options.batch_size, int)))
+    return count_relative_costs(_state.trainer, batch, _state.probe_tokens)
+
+
+def _compare_models(initial_path: Path, final_path: Path, member: SimulatedMember, step_count: int) -> list[float]:
+    initial, final = map(_state.trainer.read_adapter, (initial_path, final_path))
     learner = MemberLearner(_state.trainer, _state.dataset, _state.options, member)
-    return learner.compare_models(_read_adapter(initial_path), _read_adapter(final_path))
+    return learner.compare_models(initial, final, step_count)
 
 
 def _evaluate_examples(adapter_path: Path, examples: Examples) -> np.ndarray:
-    return _state.trainer.evaluate_batch(_read_adapter(adapter_path), Batch.from_examples(examples)).numpy()
+    trainer = _state.trainer
+    return trainer.evaluate_batch(trainer.read_adapter(adapter_path), Batch.from_examples(examples)).numpy()

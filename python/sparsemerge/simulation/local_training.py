@@ -1,0 +1,174 @@
+"""Runs the local steps of several members in one worker, with the trainer's MemberRecipe around each step."""
+
+import dataclasses
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import torch
+
+from sparsemerge.agent.tensor_files import write_tensor
+from sparsemerge.simulation.attacks import apply_attack
+from sparsemerge.simulation.clock import StepSchedule
+from sparsemerge.simulation.dataset import Examples
+from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.population import SimulatedMember
+from sparsemerge.simulation.privacy import PrivateRound
+from sparsemerge.training.member_recipe import LOCAL_PASS_COUNT, MemberRecipe, Submission
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS
+
+
+@dataclasses.dataclass(frozen=True)
+class TrainingJob:
+    """One member's time between two submissions. It ends with the delta in the file `result_path`.
+
+    Attributes:
+        start_path: The round's start point, to which the member moves when `schedule` says so.
+        step_ahead: If that is after the submission, the start point gains this multiple of the submitted delta.
+        version_divergences: The divergence of each version that the member may probe from the version before it.
+    """
+
+    member: SimulatedMember
+    round: int
+    schedule: StepSchedule
+    recipe: MemberRecipe
+    start_path: Path
+    result_path: Path
+    step_ahead: float = 0
+    version_divergences: dict[int, float] = dataclasses.field(default_factory=dict)
+    attack: str | None = None
+    privacy: PrivateRound | None = None
+    adam_betas: tuple[float, float] = ROUND_ADAM_BETAS
+
+
+@dataclasses.dataclass(frozen=True)
+class TrainingResult:
+    """The job's recipe after the round. `divergence` is the last local one, and `pass_count` counts all probes."""
+
+    recipe: MemberRecipe
+    submission: Submission
+    divergence: float | None
+    pass_count: int
+
+
+@dataclasses.dataclass(frozen=True)
+class MemberTensors:
+    """A member's tensors between jobs, in shared memory. Only overlapped rounds use the last two."""
+
+    optimizer: torch.Tensor
+    adapter: torch.Tensor
+    pending_start: torch.Tensor
+
+
+@dataclasses.dataclass
+class FlatWeights:
+    """The member_recipe.MemberWeights of a flat adapter. `pass_count` counts the probe passes of a real trainer."""
+
+    trainer: BatchedTrainer
+    adapter: torch.Tensor
+    start: torch.Tensor
+    get_probe_tokens: Callable[[], torch.Tensor]
+    version_divergences: dict[int, float]
+    pass_seconds: float
+    pass_count: int = 0
+    divergence: float | None = None
+
+    def compute_rms(self) -> float:
+        return torch.dist(self.adapter, self.start).item() / len(self.start) ** 0.5
+
+    def measure_divergence(self) -> float:
+        self.pass_count += LOCAL_PASS_COUNT
+        self.divergence = self.trainer.measure_divergence(self.start, self.adapter, self.get_probe_tokens())
+        return self.divergence
+
+    def measure_version(self, version: int) -> float:
+        self.pass_count += 1
+        return self.version_divergences[version]
+
+    def scale_values(self, factor: float) -> None:
+        self.adapter.lerp_(self.start, 1 - factor)
+
+    def rebase_change(self, start: torch.Tensor) -> None:
+        self.adapter.sub_(self.start).add_(start)
+        self.start.copy_(start)
+
+
+@dataclasses.dataclass
+class LocalTraining:
+    """What a worker needs to run jobs. `tensors` is indexed by member index."""
+
+    options: SimulationOptions
+    train: Examples
+    trainer: BatchedTrainer
+    tensors: dict[int, MemberTensors]
+    get_probe_tokens: Callable[[], torch.Tensor]
+
+    def run_jobs(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
+        """`jobs` are in descending order of step count, so that the members with steps left are always a prefix."""
+        starts = torch.stack([self._read_first_values(job) for job in jobs])
+        adapters = starts.clone()
+        weights = [
+            FlatWeights(self.trainer, *rows, self.get_probe_tokens, job.version_divergences, job.schedule.pass_seconds)
+            for job, rows in zip(jobs, zip(adapters, starts, strict=True), strict=True)
+        ]
+        vectors = [self.tensors[job.member.index].optimizer.to(self.trainer.device) for job in jobs]
+        states = [OptimizerState.from_vector(vector, job.adam_betas) for vector, job in zip(vectors, jobs, strict=True)]
+        generators = [np.random.default_rng([self.options.seed, job.member.index, job.round]) for job in jobs]
+
+        for step_count in range(1, jobs[0].schedule.step_count + 1):
+            count = sum(step_count <= job.schedule.step_count for job in jobs)
+            self._run_step(jobs[:count], adapters[:count], states[:count], generators[:count])
+            for job, member_weights in zip(jobs[:count], weights, strict=False):
+                self._finish_step(job, member_weights, step_count)
+
+        for job, vector in zip(jobs, vectors, strict=True):
+            self.tensors[job.member.index].optimizer.copy_(vector)  # On the CPU, both are the same tensor.
+        return {job.member.index: self._finish_job(job, weights[row], generators[row]) for row, job in enumerate(jobs)}
+
+    def _read_first_values(self, job: TrainingJob) -> torch.Tensor:
+        if job.schedule.overlap_step_count:
+            return self.tensors[job.member.index].adapter.to(self.trainer.device)
+        return self.trainer.read_adapter(job.start_path)
+
+    def _run_step(
+        self,
+        jobs: list[TrainingJob],
+        adapters: torch.Tensor,
+        states: list[OptimizerState],
+        generators: list[np.random.Generator],
+    ) -> None:
+        rows = []
+        for job, adapter, generator in zip(jobs, adapters, generators, strict=True):
+            if job.privacy:  # Privacy is a setting of the run, so either all jobs have it or none.
+                job.privacy.run_step(self.trainer, adapter, self.train, generator, job.recipe.learning_rate)
+            else:
+                rows.append(generator.integers(job.member.rows.start, job.member.rows.stop, self.options.batch_size))
+                job.recipe.add_tokens(self.options.batch_size * self.options.sequence_length)
+        if rows:
+            batch = Batch.from_examples(self.train.select_rows(np.concatenate(rows)))
+            self.trainer.run_step(adapters, states, batch, [job.recipe.learning_rate for job in jobs])
+
+    def _finish_step(self, job: TrainingJob, weights: FlatWeights, step_count: int) -> None:
+        if step_count == job.schedule.overlap_step_count:
+            job.recipe.move_start_point(weights, self.trainer.read_adapter(job.start_path))
+        elif step_count == 1 and job.schedule.has_pending_start:
+            job.recipe.move_start_point(weights, self.tensors[job.member.index].pending_start.to(self.trainer.device))
+        if step_count < job.schedule.step_count:
+            job.recipe.finish_step(weights, step_count, step_count / job.schedule.step_count)
+
+    def _finish_job(self, job: TrainingJob, weights: FlatWeights, generator: np.random.Generator) -> TrainingResult:
+        schedule, tensors = job.schedule, self.tensors[job.member.index]
+        submission = Submission()
+        if schedule.step_count:
+            version = job.round - 2 if schedule.submits_before_start else job.round - 1
+            submission = job.recipe.finish_round(weights, schedule.step_count, version)
+        delta = (weights.adapter - weights.start).mul_(submission.factor).cpu()
+        if schedule.has_overlap:
+            tensors.adapter.copy_(weights.adapter)
+        if schedule.submits_before_start:
+            tensors.pending_start.copy_(self.trainer.read_adapter(job.start_path)).add_(delta, alpha=job.step_ahead)
+        if job.attack:
+            apply_attack(job.attack, delta, self.options.seed, int(generator.integers(2**63)))
+        write_tensor(job.result_path, delta)
+        return TrainingResult(job.recipe, submission, weights.divergence, weights.pass_count)

@@ -1,0 +1,79 @@
+"""Stands in for one member's `sparsemerge-train`: turns each task into a job, and submits the job's result."""
+
+import dataclasses
+from pathlib import Path
+from typing import Any
+
+from sparsemerge.simulation.agents import SimulatedAgent
+from sparsemerge.simulation.attacks import FALSE_REPORTS
+from sparsemerge.simulation.clock import MemberClock, RelativeCosts, StepSchedule
+from sparsemerge.simulation.dataset import Examples
+from sparsemerge.simulation.local_training import TrainingJob, TrainingResult
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.privacy import PrivateMember
+from sparsemerge.training.member_recipe import MemberRecipe
+
+
+class SimulatedTrainer:
+    """Holds what a member keeps between rounds, apart from its tensors. `step_count` is the total of the run."""
+
+    def __init__(
+        self, agent: SimulatedAgent, options: SimulationOptions, train: Examples, costs: RelativeCosts
+    ) -> None:
+        self.agent = agent
+        self.clock = MemberClock((options.step_seconds or 0) / agent.member.speed, costs)
+        self.step_count = 0
+        self._options = options
+        self._recipe = MemberRecipe()
+        self._private_member = PrivateMember(options, train, agent)
+        self._last_round = 0
+
+    def create_job(
+        self, plan: dict[str, Any], seconds: float, arrival_seconds: float | None, version_divergences: dict[int, float]
+    ) -> TrainingJob:
+        """Returns the job of the agent's task. `plan` is the round's, and the times are from RunClock.start_round."""
+        member, task, options = self.agent.member, self.agent.task, self._options
+        assert task is not None
+        task = dataclasses.replace(task, training_seconds=seconds)  # The agent's value depends on real time.
+        self._recipe.start_round(task)
+        if arrival_seconds and self._last_round != task.round - 1:
+            arrival_seconds = 0  # A member that was suspended has waited for its task.
+        self._last_round = task.round
+
+        def estimate_probe_seconds(step_count: int, pass_seconds: float) -> float:
+            version = task.version - 1 if arrival_seconds else task.version
+            return self._recipe.estimate_probe_seconds(step_count, version, pass_seconds)
+
+        schedule = StepSchedule(member.step_count)
+        if options.step_seconds:
+            schedule = self.clock.plan_steps(seconds, arrival_seconds, estimate_probe_seconds)
+        self.step_count += schedule.step_count
+        privacy = self._private_member.start_round(task, schedule.step_count) if task.privacy else None
+        if privacy and schedule.step_count:
+            self._recipe.start_round(task, privacy.learning_rate)
+            schedule = dataclasses.replace(schedule, step_count=privacy.plan.step_count)
+
+        attack = options.attack if member.is_hostile and task.round >= options.attack_start_round else None
+        # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
+        uses_residual = not attack or attack in FALSE_REPORTS
+        return TrainingJob(
+            member,
+            task.round,
+            schedule,
+            self._recipe,
+            Path(task.start_path if uses_residual else task.version_path),
+            Path(task.result_path),
+            plan["step_ahead"] * plan["anneal"],
+            version_divergences,
+            attack,
+            privacy,
+        )
+
+    def submit_delta(self, job: TrainingJob, result: TrainingResult) -> None:
+        """Submits the delta that a worker has written, and keeps the member's state for the next round."""
+        task = self.agent.task
+        assert task is not None
+        self._recipe = result.recipe
+        self.clock.charge_probes(result.pass_count)
+        divergence = FALSE_REPORTS.get(job.attack or "", result.submission.version_divergence)
+        self.agent.client.submit_delta(task, job.schedule.step_count, divergence if task.version_divergence else 0)
