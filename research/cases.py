@@ -58,7 +58,7 @@ class Case:
 
     def get_value(self, name: str) -> str:
         """Returns the value of a flag, or an empty string."""
-        return dict(flag.split("=", 1) for flag in self.list_all_flags()).get(name, "")
+        return dict(flag.partition("=")[::2] for flag in self.list_all_flags()).get(name, "")
 
     def replace_value(self, name: str, value: object) -> "Case":
         """Returns the case with another value of one flag."""
