@@ -65,6 +65,8 @@ class Task:
     divergence_per_token: float = 0
     version_divergence: float = 0
     gain: float = 0
+    progress: float = 0
+    remaining_rounds: int = 0
     privacy: dict[str, float] | None = None
 
 
@@ -94,9 +96,9 @@ class AgentClient:
         with contextlib.suppress(AgentUnavailableError):
             self._send_request("GET", "/v1/run", timeout=ANNOUNCEMENT_TIMEOUT_SECONDS)
 
-    def get_task(self, previous: Task | None) -> Task | None:
-        """Returns a task other than `previous`, or None if there is none within the long poll."""
-        return self._poll_message(Task, "/v1/task", previous.id if previous else "")
+    def get_task(self, previous: Task | None, *modes: str) -> Task | None:
+        """Returns a task other than `previous`, or None after the long poll. `modes` are flags of the query."""
+        return self._poll_message(Task, "/v1/task", previous.id if previous else "", *modes)
 
     def get_result(self, run_id: str) -> dict[str, Any]:
         """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
@@ -126,8 +128,8 @@ class AgentClient:
         """Returns the `round`, `indices` and `values` of the current or last saved update."""
         return self._send_request("GET", "/v1/update").json()
 
-    def _poll_message(self, message_type: type[Message], path: str, previous_id: str) -> Message | None:
-        response = self._send_request("GET", path, params={"after": previous_id})
+    def _poll_message(self, message_type: type[Message], path: str, previous_id: str, *modes: str) -> Message | None:
+        response = self._send_request("GET", path, params={"after": previous_id, **dict.fromkeys(modes, "")})
         if response.status_code == httpx2.codes.NO_CONTENT:
             return None
         names = {field.name for field in dataclasses.fields(message_type)}

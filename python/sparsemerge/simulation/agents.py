@@ -37,7 +37,7 @@ class SimulatedAgent:
             if time.monotonic() > deadline:
                 raise self._create_error(f"has no task for version {version} after {VERSION_TIMEOUT_SECONDS} s")
             try:
-                if task := self.client.get_task(self.task):
+                if task := self.client.get_task(self.task, "lockstep"):
                     self.task = task
                 elif (status := self.client.get_status())["member_state"] == "suspended" and status["round"] > version:
                     self.task = None
