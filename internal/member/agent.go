@@ -38,8 +38,9 @@ type AgentOptions struct {
 	OnStep func(name string)
 }
 
-// agent has four activities: watchView follows the cluster's view, followCluster reacts to it, recordMarks reports the
-// state's mark, and the socket's handlers issue tasks and accept deltas. None of them holds transitionMutex during a network call.
+// agent has five activities: watchView follows the cluster's view, followCluster reacts to it once for uploads and once
+// for downloads, recordMarks reports the state's mark, and the socket's handlers issue tasks and accept deltas. None of
+// them holds transitionMutex during a network call.
 type agent struct {
 	directory, tensorDirectory string
 	config                     Config
@@ -51,13 +52,17 @@ type agent struct {
 	markFile                   markFile
 
 	state atomic.Pointer[state]
+	// runMutex keeps the state in its run during a download.
+	runMutex sync.Mutex
 	// transitionMutex serializes every sequence of reading the state and committing its successor, and guards this group.
 	transitionMutex  sync.Mutex
 	fatalCommitError error
-	// preparedTask is the task whose start this process wrote to startPath at taskTime.
+	// preparedTask is the task whose start point this process has written.
 	preparedTask *issuedTask
-	startPath    string
-	taskTime     time.Time
+	// stepSeconds is the trainer's last report.
+	stepSeconds float32
+	// updateTimer announces a change when an update is due.
+	updateTimer *time.Timer
 
 	view atomic.Pointer[timedView]
 	// storedRevocations are those in ConfigFileName. Only watchView uses them.
@@ -77,13 +82,14 @@ type agent struct {
 	link    linkState
 	trainer trainerActivity
 	planner schedule.Planner
-	// trainingEnd is when the trainer should hand over the task that this process issued last.
+	// trainingEnd is when the trainer should submit the delta of the task that this process issued last.
 	trainingEnd atomic.Pointer[time.Time]
 
 	bytesSent, bytesReceived atomic.Int64
-	downloadDuration         atomic.Int64 // of the latest delta, as time.Duration
-	lastError                atomic.Pointer[string]
-	warningLimiter           rate.Sometimes
+	// unfinishedCount is the number of followCluster loops whose last attempt is in progress or has failed.
+	unfinishedCount atomic.Int32
+	lastError       atomic.Pointer[string]
+	warningLimiter  rate.Sometimes
 	// collectionTimer returns the heap's garbage to the system after the last commit of a burst. An idle agent allocates
 	// too little to start a collection, and hundreds of agents may share one machine.
 	collectionTimer *time.Timer
@@ -114,6 +120,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 		debug.FreeOSMemory()
 	})
 	defer a.collectionTimer.Stop()
+	a.updateTimer = time.AfterFunc(0, a.changes.NotifySubscribers)
 	if a.onStep == nil {
 		a.onStep = func(string) {}
 	}
@@ -122,7 +129,8 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	}
 	var group sync.WaitGroup
 	group.Go(func() { a.watchView(agentContext) })
-	group.Go(func() { a.followCluster(agentContext) })
+	group.Go(func() { a.followCluster(agentContext, a.applyView) })
+	group.Go(func() { a.followCluster(agentContext, a.downloadView) })
 	group.Go(func() { a.recordMarks(agentContext) })
 	stop(a.serveTrainer(agentContext, options.OnListen))
 	group.Wait()
@@ -202,8 +210,9 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 		a.writeMarkFile(next.getMark())
 	}
 	a.state.Store(&next)
+	keptNames := next.Run.listFiles()
 	for _, name := range previous.Run.listFiles() {
-		if !slices.Contains(next.Run.listFiles(), name) {
+		if !slices.Contains(keptNames, name) {
 			removeFile(filepath.Join(a.tensorDirectory, name))
 		}
 	}

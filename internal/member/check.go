@@ -35,8 +35,8 @@ type Finding struct {
 }
 
 const (
-	// peakVectorCount is two residuals, three versions, the start and the trainer's delta.
-	peakVectorCount   = 7
+	// peakVectorCount is two residuals, two versions, the trainer's delta, and full logs of typical changes.
+	peakVectorCount   = 11
 	reservedDiskBytes = 64 << 20
 	checkAttemptLimit = 2
 )

@@ -35,7 +35,7 @@ const (
 	tensorDirectoryName = "tensors"
 )
 
-// formatVersion is the version of the configuration file, the state database and the tensor files.
+// formatVersion is the version of the configuration file and the mark file.
 const formatVersion = 1
 
 // Config is the content of ConfigFileName.
@@ -113,15 +113,15 @@ type clientOptions struct {
 }
 
 func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*client.Client, error) {
-	tlsConfig, err := identity.NewMemberTLS(key, c.Authority)
-	if err != nil {
-		return nil, err
-	}
 	transport := client.TransportOptions{Proxy: c.Proxy, UseEnvironmentProxy: true, DialContext: options.dialContext}
 	revocations := new(identity.RevocationList)
 	revocations.AddRevocations(c.Revocations)
+	httpClient, cacheHTTP, err := client.NewMemberHTTP(key, c.Authority, revocations, transport)
+	if err != nil {
+		return nil, err
+	}
 	return client.NewClient(client.Config{
-		HTTP: revocations.EnforceRevocations(client.NewHTTPClient(revocations.RefuseRevokedServers(tlsConfig), transport)), Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
+		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
 		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,
 	}), nil
 }

@@ -20,7 +20,7 @@ var crashSteps = []string{
 	"run.before_commit", "run.after_commit",
 	"version.before_write", "version.before_commit", "version.after_commit",
 	"task.before_commit", "task.after_commit",
-	"delta.before_sync", "delta.before_commit", "delta.after_commit",
+	"residual.before_write", "delta.before_commit", "delta.after_commit",
 	"upload.before_send", "upload.after_receipt",
 	"saved.before_commit", "saved.after_commit",
 	"returned.before_commit", "returned.after_commit",
@@ -113,7 +113,7 @@ func (m *testMember) trainUntil(description string, condition func() bool) (unco
 	return unconfirmed
 }
 
-// The trainer keeps no state, so a crash of it is the same as abandoning the hand-over at some step and asking again.
+// The trainer keeps no state, so a crash of it is the same as abandoning the submission at some step and asking again.
 func TestTrainerInterruptedAtEveryStepDeliversOneDelta(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

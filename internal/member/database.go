@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -27,7 +26,11 @@ var (
 	formatKey    = []byte("format_version")
 )
 
-const databaseLockTimeout = 30 * time.Second
+const (
+	// stateFormatVersion covers the database and the tensor files. Version 1 has no logs, and one update per delta.
+	stateFormatVersion  = "2"
+	databaseLockTimeout = 30 * time.Second
+)
 
 // createDatabase atomically creates the database with an initial state, unless it exists.
 func createDatabase(directory string, initial state) error {
@@ -46,8 +49,7 @@ func createDatabase(directory string, initial state) error {
 				return err
 			}
 		}
-		bucket := transaction.Bucket(stateBucket)
-		return errors.Join(bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))), putJSON(bucket, currentKey, initial))
+		return putState(transaction, &initial)
 	})
 	if err == nil {
 		err = file.RenameFile(path)
@@ -101,15 +103,19 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 		if bucket == nil {
 			return errors.New("the file is not a member's state database")
 		}
-		if version := string(bucket.Get(formatKey)); version != strconv.Itoa(formatVersion) {
-			return fmt.Errorf("format_version is %q, but this release reads only %d", version, formatVersion)
+		version := string(bucket.Get(formatKey))
+		if version != "1" && version != stateFormatVersion {
+			return fmt.Errorf("format_version is %q, but this release reads only 1 to %s", version, stateFormatVersion)
 		}
 		current := new(state)
 		if err := json.Unmarshal(bucket.Get(currentKey), current); err != nil {
 			return err
 		}
-		if current.Run.Update != nil {
-			current.Run.Update.content = slices.Clone(transaction.Bucket(updateBucket).Get(currentKey))
+		if run, update := &current.Run, current.Run.Update; update != nil {
+			update.content = slices.Clone(transaction.Bucket(updateBucket).Get(currentKey))
+			if version == "1" {
+				update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, update.IsSaved
+			}
 		}
 		return read(current, transaction)
 	})
@@ -126,7 +132,7 @@ func readState(directory string) (result *state, err error) {
 // writeState atomically and durably replaces previous with next and appends records to the ledger.
 func writeState(directory string, previous, next *state, records []LedgerRecord) error {
 	return runTransaction(filepath.Join(directory, databaseFileName), true, func(transaction *bbolt.Tx) error {
-		err := putJSON(transaction.Bucket(stateBucket), currentKey, next)
+		err := putState(transaction, next)
 		if update := next.Run.Update; update != nil && (previous.Run.Update == nil || previous.Run.Update.Digest != update.Digest) {
 			err = errors.Join(err, transaction.Bucket(updateBucket).Put(currentKey, update.content))
 		}
@@ -138,6 +144,11 @@ func writeState(directory string, previous, next *state, records []LedgerRecord)
 		}
 		return err
 	})
+}
+
+func putState(transaction *bbolt.Tx, current *state) error {
+	bucket := transaction.Bucket(stateBucket)
+	return errors.Join(bucket.Put(formatKey, []byte(stateFormatVersion)), putJSON(bucket, currentKey, current))
 }
 
 func putJSON(bucket *bbolt.Bucket, key []byte, value any) error {

@@ -88,16 +88,20 @@ func (a *agent) publishView(view client.View) error {
 	return nil
 }
 
-// followCluster brings the state in line with the view after each change of either.
-func (a *agent) followCluster(ctx context.Context) {
-	retryInterval := initialRetryInterval
-	for {
+// followCluster calls apply, which brings the state in line with the view, after each change of either.
+func (a *agent) followCluster(ctx context.Context, apply func(context.Context, *timedView) error) {
+	var err error
+	for retryInterval := initialRetryInterval; ; {
 		changed := a.changes.GetChannel()
 		var wakeUp <-chan time.Time
 		if view := a.view.Load(); view != nil {
-			if err := a.applyView(ctx, view); err == nil {
-				a.lastError.Store(nil)
-				retryInterval = initialRetryInterval
+			if err == nil {
+				a.unfinishedCount.Add(1)
+			}
+			if err = apply(ctx, view); err == nil {
+				if retryInterval = initialRetryInterval; a.unfinishedCount.Add(-1) == 0 {
+					a.lastError.Store(nil)
+				}
 			} else if ctx.Err() == nil {
 				a.reportError(err)
 				wakeUp, retryInterval = time.After(retryInterval), min(2*retryInterval, maximumRetryInterval)
@@ -112,7 +116,7 @@ func (a *agent) followCluster(ctx context.Context) {
 	}
 }
 
-// applyView takes every step that view makes possible. Each step is skipped when it has nothing to do.
+// applyView takes every step that view makes possible, except downloads. Each step is skipped when it has nothing to do.
 func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if view.Run.IsZero() {
 		if a.state.Load().IsRecreated { // Without a run, the missing database held nothing.
@@ -123,24 +127,43 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if err := a.enterRun(ctx, view); err != nil {
 		return err
 	}
-	if held := a.state.Load().Run.Version; held != nil && (view.Version < held.Number || (view.Version == held.Number && view.Manifest != held.Manifest)) {
-		return fmt.Errorf("the cluster offers version %d with manifest %s, but this member has verified version %d with manifest %s; "+
-			"tell the operator that the cluster was rolled back", view.Version, view.Manifest, held.Number, held.Manifest)
+	if err := checkRollback(a.state.Load(), a.view.Load()); err != nil {
+		return err
 	}
 	// A refused upload does not stop the later steps: the round's manifest resolves the outbox.
-	uploadError := a.uploadOutbox(ctx, view)
+	uploadError := errors.Join(a.fillOutbox(view), a.uploadOutbox(ctx, view))
 	if latest := a.view.Load(); latest.Run == view.Run && latest.Version > view.Version { // The upload outlasted its round.
 		view = latest
 	}
-	source := &versionSource{Client: a.cluster, member: view.Member.ID, onProgress: a.setVersionProgress}
-	if err := a.resolveOutbox(ctx, source, view); err != nil {
+	if err := a.resolveOutbox(ctx, &versionSource{Client: a.cluster, member: view.Member.ID}, view); err != nil {
 		return err
 	}
 	if err := a.detectLoss(view); err != nil {
 		return err
 	}
+	return errors.Join(uploadError, a.reportLoss(ctx))
+}
+
+// checkRollback requires a view that was loaded after the state, which an older view may seem to contradict.
+func checkRollback(current *state, view *timedView) error {
+	held := current.Run.Version
+	if held == nil || view.Run != current.Run.ID || view.Version > held.Number || view.Manifest == held.Manifest {
+		return nil
+	}
+	return fmt.Errorf("the cluster offers version %d with manifest %s, but this member has verified version %d with manifest %s; "+
+		"tell the operator that the cluster was rolled back", view.Version, view.Manifest, held.Number, held.Manifest)
+}
+
+// downloadView downloads the map and the version of view, once applyView has entered its run.
+func (a *agent) downloadView(ctx context.Context, view *timedView) error {
+	a.runMutex.Lock()
+	defer a.runMutex.Unlock()
+	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil {
+		return nil
+	}
 	defer a.isCatchingUp.Store(false)
-	err := errors.Join(uploadError, a.reportLoss(ctx), a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
+	source := &versionSource{Client: a.cluster, member: view.Member.ID, onProgress: a.setVersionProgress}
+	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
 	if cause, isLinkSlow := errors.AsType[*model.SlowLinkError](err); isLinkSlow {
 		a.pauseDownloads(ctx, cause)
 	}

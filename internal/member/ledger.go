@@ -18,6 +18,8 @@ type LedgerEvent string
 const (
 	// EventAccepted sets residual = Decay*residual + Gain*delta, and moves Update, if there is one, to the outbox.
 	EventAccepted LedgerEvent = "accepted"
+	// EventSelected moves Update to the outbox without a delta.
+	EventSelected LedgerEvent = "selected"
 	// EventSaved means that the cluster saved the outbox.
 	EventSaved LedgerEvent = "saved"
 	// EventReturned moves the outbox back to the residual.
@@ -64,24 +66,22 @@ type Ledger struct {
 
 // ReadLedger returns a consistent snapshot of a member directory, also while its agent runs.
 func ReadLedger(directory string) (ledger Ledger, err error) {
-	// The open transaction blocks the next commit, and so the deletion of the residual file.
+	// The open transaction blocks the next commit, and so the deletion of the residual's files.
 	err = readDatabase(directory, func(current *state, transaction *bbolt.Tx) error {
 		run := &current.Run
-		ledger = Ledger{Run: run.ID, Residual: make([]float32, run.ParameterCount), Outbox: make([]float32, run.ParameterCount)}
+		ledger = Ledger{Run: run.ID, Outbox: make([]float32, run.ParameterCount)}
 		if ledger.Records, err = readRecords(transaction); err != nil {
 			return err
 		}
-		reader, err := openResidual(filepath.Join(directory, tensorDirectoryName), run)
-		if err != nil {
+		if ledger.Residual, err = loadResidual(filepath.Join(directory, tensorDirectoryName), run); err != nil || run.Update == nil {
 			return err
 		}
-		defer reader.closeFile()
-		if run.getOutbox() != nil {
-			sparsify.SubtractEntries(ledger.Outbox, 0, reader.entries, -reader.levelValue)
+		entries, err := run.Update.getEntries(run.ParameterCount)
+		sparsify.SubtractEntries(ledger.Residual, 0, entries, run.Update.LevelValue)
+		if !run.Update.IsSaved {
+			sparsify.SubtractEntries(ledger.Outbox, 0, entries, -run.Update.LevelValue)
 		}
-		return processChunks(run.ParameterCount, func(start int, buffer, _ []float32) error {
-			return reader.readChunk(ledger.Residual[start:start+len(buffer)], start)
-		})
+		return err
 	})
 	return ledger, err
 }

@@ -121,6 +121,7 @@ func (a *agent) recordOutcome(outbox *createdUpdate, isSaved bool, receipt *prot
 		saved := *outbox
 		saved.IsSaved = true
 		run.Update, run.LastSavedRound, record.Event = &saved, outbox.Round, EventSaved
+		run.SavedSequence, run.IsDecayDue = outbox.Sequence, true
 		run.SavedCount++
 	} else {
 		run.Update = nil

@@ -93,20 +93,17 @@ type UpdateEntries struct {
 
 // getUpdateEntries returns the current or last saved update.
 func (a *agent) getUpdateEntries() (UpdateEntries, error) {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
 	run := &a.state.Load().Run
 	if run.Update == nil {
 		return UpdateEntries{}, nil
 	}
-	reader, err := openResidual(a.tensorDirectory, run)
+	entries, err := run.Update.getEntries(run.ParameterCount)
 	if err != nil {
 		return UpdateEntries{}, err
 	}
-	defer reader.closeFile()
-	result := UpdateEntries{Round: run.Update.Round, Indices: reader.entries.Indices}
-	for _, level := range reader.entries.Levels {
-		result.Values = append(result.Values, float32(float64(level)*reader.levelValue))
+	result := UpdateEntries{Round: run.Update.Round, Indices: entries.Indices}
+	for _, level := range entries.Levels {
+		result.Values = append(result.Values, float32(float64(level)*run.Update.LevelValue))
 	}
 	return result, nil
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -13,16 +14,21 @@ const (
 	// trainerTimeout is how long a trainer counts as attached after its last request or the end of its training time.
 	trainerTimeout         = 10 * time.Second
 	readinessCheckInterval = time.Second
+	// deltaTimeout is how long an attached trainer counts as training after its last delta.
+	deltaTimeout = 10 * time.Minute
 )
 
 // trainerActivity infers the trainer's readiness from its requests.
 type trainerActivity struct {
 	mutex sync.Mutex
 	// isPreparing holds from a request for the run until a request for a task.
-	isPreparing      bool
-	taskRequestCount int // in progress
+	isPreparing                         bool
+	taskRequestCount, startRequestCount int // in progress
 	// lastActive is in the future during training.
-	lastActive time.Time
+	lastActive, lastDelta time.Time
+	// mode is that of the last request for a task, and readsFiles is false before the first.
+	mode       TrainerMode
+	readsFiles atomic.Bool
 }
 
 func (t *trainerActivity) recordRunRequest() {
@@ -31,11 +37,33 @@ func (t *trainerActivity) recordRunRequest() {
 	t.isPreparing = true
 }
 
-func (t *trainerActivity) beginTaskRequest() {
+func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isPreparing = false
+	t.isPreparing, t.mode = false, mode
+	t.readsFiles.Store(mode != ModePipelined)
 	t.taskRequestCount++
+}
+
+func (t *trainerActivity) countStartRequests(change int) {
+	t.recordRequest(false)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startRequestCount += change
+}
+
+func (t *trainerActivity) getMode() TrainerMode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.mode
+}
+
+// isTraining is false for a trainer that hangs, although its requests in the background go on.
+func (t *trainerActivity) isTraining() bool {
+	isReady := t.getReadiness() == protocol.ReadinessReady
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return isReady && time.Since(t.lastDelta) < deltaTimeout
 }
 
 func (t *trainerActivity) endTaskRequest(task *Task) {
@@ -47,11 +75,13 @@ func (t *trainerActivity) endTaskRequest(task *Task) {
 	}
 }
 
-// recordRequest keeps a trainer attached. isTrainingOver also ends its training time.
-func (t *trainerActivity) recordRequest(isTrainingOver bool) {
+// recordRequest keeps a trainer attached. A delta also ends its training time.
+func (t *trainerActivity) recordRequest(isDelta bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now := time.Now(); isTrainingOver || now.After(t.lastActive) {
+	if now := time.Now(); isDelta {
+		t.lastActive, t.lastDelta = now, now
+	} else if now.After(t.lastActive) {
 		t.lastActive = now
 	}
 }
@@ -64,7 +94,7 @@ func (t *trainerActivity) getReadiness() protocol.Readiness {
 		return protocol.ReadinessReady
 	case t.isPreparing:
 		return protocol.ReadinessPreparing
-	case time.Since(t.lastActive) < trainerTimeout:
+	case t.startRequestCount > 0 || time.Since(t.lastActive) < trainerTimeout:
 		return protocol.ReadinessReady
 	}
 	return protocol.ReadinessIdle

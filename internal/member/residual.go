@@ -8,90 +8,119 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
-	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
-	"sparsemerge/internal/learning/sparsify"
+	"sparsemerge/internal/platform/durable"
 )
 
 // errResidualCorrupt reports permanent damage. Other read errors may be transient, and never discard the residual.
 var errResidualCorrupt = errors.New("the stored residual is missing or corrupt")
 
-func computeChecksum(values []float32) uint32 {
-	return crc32.Checksum(weights.ViewBytes(values), crc32.MakeTable(crc32.Castagnoli))
+// storedResidual is a dense checkpoint and a log of the changes since. Each is an immutable, fsynced file.
+type storedResidual struct {
+	// Number names the checkpoint. The files of the log have the following numbers.
+	Number uint64 `json:"sequence"`
+	// Checksums holds the CRC-32C of each chunk of the checkpoint.
+	Checksums []uint32 `json:"checksums"`
+	// Log holds the digest of each encoded residualChange.
+	Log []digest.Digest `json:"log,omitempty"`
+
+	// values caches the result of a log, which is slow to replay. transitionMutex guards the field; the vector is immutable.
+	values []float32
 }
 
-// residualReader reads the residual: the residual file minus the update that was taken from it.
-type residualReader struct {
-	file       *os.File // nil: all zeros
-	checksums  []uint32
-	entries    codec.Entries
-	levelValue float64
-}
-
-func openResidual(tensorDirectory string, run *runState) (*residualReader, error) {
-	reader := new(residualReader)
-	if run.Residual == nil {
-		return reader, nil
+func computeChecksums(values []float32) (checksums []uint32) {
+	for chunk := range slices.Chunk(values, chunkLength) {
+		checksums = append(checksums, crc32.Checksum(weights.ViewBytes(chunk), crc32.MakeTable(crc32.Castagnoli)))
 	}
-	if update := run.Update; update != nil {
-		if actual := digest.ComputeSHA256(update.content); actual != update.Digest {
-			return nil, fmt.Errorf("%w: the update of round %d has digest %s, expected %s", errResidualCorrupt, update.Round, actual, update.Digest)
-		}
-		partitioning, err := codec.NewPartitioning(run.ParameterCount)
+	return checksums
+}
+
+// loadResidual returns the immutable vector of run.Residual, from which run.Update has not been subtracted.
+func loadResidual(tensorDirectory string, run *runState) ([]float32, error) {
+	stored := run.Residual
+	if stored == nil {
+		return allocateVector(run.ParameterCount), nil
+	}
+	if stored.values != nil {
+		return stored.values, nil
+	}
+	values, err := replayResidual(tensorDirectory, run)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", errResidualCorrupt, err)
+	}
+	if len(stored.Log) > 0 {
+		stored.values = values
+	}
+	return values, err
+}
+
+func replayResidual(tensorDirectory string, run *runState) ([]float32, error) {
+	stored, values := run.Residual, allocateVector(run.ParameterCount)
+	path := filepath.Join(tensorDirectory, run.getFileName(kindResidual, stored.Number))
+	if err := readVector(path, values); errors.Is(err, io.EOF) || (err == nil && !slices.Equal(computeChecksums(values), stored.Checksums)) {
+		return nil, fmt.Errorf("%w: %s is truncated or altered", errResidualCorrupt, path)
+	} else if err != nil {
+		return nil, err
+	}
+	for index, expected := range stored.Log {
+		path := filepath.Join(tensorDirectory, run.getFileName(kindResidualChange, stored.Number+1+uint64(index)))
+		content, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		if reader.entries, err = codec.DecodeUpdate(partitioning, update.content[protocol.UpdateOverhead:]); err != nil {
-			return nil, fmt.Errorf("decode the stored update of round %d: %w", update.Round, err)
+		if digest.ComputeSHA256(content) != expected {
+			return nil, fmt.Errorf("%w: %s is truncated or altered", errResidualCorrupt, path)
 		}
-		reader.levelValue = update.LevelValue
+		change, err := decodeResidualChange(content)
+		if err == nil {
+			err = change.applyChange(values, values)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("replay %s: %w", path, err)
+		}
 	}
-	file, err := os.Open(filepath.Join(tensorDirectory, run.getFileName(kindResidual, run.Residual.Sequence)))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: %w", errResidualCorrupt, err)
-	}
-	reader.file, reader.checksums = file, run.Residual.Checksums
-	return reader, err
+	return values, nil
 }
 
-// readChunk fills values with the whole chunk that begins at start. It is safe for concurrent use.
-func (r *residualReader) readChunk(values []float32, start int) error {
-	if r.file == nil {
-		clear(values)
-		return nil
+// storeResidual writes the successor of run.Residual, which is values after change. The caller commits the result.
+func (a *agent) storeResidual(run *runState, change *residualChange, values []float32) (*storedResidual, error) {
+	previous, number := run.Residual, uint64(1)
+	if previous != nil {
+		number += previous.Number + uint64(len(previous.Log))
 	}
-	err := readValues(r.file, values, start)
-	if errors.Is(err, io.EOF) || (err == nil && computeChecksum(values) != r.checksums[start/chunkLength]) {
-		return fmt.Errorf("%w: %s is truncated or altered at byte %d", errResidualCorrupt, r.file.Name(), 4*start)
+	a.onStep("residual.before_write")
+	// A float32 delta is as large as a checkpoint.
+	if previous == nil || len(previous.Log) >= maximumLogLength || (change.delta != nil && change.Scale == 0) {
+		return &storedResidual{Number: number, Checksums: computeChecksums(values)},
+			durable.WriteFile(a.getPath(run, kindResidual, number), weights.ViewBytes(values))
 	}
-	sparsify.SubtractEntries(values, start, r.entries, r.levelValue)
-	return err
+	content, err := change.encodeChange(run.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	next := *previous
+	next.Log, next.values = append(slices.Clone(next.Log), digest.ComputeSHA256(content)), values
+	return &next, durable.WriteFile(a.getPath(run, kindResidualChange, number), content)
 }
 
-func (r *residualReader) closeFile() {
-	if r.file != nil {
-		_ = r.file.Close()
-	}
-}
-
-// useResidual calls use with the committed state and its residual. If the residual is corrupt, it declares the loss and
-// calls use again with a zero residual. The caller holds transitionMutex.
-func (a *agent) useResidual(use func(run *runState, reader *residualReader) error) error {
+// recoverResidual is loadResidual for the committed state. If the residual is corrupt, it declares the loss, which
+// changes the state, and returns zeros. The caller holds transitionMutex.
+func (a *agent) recoverResidual() ([]float32, error) {
 	for {
 		run := &a.state.Load().Run
-		reader, err := openResidual(a.tensorDirectory, run)
+		values, err := loadResidual(a.tensorDirectory, run)
 		if err == nil {
-			err = use(run, reader)
-			reader.closeFile()
+			err = run.Update.checkContent()
 		}
 		if !errors.Is(err, errResidualCorrupt) {
-			return err
+			return values, err
 		}
 		if err := a.declareLoss(*a.state.Load(), run.LastSavedRound, err.Error()); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

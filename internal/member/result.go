@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 )
 
 const (
@@ -35,7 +35,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
 	}
-	a.trainer.beginTaskRequest() // This ends the preparation that the trainer announced for its last evaluation.
+	a.trainer.beginTaskRequest(a.trainer.getMode()) // This ends the preparation that the trainer announced for its last evaluation.
 	a.trainer.endTaskRequest(nil)
 	selected, err := a.cluster.WaitForResult(request.Context(), run)
 	if err != nil || selected.Version == selected.LastVersion {
@@ -51,12 +51,12 @@ func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, result R
 	if err != nil {
 		return err
 	}
-	weights, err := model.NewModel(run, specification.ParameterCount)
+	best, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
 		return err
 	}
-	if err := weights.SynchronizeVersion(ctx, a.cluster, result.Version); err != nil {
+	if err := best.SynchronizeVersion(ctx, a.cluster, result.Version); err != nil {
 		return fmt.Errorf("download version %d: %w", result.Version, err)
 	}
-	return writeRecomputable(a.tensorDirectory, result.VersionPath, func(file *os.File) error { return writeValues(file, weights.Values, 0) })
+	return writeRecomputableContent(result.VersionPath, weights.ViewBytes(best.Values))
 }

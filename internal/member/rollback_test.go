@@ -18,7 +18,7 @@ func (m *testMember) startAgentOnNewMachine() {
 	m.startAgent(config.RuntimeDirectoryVariable + "=" + m.t.TempDir())
 }
 
-// submitLateDelta hands over the delta of task after other has closed its round, so that no update is saved.
+// submitLateDelta submits the delta of task after other has closed its round, so that no update is saved.
 func (m *testMember) submitLateDelta(task *member.Task, other *testMember) {
 	other.trainRounds(1)
 	m.waitForStatus("the round is published", func(status member.Status) bool { return status.Version == task.Round })

@@ -51,11 +51,6 @@ func (a *agent) describeRun(previousID string) *RunDescription {
 	return &RunDescription{Run: run.ID, RunState: view.RunState, RunTerms: a.getRunTerms(run, view)}
 }
 
-// checkTrainerLevel refuses a trainer that would train mapped coordinates as plain LoRA, or ignore the run's privacy or objective.
-func checkTrainerLevel(_ *timedView, _ *runState, trainerLevel int) error {
-	return protocol.CheckLevel(fmt.Sprint(trainerLevel), protocol.CodeMalformed)
-}
-
 // enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
 func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	current := a.state.Load()
@@ -78,6 +73,8 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 		return err
 	}
 	run.ParameterCount, run.CoordinateMap = specification.ParameterCount, specification.CoordinateMap
+	a.runMutex.Lock()
+	defer a.runMutex.Unlock()
 	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
 	return a.changeState("run", func(next *state) (records []LedgerRecord) {
 		if previous := next.Run.ID; !previous.IsZero() {

@@ -54,7 +54,7 @@ func TestRoundOneWaitsForTheTrainerTheMapAndTheVersion(t *testing.T) {
 	task := m.waitForTask()
 	require.Equal(t, description.RunTerms, task.RunTerms)
 	require.EqualValues(t, 200_000, task.Weight)
-	require.InDelta(t, 60, task.OverlapSeconds, 0)
+	require.Zero(t, task.OverlapSeconds, "a private round is planned from its task")
 	corruptFile(t, task.CoordinateMapPath)
 	m.agent.KillProcess()
 	m.startAgent()

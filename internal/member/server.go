@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	routeRun        protocol.Route = "GET /v1/run"
 	routeTask       protocol.Route = "GET /v1/task"
+	routeStart      protocol.Route = "GET /v1/start"
+	routeVersion    protocol.Route = "GET /v1/version"
 	routeStatus     protocol.Route = "GET /v1/status"
 	routeUpdate     protocol.Route = "GET /v1/update"
 	routeDelta      protocol.Route = "POST /v1/delta"
@@ -73,7 +76,7 @@ func (a *agent) serveTrainer(ctx context.Context, onListen func(socketPath strin
 	}
 	addressPath := filepath.Join(a.directory, addressFileName)
 	_ = os.Remove(addressPath) // It exists only after a crash.
-	if err := writeRecomputable(a.directory, addressPath, func(file *os.File) error { _, err := file.WriteString(socketPath); return err }); err != nil {
+	if err := writeRecomputableContent(addressPath, []byte(socketPath)); err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(addressPath) }()
@@ -151,10 +154,19 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		return run, isFound, nil
 	})
 	handlePoll(routeTask, func(request *http.Request, previousID string) (any, bool, error) {
-		task, err := a.waitForTask(request.Context(), previousID, protocol.ParseLevel(request.Header.Get(protocol.HeaderProtocol)))
+		if err := protocol.CheckLevel(request.Header.Get(protocol.HeaderProtocol), protocol.CodeMalformed); err != nil {
+			return nil, false, err
+		}
+		task, err := a.waitForTask(request.Context(), previousID, parseTrainerMode(request.URL.Query()))
 		return task, task != nil, err
 	})
 	handle(routeResult, a.handleResult)
+	for _, route := range []protocol.Route{routeStart, routeVersion} {
+		handlePoll(route, func(request *http.Request, _ string) (any, bool, error) {
+			start, err := a.waitForStartPoint(request, route == routeStart)
+			return start, start != nil, err
+		})
+	}
 	handle(routeWithdrawal, func(request *http.Request) (any, error) {
 		withdrawal, err := decodeRequest[WithdrawalRequest](request)
 		if err != nil {
@@ -183,6 +195,15 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 	return mux
 }
 
+func parseTrainerMode(query url.Values) TrainerMode {
+	for _, mode := range []TrainerMode{ModePipelined, ModeLockstep} {
+		if query.Has(string(mode)) {
+			return mode
+		}
+	}
+	return ModeBlocking
+}
+
 func decodeRequest[T any](request *http.Request) (message T, err error) {
 	decoder := json.NewDecoder(request.Body)
 	decoder.DisallowUnknownFields()
@@ -204,6 +225,9 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 			refusal.Code = protocol.CodeUnavailable
 		}
 		status, result = refusal.Code.GetHTTPStatus(), refusal
+	} else if start, isStartPoint := result.(*startPoint); isStartPoint {
+		start.writeResponse(writer)
+		return
 	} else if result == nil {
 		writer.WriteHeader(http.StatusNoContent)
 		return

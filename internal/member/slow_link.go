@@ -13,7 +13,7 @@ const (
 	pauseGrowth            = 4
 )
 
-// linkState is what followCluster has measured since the member last held the newest version.
+// linkState is what downloadView has measured since the member last held the newest version.
 type linkState struct {
 	deltaMonitor model.LinkMonitor
 	pause        time.Duration
@@ -45,7 +45,7 @@ func (a *agent) pauseDownloads(ctx context.Context, cause *model.SlowLinkError) 
 	}
 }
 
-// beginCatchUp makes rounds wait for the member until applyView returns.
+// beginCatchUp makes rounds wait for the member until downloadView returns.
 func (a *agent) beginCatchUp() {
 	a.link.deltaMonitor = model.LinkMonitor{}
 	a.isCatchingUp.Store(true)

@@ -10,9 +10,8 @@ import (
 
 // state is the agent's durable state. A committed state is immutable, including what its pointers refer to.
 //
-// The residual is the file Run.Residual minus Run.Update. Only accepting a delta rewrites that file, and the same
-// commitState adds the update. Returning an unsaved update to the residual therefore only drops Run.Update, which is exact.
-// One update suffices, because the next task is issued only after the outbox is resolved.
+// The residual is Run.Residual minus Run.Update. Only a saved update is ever subtracted from Run.Residual, so returning
+// an unsaved one just drops Run.Update, which is exact. A new update is created only after the last one is resolved.
 type state struct {
 	Run runState `json:"run"`
 	// RetiredRuns are never entered again.
@@ -40,12 +39,17 @@ type runState struct {
 	CoordinateMap  protocol.BlobReference `json:"coordinate_map,omitzero"`
 
 	// Version is the high-water mark: no older version is accepted.
-	Version          *heldVersion   `json:"version,omitempty"`
-	Task             *issuedTask    `json:"task,omitempty"`
-	AcceptedSequence uint64         `json:"accepted_sequence"`
-	Residual         *residualFile  `json:"residual,omitempty"` // nil: all zeros
-	Update           *createdUpdate `json:"update,omitempty"`
-	LastSavedRound   uint32         `json:"last_saved_round"`
+	Version          *heldVersion    `json:"version,omitempty"`
+	Task             *issuedTask     `json:"task,omitempty"`
+	AcceptedSequence uint64          `json:"accepted_sequence"`
+	Residual         *storedResidual `json:"residual,omitempty"` // nil: all zeros
+	Update           *createdUpdate  `json:"update,omitempty"`
+	LastUpdateRound  uint32          `json:"last_update_round"`
+	LastSavedRound   uint32          `json:"last_saved_round"`
+	// SavedSequence is the Sequence of the last saved update.
+	SavedSequence uint64 `json:"saved_sequence"`
+	// IsDecayDue holds from a saved update until a delta decays the residual.
+	IsDecayDue bool `json:"is_decay_due"`
 
 	SavedCount     int                 `json:"saved_count"`
 	MissedCount    int                 `json:"missed_count"`
@@ -53,11 +57,20 @@ type runState struct {
 	UnreportedLoss *protocol.StateLoss `json:"unreported_loss,omitempty"`
 }
 
-// heldVersion is the newest verified version. Its file is recomputable, so it is not fsynced but verified after a start.
+// heldVersion is the newest verified version: a dense checkpoint and the downloaded deltas since. Its files are
+// recomputable, so they are not fsynced but verified after a start.
 type heldVersion struct {
 	Number   uint32        `json:"number"`
 	Manifest digest.Digest `json:"manifest"`
 	Weights  digest.Digest `json:"weights"`
+	// DeltaFactors has the factor of each delta after the checkpoint, or 0 for an empty round.
+	DeltaFactors []float32 `json:"delta_factors,omitempty"`
+
+	values []float32 // set in a verified version that has DeltaFactors
+}
+
+func (v *heldVersion) getCheckpointNumber() uint64 {
+	return uint64(v.Number) - uint64(len(v.DeltaFactors))
 }
 
 // issuedTask is the last task given to the trainer. Its descriptor and weight apply to the trainer's delta.
@@ -65,23 +78,6 @@ type issuedTask struct {
 	Sequence   uint64              `json:"sequence"`
 	Descriptor protocol.Descriptor `json:"descriptor"`
 	Weight     uint32              `json:"weight"`
-}
-
-// residualFile is an immutable, fsynced tensor file.
-type residualFile struct {
-	Sequence uint64 `json:"sequence"`
-	// Checksums holds the CRC-32C of each chunk.
-	Checksums []uint32 `json:"checksums"`
-}
-
-// createdUpdate is the signed update taken from the residual file. It is the outbox until IsSaved.
-type createdUpdate struct {
-	Round      uint32        `json:"round"`
-	Digest     digest.Digest `json:"digest"`
-	LevelValue float64       `json:"level_value"`
-	IsSaved    bool          `json:"is_saved"`
-
-	content []byte // stored under its own key
 }
 
 // getOutbox returns the update whose outcome is unknown, or nil.
@@ -100,13 +96,24 @@ func (r *runState) getOpenTask() *issuedTask {
 	return r.Task
 }
 
-// getAccumulationPlan returns the open task's plan, with the decay that applies to its delta.
-func (r *runState) getAccumulationPlan() recipe.Plan {
-	plan := r.Task.Descriptor.Plan
-	if isPreviousSaved := r.Update != nil && r.Update.IsSaved; plan.DecaysAfterSave && !isPreviousSaved && plan.Decay > 0 {
-		plan.Decay = 1
+// isDeltaUnsent reports whether the last delta is in the residual, but in neither the outbox nor a saved update.
+func (r *runState) isDeltaUnsent() bool {
+	return r.Residual != nil && r.SavedSequence < r.AcceptedSequence && (r.Update == nil || r.Update.Sequence < r.AcceptedSequence)
+}
+
+// hasStepAhead reports whether the start point differs from the version.
+func (r *runState) hasStepAhead() bool {
+	return r.Residual != nil && r.Task != nil && r.Task.Descriptor.Plan.StepAhead != 0
+}
+
+// takeDecay returns the decay that applies to the next delta. The stored residual still contains the outbox, which must
+// not decay, so a decay waits until that is resolved.
+func (r *runState) takeDecay(plan recipe.Plan) float64 {
+	if r.getOutbox() != nil || (plan.DecaysAfterSave && !r.IsDecayDue && plan.Decay > 0) {
+		return 1
 	}
-	return plan
+	r.IsDecayDue = false
+	return plan.Decay
 }
 
 // fileKind is the first part of the name of a file in the tensor directory.
@@ -116,10 +123,16 @@ const (
 	kindVersion  fileKind = "version"  // numbered by version
 	kindStart    fileKind = "start"    // numbered by round
 	kindDelta    fileKind = "delta"    // numbered by sequence
-	kindResidual fileKind = "residual" // numbered by sequence
+	kindResidual fileKind = "residual" // numbered by storedResidual
+
+	kindVersionDelta   fileKind = "version_delta"   // numbered by the version that it gives
+	kindResidualChange fileKind = "residual_change" // numbered by storedResidual
 )
 
 func (r *runState) getFileName(kind fileKind, number uint64) string {
+	if kind == kindVersionDelta || kind == kindResidualChange {
+		return fmt.Sprintf("%s-%s-%d.bin", r.ID, kind, number)
+	}
 	return fmt.Sprintf("%s-%s-%d.f32", r.ID, kind, number)
 }
 
@@ -141,11 +154,17 @@ func (r *runState) listFiles() []string {
 		return nil
 	}
 	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), r.getPartialVersionName(), resultFileName}
+	addFiles := func(checkpointKind, logKind fileKind, number uint64, logLength int) {
+		names = append(names, r.getFileName(checkpointKind, number))
+		for index := range uint64(logLength) {
+			names = append(names, r.getFileName(logKind, number+1+index))
+		}
+	}
 	if r.Version != nil {
-		names = append(names, r.getFileName(kindVersion, uint64(r.Version.Number)))
+		addFiles(kindVersion, kindVersionDelta, r.Version.getCheckpointNumber(), len(r.Version.DeltaFactors))
 	}
 	if r.Residual != nil {
-		names = append(names, r.getFileName(kindResidual, r.Residual.Sequence))
+		addFiles(kindResidual, kindResidualChange, r.Residual.Number, len(r.Residual.Log))
 	}
 	if task := r.Task; task != nil {
 		names = append(names, r.getFileName(kindVersion, uint64(task.Descriptor.BaseVersion)), r.getFileName(kindStart, uint64(task.Descriptor.Round)))

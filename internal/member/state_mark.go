@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -123,7 +124,7 @@ func (a *agent) writeMarkFile(mark protocol.StateMark) {
 	}
 	err := makePrivateDirectory(filepath.Dir(path)) // The system deletes old temporary files.
 	if err == nil {
-		err = writeRecomputable(filepath.Dir(path), path, func(file *os.File) error { return json.NewEncoder(file).Encode(mark) })
+		err = writeRecomputable(path, func(file io.Writer) error { return json.NewEncoder(file).Encode(mark) })
 	}
 	if err != nil {
 		a.logger.Warn(markFileWarning, "error", err)

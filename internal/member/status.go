@@ -29,7 +29,7 @@ type Status struct {
 	LastSavedRound uint32 `json:"last_saved_round"`
 	// IsDeltaUnsent is true if the last delta is in the residual, but in neither the outbox nor a saved update.
 	IsDeltaUnsent bool `json:"is_delta_unsent"`
-	// SavedCount and MissedCount count the run's rounds in which this member delivered a delta.
+	// SavedCount and MissedCount count the run's rounds in which this member had a delta or an update.
 	SavedCount     int `json:"saved_count"`
 	MissedCount    int `json:"missed_count"`
 	StateLossCount int `json:"state_loss_count"`
@@ -49,7 +49,7 @@ type Status struct {
 	// Readiness is what the agent reports to the cluster.
 	Readiness protocol.Readiness `json:"readiness"`
 	Withdrawn bool               `json:"withdrawn"`
-	// TrainingSecondsRemaining is the time until the hand-over of TaskID.
+	// TrainingSecondsRemaining is the time until the submission of TaskID.
 	TrainingSecondsRemaining float64 `json:"training_seconds_remaining"`
 	// TaskReady is true if a task other than TaskID is available at once.
 	TaskReady bool              `json:"task_ready"`
@@ -84,7 +84,7 @@ func describeState(directory string, loaded Config, current *state) Status {
 		Member: loaded.Member, Name: loaded.Name, Directory: directory, Run: run.ID, AcceptedSequence: run.AcceptedSequence,
 		LastSavedRound: run.LastSavedRound, SavedCount: run.SavedCount, MissedCount: run.MissedCount, StateLossCount: run.StateLossCount,
 		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived, Privacy: readPrivacyStatus(directory, current),
-		IsDeltaUnsent: run.Residual != nil && run.Update == nil,
+		IsDeltaUnsent: run.isDeltaUnsent(),
 	}
 	if run.Version != nil {
 		status.Version = run.Version.Number
@@ -117,7 +117,7 @@ func (a *agent) getStatus() Status {
 		if view.Round != nil {
 			status.Round = view.Round.Round
 		}
-		next := a.describeTask(view, current)
+		next := a.describeTask(view, current, a.trainer.getMode())
 		status.TaskReady = next != nil && next.ID != status.TaskID
 	}
 	if message := a.lastError.Load(); message != nil {

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/sparsify"
 )
 
 // TaskState says what the trainer does with a Task.
@@ -20,6 +18,19 @@ const (
 	TaskTrain    TaskState = "train"
 	TaskFinished TaskState = "finished" // the run is over; VersionPath holds its last version
 )
+
+// TrainerMode is the query parameter by which a trainer says how it takes part in rounds.
+type TrainerMode string
+
+// Trainer modes.
+const (
+	ModeBlocking  TrainerMode = ""          // each task has its version and start point in files
+	ModeLockstep  TrainerMode = "lockstep"  // as ModeBlocking, and only a delta causes an update
+	ModePipelined TrainerMode = "pipelined" // the trainer requests start points separately, and may get a task before its version
+)
+
+// maximumVersionLag is how many versions a member may be behind the base version of a pipelined round that it takes part in.
+const maximumVersionLag = 1
 
 // Task is one round's work for the trainer. Tensor files are raw little-endian float32 in the run's flat layout.
 type Task struct {
@@ -45,7 +56,7 @@ type Task struct {
 	// ResultPath is where the trainer writes its trained weights minus the start.
 	ResultPath string `json:"result_path"`
 
-	// TrainingSeconds is the time until the hand-over, and OverlapSeconds the longest that training may continue after it.
+	// TrainingSeconds is the time until the submission, and OverlapSeconds the longest that training may continue after it.
 	TrainingSeconds float64 `json:"training_seconds"`
 	OverlapSeconds  float64 `json:"overlap_seconds"`
 	LocalSteps      int     `json:"local_steps"`
@@ -63,32 +74,47 @@ func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
 }
 
 // waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
-func (a *agent) waitForTask(ctx context.Context, previousID string, trainerLevel int) (task *Task, err error) {
-	a.trainer.beginTaskRequest()
+func (a *agent) waitForTask(ctx context.Context, previousID string, mode TrainerMode) (task *Task, err error) {
+	a.trainer.beginTaskRequest(mode)
 	a.changes.NotifySubscribers()
 	a.waitUntil(ctx, func() bool {
-		task, err = a.issueTask(previousID, trainerLevel)
+		task, err = a.issueTask(previousID, mode)
 		return task != nil || err != nil
 	})
 	a.trainer.endTaskRequest(task)
 	return task, err
 }
 
+// isCurrent reports whether the state is the member's newest, with the map and a verified version at most lag behind view.
+func (a *agent) isCurrent(run *runState, view *timedView, lag uint32) bool {
+	held := a.verifiedVersion.Load()
+	return view.Run == run.ID && view.Member.ID == run.Member && held != nil && held == run.Version && a.hasCoordinateMap(run) && a.describeLoss(view) == "" &&
+		(held.Manifest == view.Manifest || (held.Number < view.Version && held.Number+lag >= view.Version))
+}
+
 // describeTask returns the task that view and current allow, without its start and schedule, or nil.
-func (a *agent) describeTask(view *timedView, current *state) *Task {
-	run, held := &current.Run, a.verifiedVersion.Load()
-	if view.Run != run.ID || view.Member.ID != run.Member || held == nil || held != run.Version || held.Manifest != view.Manifest ||
-		run.getOutbox() != nil || a.describeLoss(view) != "" || !a.hasCoordinateMap(run) {
+func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) *Task {
+	run, lag := &current.Run, uint32(0)
+	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
+		lag = maximumVersionLag
+	}
+	if !a.isCurrent(run, view, lag) || run.getOutbox() != nil {
 		return nil
 	}
 	task := &Task{
-		ID: fmt.Sprintf("%s-%d-finished", run.ID, held.Number), State: TaskFinished, Run: run.ID, Round: held.Number, Version: held.Number, Sequence: run.AcceptedSequence + 1,
-		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight,
-		VersionPath: a.getPath(run, kindVersion, uint64(held.Number)), CoordinateMapPath: a.getCoordinateMapPath(run),
+		ID: fmt.Sprintf("%s-%d-finished", run.ID, view.Version), State: TaskFinished, Run: run.ID, Round: view.Version, Version: view.Version, Sequence: run.AcceptedSequence + 1,
+		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.getCoordinateMapPath(run),
+	}
+	if mode != ModePipelined {
+		if len(run.Version.DeltaFactors) > 0 { // synchronizeVersion is writing the checkpoint.
+			return nil
+		}
+		task.VersionPath = a.getPath(run, kindVersion, uint64(view.Version))
+		task.StartPath = task.VersionPath
 	}
 	if view.RunState != protocol.RunFinished {
 		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
-		if !isTrainable(run, view) || a.isMarkUnrecorded(current) {
+		if !isRoundAvailable(run, view) || a.isMarkUnrecorded(current) {
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
@@ -99,7 +125,7 @@ func (a *agent) describeTask(view *timedView, current *state) *Task {
 // issueTask returns the task of the current round, or nil if the state is not ready for one or its id is previousID.
 //
 //nolint:nilnil // No task is a regular result.
-func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
+func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
 	view, current := a.view.Load(), a.state.Load()
@@ -107,15 +133,11 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 		return nil, nil
 	}
 	run := &current.Run
-	if err := checkTrainerLevel(view, run, trainerLevel); err != nil {
-		return nil, err
-	}
-	task := a.describeTask(view, current)
+	task := a.describeTask(view, current, mode)
 	if task == nil || task.ID == previousID {
 		return nil, nil
 	}
 	if task.State == TaskFinished {
-		task.StartPath = task.VersionPath
 		return task, nil
 	}
 	if err := readPrivacyStatus(a.directory, current).checkCompleteness(); err != nil {
@@ -127,7 +149,7 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	if err := a.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}
-	task.StartPath, task.ResultPath = a.startPath, a.getPath(run, kindDelta, task.Sequence)
+	task.ResultPath = a.getPath(run, kindDelta, task.Sequence)
 	trainingTime := a.planner.PlanTraining(view.View, time.Since(view.receiveTime))
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
@@ -138,16 +160,13 @@ func (a *agent) issueTask(previousID string, trainerLevel int) (*Task, error) {
 	return task, nil
 }
 
-// isTrainable reports whether the view's round is open to this member and has not received its delta yet.
-func isTrainable(run *runState, view *timedView) bool {
-	if view.Round == nil || !view.RoundOpen || view.Member.Weight == 0 || run.LastSavedRound >= view.Round.Round {
-		return false
-	}
-	return run.Task == nil || run.Task.Descriptor.Round < view.Round.Round || run.getOpenTask() != nil
+// isRoundAvailable reports whether the view's round is open to this member and has not had an update of it.
+func isRoundAvailable(run *runState, view *timedView) bool {
+	return view.Round != nil && view.RoundOpen && view.Member.Weight > 0 && max(run.LastSavedRound, run.LastUpdateRound) < view.Round.Round
 }
 
-// prepareTask records the task, so that its delta can be accepted after a restart without the cluster, and writes its
-// start file once per process. The caller holds transitionMutex.
+// prepareTask records the task, so that its delta can be accepted after a restart without the cluster. If the task has
+// files, it writes the start point once per process. The caller holds transitionMutex.
 func (a *agent) prepareTask(view *timedView, task *Task) error {
 	next := *a.state.Load()
 	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
@@ -156,40 +175,18 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 			return err
 		}
 	}
-	if a.preparedTask == next.Run.Task {
+	if task.VersionPath == "" || !next.Run.hasStepAhead() {
 		return nil
 	}
-	startTime := time.Now()
-	err := a.useResidual(func(run *runState, residual *residualReader) error {
-		if a.startPath = task.VersionPath; run.Residual == nil || run.Task.Descriptor.Plan.StepAhead == 0 {
-			return nil
-		}
-		a.startPath = a.getPath(run, kindStart, uint64(task.Round))
-		return a.writeStart(run, residual, task.VersionPath)
-	})
+	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task {
+		return nil
+	}
+	start, err := a.createStartPoint(next.Run.Version, true)
 	if err == nil {
-		a.preparedTask, a.taskTime = next.Run.Task, startTime
+		err = writeRecomputable(task.StartPath, start.writeValues)
+	}
+	if err == nil {
+		a.preparedTask = next.Run.Task
 	}
 	return err
-}
-
-func (a *agent) writeStart(run *runState, residual *residualReader, versionPath string) error {
-	version, err := os.Open(versionPath)
-	if err != nil {
-		a.setVerifiedVersion(nil)
-		return err
-	}
-	defer func() { _ = version.Close() }()
-	return writeRecomputable(a.tensorDirectory, a.startPath, func(file *os.File) error {
-		return processChunks(run.ParameterCount, func(start int, values, residualValues []float32) error {
-			if err := readValues(version, values, start); err != nil {
-				return err
-			}
-			if err := residual.readChunk(residualValues, start); err != nil {
-				return err
-			}
-			sparsify.AddStepAhead(values, residualValues, run.Task.Descriptor.Plan)
-			return writeValues(file, values, start)
-		})
-	})
 }

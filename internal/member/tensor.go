@@ -1,7 +1,9 @@
 package member
 
 import (
+	"io"
 	"os"
+	"path/filepath"
 
 	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/weights"
@@ -11,19 +13,28 @@ import (
 const (
 	// chunkLength is part of the stored format, as the unit of the residual's checksums. Two chunks fit in an L2 cache.
 	chunkLength = 1 << 16
-	// batchLength is the unit of parallel work and of writeback. It fills a huge page, so no two workers fault in the same one.
+	// batchLength is the unit of parallel work. It fills a huge page, so two workers rarely fault in the same one.
 	batchLength = 8 * chunkLength
+	// maximumLogLength is the number of logged changes after which the residual or the version gets a new checkpoint.
+	// It bounds the disk space and the replay after a restart.
+	maximumLogLength = 32
 )
 
-func countChunks(length int) int { return (length + chunkLength - 1) / chunkLength }
+// allocateVector returns a vector of zeros.
+func allocateVector(length int) []float32 {
+	values := make([]float32, length)
+	if length >= batchLength {
+		adviseHugePages(weights.ViewBytes(values))
+	}
+	return values
+}
 
-// processChunks calls process for each chunk of a vector of the given length: in order within an batchIndex, and in
-// parallel across extents. Both buffers have the chunk's length and undefined content.
-func processChunks(length int, process func(start int, first, second []float32) error) error {
-	return parallel.RunTasks((length+batchLength-1)/batchLength, func(buffers *[2][chunkLength]float32, batchIndex int) error {
-		for start, end := batchIndex*batchLength, min((batchIndex+1)*batchLength, length); start < end; start += chunkLength {
+// processChunks calls process for each chunk of values, in parallel. buffer has the chunk's length and undefined content.
+func processChunks(values []float32, process func(start int, chunk, buffer []float32) error) error {
+	return parallel.RunTasks((len(values)+batchLength-1)/batchLength, func(buffer *[chunkLength]float32, batchIndex int) error {
+		for start, end := batchIndex*batchLength, min((batchIndex+1)*batchLength, len(values)); start < end; start += chunkLength {
 			count := min(chunkLength, end-start)
-			if err := process(start, buffers[0][:count], buffers[1][:count]); err != nil {
+			if err := process(start, values[start:start+count], buffer[:count]); err != nil {
 				return err
 			}
 		}
@@ -31,13 +42,8 @@ func processChunks(length int, process func(start int, first, second []float32) 
 	})
 }
 
-func readValues(file *os.File, values []float32, start int) error {
-	_, err := file.ReadAt(weights.ViewBytes(values), 4*int64(start))
-	return err
-}
-
-func writeValues(file *os.File, values []float32, start int) error {
-	_, err := file.WriteAt(weights.ViewBytes(values), 4*int64(start))
+func readValues(source io.ReaderAt, values []float32, start int) error {
+	_, err := source.ReadAt(weights.ViewBytes(values), 4*int64(start))
 	return err
 }
 
@@ -47,14 +53,12 @@ func readVector(path string, values []float32) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	return processChunks(len(values), func(start int, buffer, _ []float32) error {
-		return readValues(file, values[start:start+len(buffer)], start)
-	})
+	return processChunks(values, func(start int, chunk, _ []float32) error { return readValues(file, chunk, start) })
 }
 
-// writeRecomputable publishes a file atomically but without fsync, which would cost as much as the residual's.
-func writeRecomputable(directory, path string, write func(*os.File) error) error {
-	file, err := durable.CreateTemporary(directory)
+// writeRecomputable publishes a file atomically but without fsync.
+func writeRecomputable(path string, write func(io.Writer) error) error {
+	file, err := durable.CreateTemporary(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
@@ -63,6 +67,10 @@ func writeRecomputable(directory, path string, write func(*os.File) error) error
 		return err
 	}
 	return file.RenameFile(path)
+}
+
+func writeRecomputableContent(path string, content []byte) error {
+	return writeRecomputable(path, func(writer io.Writer) error { _, err := writer.Write(content); return err })
 }
 
 // removeFile unlinks path at once, and frees its pages and blocks in the background by closing the last descriptor there.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -23,6 +24,7 @@ var ErrAgentNotRunning = errors.New("no agent is running")
 type TrainerClient struct {
 	// Level is the protocol level that the client declares; 0 declares none.
 	Level int
+	Mode  TrainerMode
 	http  *http.Client
 }
 
@@ -56,8 +58,18 @@ func (c *TrainerClient) WithdrawFromRun(ctx context.Context, request WithdrawalR
 
 // GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
 func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *Task, err error) {
-	err = c.sendRequest(ctx, routeTask, "?after="+url.QueryEscape(previousID), nil, &task)
+	err = c.sendRequest(ctx, routeTask, "?after="+url.QueryEscape(previousID)+"&"+string(c.Mode), nil, &task)
 	return task, err
+}
+
+// GetTensor waits up to 20 seconds for minimumVersion, and returns the bytes of the held version or of its start point, or nil.
+func (c *TrainerClient) GetTensor(ctx context.Context, run protocol.RunID, minimumVersion uint32, hasStepAhead bool) (content []byte, err error) {
+	route := routeVersion
+	if hasStepAhead {
+		route = routeStart
+	}
+	err = c.sendRequest(ctx, route, fmt.Sprintf("?run_id=%s&minimum_version=%d", run, minimumVersion), nil, &content)
+	return content, err
 }
 
 // GetStatus returns the agent's status.
@@ -66,7 +78,7 @@ func (c *TrainerClient) GetStatus(ctx context.Context) (status Status, err error
 	return status, err
 }
 
-// SubmitDelta hands over the file at the task's ResultPath. After an unknown outcome, call it again.
+// SubmitDelta submits the file at the task's ResultPath. After an unknown outcome, call it again.
 func (c *TrainerClient) SubmitDelta(ctx context.Context, task *Task, stepCount int) error {
 	return c.SubmitDeltaRequest(ctx, DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: stepCount})
 }
@@ -76,7 +88,7 @@ func (c *TrainerClient) SubmitDeltaRequest(ctx context.Context, request DeltaReq
 	return c.sendRequest(ctx, routeDelta, "", request, new(DeltaResponse))
 }
 
-// SubmitEvaluation hands over the loss of a version.
+// SubmitEvaluation reports the loss of a version.
 func (c *TrainerClient) SubmitEvaluation(ctx context.Context, request EvaluationRequest) error {
 	return c.sendRequest(ctx, routeEvaluation, "", request, new(struct{}))
 }
@@ -104,6 +116,10 @@ func (c *TrainerClient) sendRequest(ctx context.Context, route protocol.Route, q
 	case http.StatusNoContent:
 		return nil
 	case http.StatusOK:
+		if content, isRaw := output.(*[]byte); isRaw {
+			*content, err = io.ReadAll(response.Body)
+			return err
+		}
 		return json.NewDecoder(response.Body).Decode(output)
 	}
 	refusal := new(protocol.Refusal)

@@ -1,11 +1,12 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -18,11 +19,11 @@ import (
 // chainCommitInterval is how long the agent applies deltas before it stores a version, from which a restart continues.
 const chainCommitInterval = time.Second
 
-// synchronizeVersion advances the held version towards the view's, with a verified file. Its commit causes the next call.
+// synchronizeVersion advances the held version towards the view's. Its commit causes the next call.
 func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSource, view *timedView) error {
 	run := &a.state.Load().Run
 	held := run.Version
-	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() {
+	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && !a.isCheckpointDue(held) {
 		return nil
 	}
 	defer a.download.Store(nil)
@@ -31,39 +32,24 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 	if err != nil {
 		return err
 	}
-	values, release, err := allocateVector(run.ParameterCount)
-	if err != nil {
-		return err
-	}
-	defer release()
-	weights := &model.Model{Run: run.ID, Partitioning: partitioning, Values: values}
+	weights := &model.Model{Run: run.ID, Partitioning: partitioning, Values: allocateVector(run.ParameterCount)}
 	if held != nil {
 		if err := a.loadHeldVersion(run, weights); err != nil {
 			a.logger.Warn("the stored version is unusable and is downloaded again", "error", err)
 		} else if held.Number == view.Version {
-			a.setVerifiedVersion(held)
-			return nil
+			return a.storeVersion(run, *held, weights.Values, nil)
 		}
 	}
-	isOneDelta := weights.Valid && weights.Version+1 == view.Version
-	next, err := a.downloadVersion(ctx, source, weights, run, view)
+	recorder := &deltaRecorder{CatchUpSource: source, deltas: map[uint32]*bytes.Buffer{}}
+	next, err := a.downloadVersion(ctx, recorder, weights, run, view)
 	if err != nil {
 		a.verifiedVersion.Store(nil) // The stored file may be the cause.
 		return fmt.Errorf("download version %d: %w", view.Version, err)
 	}
-	a.onStep("version.before_write")
-	path := a.getPath(run, kindVersion, uint64(next.Number))
-	if err := writeRecomputable(a.tensorDirectory, path, func(file *os.File) error { return writeValues(file, values, 0) }); err != nil {
-		return err
-	}
-	if err := a.changeState("version", func(s *state) []LedgerRecord { s.Run.Version = next; return nil }); err != nil {
+	if err := a.storeVersion(run, *next, weights.Values, recorder.deltas); err != nil {
 		return err
 	}
 	removeFile(filepath.Join(a.tensorDirectory, run.getPartialVersionName()))
-	if isOneDelta {
-		a.downloadDuration.Store(int64(time.Since(startTime)))
-	}
-	a.setVerifiedVersion(next)
 	receivedBytes := a.bytesReceived.Load() - startBytes
 	a.logger.Info("version verified", "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
 	if next.Number > view.Version && receivedBytes > 5*int64(run.ParameterCount) {
@@ -73,24 +59,6 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 		return nil
 	}
 	return a.checkLag(view, next.Number, next.Number-held.Number)
-}
-
-func (a *agent) setVerifiedVersion(held *heldVersion) {
-	a.verifiedVersion.Store(held)
-	a.changes.NotifySubscribers()
-}
-
-// loadHeldVersion reads the held version's file, and hashes it unless this process has already verified it.
-func (a *agent) loadHeldVersion(run *runState, weights *model.Model) error {
-	held := run.Version
-	if err := readVector(a.getPath(run, kindVersion, uint64(held.Number)), weights.Values); err != nil {
-		return err
-	}
-	if held != a.verifiedVersion.Load() {
-		return weights.ValidateWeights(protocol.Manifest{Version: held.Number, Weights: held.Weights})
-	}
-	weights.Valid, weights.Version, weights.Weights = true, held.Number, held.Weights
-	return nil
 }
 
 // downloadVersion advances weights by deltas or, if those are too large or no longer retained, replaces them.
@@ -136,7 +104,11 @@ func applyDeltas(ctx context.Context, source model.Source, weights *model.Model,
 		} else if err != nil {
 			return nil, err
 		}
-		held = &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: manifest.Weights}
+		var factor float32
+		if manifest.HasDelta() {
+			factor = manifest.GetFactor()
+		}
+		held = &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: manifest.Weights, DeltaFactors: append(slices.Clone(held.DeltaFactors), factor)}
 	}
 	return held, nil
 }

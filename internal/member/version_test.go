@@ -90,6 +90,7 @@ func (f *versionFixture) publishVersion(t testing.TB) *timedView {
 
 func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 	fixture := newVersionFixture(t, 100_000)
+	fixture.agent.trainer.readsFiles.Store(true)
 	view := fixture.publishVersion(t)
 	original := fixture.source.manifest
 	for expectedError, alter := range map[string]func(*protocol.Manifest){

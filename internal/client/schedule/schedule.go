@@ -21,22 +21,24 @@ const (
 	minimumTrainingFraction = 0.1
 	// initialBackoff is the share of its training time that a member gives up after it has missed one reservation.
 	initialBackoff = 0.125
+	// graceFraction of a round is how long an upload waits for a late delta. Reservations last a tenth beyond the target.
+	graceFraction = 0.03
 )
 
 // Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
 type Planner struct {
-	mutex                           sync.Mutex
-	handOverSeconds, secondsPerByte window
+	mutex                             sync.Mutex
+	submissionSeconds, secondsPerByte window
 	// lastRound was planned last, after missedCount consecutive planned rounds without a saved update.
 	lastRound   protocol.Descriptor
 	missedCount int
 }
 
-// RecordHandOver records the time from the planned end of training until the update was ready to be sent.
-func (p *Planner) RecordHandOver(duration time.Duration) {
+// RecordSubmission records the time from the planned end of training until the update was ready to be sent.
+func (p *Planner) RecordSubmission(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.handOverSeconds.addSample(max(0, duration.Seconds()))
+	p.submissionSeconds.addSample(max(0, duration.Seconds()))
 }
 
 // RecordUpload records the transfer time of an update in a round with the given byte limit. It uses the limit and not the
@@ -59,7 +61,13 @@ func (p *Planner) RecordInterruptedUpload(byteLimit int, duration time.Duration)
 func (p *Planner) GetLeadTime(byteLimit int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return protocol.ConvertSeconds(p.handOverSeconds.getMedian(0) + float64(byteLimit)*p.secondsPerByte.getMedian(initialSecondsPerByte))
+	return protocol.ConvertSeconds(p.submissionSeconds.getMedian(0) + float64(byteLimit)*p.secondsPerByte.getMedian(initialSecondsPerByte))
+}
+
+// PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
+func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Duration {
+	margin := (graceFraction - p.computeBackoff(view)) * view.Round.TrainingSeconds
+	return protocol.ConvertSeconds(view.TargetSeconds+margin) - viewAge - p.GetLeadTime(view.Round.Plan.ByteLimit)
 }
 
 // PlanTraining returns the training time in the open round of view, which arrived viewAge ago.
@@ -92,13 +100,18 @@ func (p *Planner) computeBackoff(view client.View) float64 {
 	return min(1, math.Ldexp(initialBackoff, p.missedCount-regularCount-1))
 }
 
-// GetOverlapLimit returns how long a member may train on after its hand-over in a round, until it has the next task.
-// The limit bounds the share of the next delta that was computed from an old version.
+// IsPipelined reports whether members train during the transfers of round. A private round is planned from its task.
+func IsPipelined(round *protocol.Descriptor) bool {
+	return round.Overlap && round.LocalSteps == 0 && !round.Privacy.IsRequired()
+}
+
+// GetOverlapLimit returns how long a member may train on after its submission in a round, until it has the next task.
+// The limit bounds the staleness of the next delta when the cluster stalls.
 func GetOverlapLimit(round *protocol.Descriptor) time.Duration {
-	if !round.Overlap || round.LocalSteps > 0 {
+	if !IsPipelined(round) {
 		return 0
 	}
-	return protocol.ConvertSeconds(round.TrainingSeconds)
+	return protocol.ConvertSeconds(2 * max(round.RoundSeconds, round.TrainingSeconds))
 }
 
 // window holds the last sampleCount samples.

@@ -24,7 +24,7 @@ func TestTrainingEndsWhenTheUploadMustStart(t *testing.T) {
 	var planner Planner
 	require.InDelta(t, 85-4-2, planSeconds(&planner, 85, 600, 4*time.Second), 1e-6)
 	planner.RecordUpload(byteLimit/2, 100*time.Millisecond)
-	planner.RecordHandOver(time.Second)
+	planner.RecordSubmission(time.Second)
 	require.InDelta(t, 85-4-0.2-1, planSeconds(&planner, 85, 600, 4*time.Second), 1e-6)
 }
 
@@ -56,7 +56,7 @@ func TestSlowUploadLinkIsLearnedFromInterruptedUploads(t *testing.T) {
 	require.InDelta(t, 20, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
 }
 
-func TestMemberThatMissesItsReservationsHandsOverEarlierUntilItIsSaved(t *testing.T) {
+func TestMemberThatMissesItsReservationsSubmitsEarlierUntilItIsSaved(t *testing.T) {
 	var planner Planner
 	view := client.View{View: protocol.View{RemainingSeconds: 600}, Round: &protocol.Descriptor{TrainingSeconds: 80, RosterCount: 400, QuorumCount: 240}}
 	for _, expected := range []float64{80, 80, 70, 60, 40, 0, 0} {

@@ -6,12 +6,6 @@ import "strconv"
 // ignore a run's coordinate map, partition period, required privacy and objective.
 const CurrentLevel = 2
 
-// ParseLevel returns the level that a value of HeaderProtocol states.
-func ParseLevel(header string) int {
-	level, _ := strconv.Atoi(header)
-	return level
-}
-
 // CheckLevel refuses a value of HeaderProtocol below CurrentLevel with code.
 func CheckLevel(header string, code Code) error {
 	if level, err := strconv.Atoi(header); err == nil && level >= CurrentLevel {

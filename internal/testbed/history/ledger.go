@@ -14,10 +14,13 @@ import (
 //
 // must hold whenever the member's outbox is empty. A Ledger is not safe for concurrent use.
 type Ledger struct {
+	// HasOutbox postpones the decay, as an unresolved update does.
+	HasOutbox bool
+
 	residual []float64
 	// tolerances bound the rounding error that the agent's float32 arithmetic has accumulated.
-	tolerances       []float64
-	isLastDeltaSaved bool
+	tolerances []float64
+	isDecayDue bool
 }
 
 // NewLedger returns the ledger of a member with a zero residual.
@@ -27,10 +30,10 @@ func NewLedger(parameterCount int) *Ledger {
 
 // AddDelta records a local delta that the agent accepted under plan.
 func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
-	if plan.DecaysAfterSave && !l.isLastDeltaSaved && plan.Decay > 0 {
+	if l.HasOutbox || (plan.DecaysAfterSave && !l.isDecayDue && plan.Decay > 0) {
 		plan.Decay = 1
 	}
-	l.isLastDeltaSaved = false
+	l.isDecayDue = l.isDecayDue && l.HasOutbox
 	for index, value := range delta {
 		kept, added := plan.Decay*l.residual[index], plan.Gain*plan.Anneal*float64(value)
 		l.residual[index] = kept + added
@@ -40,7 +43,7 @@ func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
 
 // SubtractUpdate records a saved update.
 func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.Entries) {
-	l.isLastDeltaSaved = true
+	l.isDecayDue = true
 	for position, index := range entries.Indices {
 		value := float64(entries.Levels[position]) * plan.Step / float64(weight)
 		l.residual[index] -= value

@@ -147,7 +147,7 @@ func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-c
 	if !isTrained {
 		return view, ctx.Err()
 	}
-	m.planner.RecordHandOver(time.Since(startTime) - trainingTime)
+	m.planner.RecordSubmission(time.Since(startTime) - trainingTime)
 	m.workload.recorder.recordTrained(descriptor)
 	transferTime, err := m.sendTimedUpload(ctx, update)
 	m.planner.RecordUpload(descriptor.Plan.ByteLimit, transferTime)

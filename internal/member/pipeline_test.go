@@ -1,0 +1,248 @@
+package member_test
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/testbed/history"
+)
+
+// deltaScale is half the root mean square of generateValues.
+const deltaScale = 5e-4
+
+func (m *testMember) generateInt8Delta(round uint32) (levels []byte, delta []float32) {
+	for _, value := range generateValues(m.cluster.parameterCount, uint64(round)) {
+		level := int8(math.Round(float64(value / deltaScale)))
+		levels, delta = append(levels, byte(level)), append(delta, deltaScale*float32(level))
+	}
+	return levels, delta
+}
+
+func (m *testMember) writeInt8Delta(task *member.Task) member.DeltaRequest {
+	levels, _ := m.generateInt8Delta(task.Round)
+	require.NoError(m.t, os.WriteFile(task.ResultPath, levels, 0o600))
+	return member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1, Scale: deltaScale}
+}
+
+func (m *testMember) submitInt8Delta(task *member.Task) member.DeltaRequest {
+	request := m.writeInt8Delta(task)
+	require.NoError(m.t, m.trainer.SubmitDeltaRequest(m.t.Context(), request))
+	return request
+}
+
+func (m *testMember) getTensor(minimumVersion uint32, hasStepAhead bool) []float32 {
+	content, err := m.trainer.GetTensor(m.t.Context(), m.cluster.run, minimumVersion, hasStepAhead)
+	require.NoError(m.t, err)
+	values := make([]float32, m.cluster.parameterCount)
+	require.Len(m.t, content, 4*len(values))
+	copy(weights.ViewBytes(values), content)
+	return values
+}
+
+// checkInt8Conservation requires a delta for each of the first roundCount rounds. It takes only the order of the events
+// from the agent, and returns how many deltas were accepted while an update was unresolved.
+func (m *testMember) checkInt8Conservation(roundCount uint32) (overlapCount int) {
+	m.cluster.waitForVersion(roundCount)
+	expected, ledger := history.NewLedger(m.cluster.parameterCount), m.readLedger()
+	var deltaCount uint32
+	savedRounds := map[uint32]bool{}
+	for _, record := range ledger.Records {
+		require.NotEqual(m.t, member.EventLost, record.Event)
+		manifest := m.getManifest(record.Round)
+		if record.Event == member.EventAccepted {
+			deltaCount++
+			_, delta := m.generateInt8Delta(deltaCount)
+			if expected.AddDelta(manifest.Plan, delta); expected.HasOutbox {
+				overlapCount++
+			}
+		}
+		if saved, isSaved := manifest.FindUpdate(m.id); isSaved && record.Event == member.EventSaved {
+			_, entries := m.readUpdate(saved)
+			expected.SubtractUpdate(manifest.Plan, saved.Weight, entries)
+			require.NotContains(m.t, savedRounds, record.Round)
+			savedRounds[record.Round] = true
+		}
+		if !record.Update.IsZero() {
+			expected.HasOutbox = record.Event == member.EventAccepted || record.Event == member.EventSelected
+		}
+	}
+	require.Equal(m.t, roundCount, deltaCount)
+	for round := range m.cluster.getVersion() {
+		_, isSaved := m.getManifest(round + 1).FindUpdate(m.id)
+		require.Equal(m.t, isSaved, savedRounds[round+1])
+	}
+	require.NoError(m.t, expected.CompareResidual(ledger.Residual))
+	return overlapCount
+}
+
+func setShortPipelinedRounds(settings *protocol.RunSettings) {
+	settings.Overlap, settings.TrainingSeconds, settings.SlowestLinkMbit, settings.QuorumPercent = true, 0.2, 1000, 50
+	settings.Learning.Decay, settings.Learning.StepAhead, settings.Learning.Gain = 0.5, 0.5, 4
+}
+
+// Invariant 7 with an update in flight and more training done. In each round the agent takes an update from the residual,
+// then accepts the round's delta, and only then reaches the cluster.
+func TestAgentKilledWithAnUpdateInFlightAndANewDeltaConservesMass(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m, other := cluster.joinMember("firm", proxy.URL), cluster.joinMember("other firm", "")
+	cluster.coordinateMap, m.trainer.Mode = []byte("map"), member.ModePipelined
+	cluster.createRun(setShortPipelinedRounds)
+	m.startAgent()
+	other.startAgent()
+	firstTask := m.waitForTask()
+	cluster.controlRun(protocol.ActionPause)
+	other.trainRounds(1)
+	other.applyAction(protocol.ActionRevoke)
+	m.getTensor(1, false)
+	request := m.submitInt8Delta(firstTask)
+
+	steps := []string{
+		"selected.before_commit", "selected.after_commit", "residual.before_write", "delta.before_commit", "delta.after_commit",
+		"upload.before_send", "upload.after_receipt", "saved.before_commit", "saved.after_commit",
+	}
+	for _, step := range steps {
+		m.agent.KillProcess()
+		m.startCrashingAgent(step)
+		proxy.dropsUploads.Store(true)
+		cluster.controlRun(protocol.ActionResume)
+		task, hasCrashed := m.waitForTask(), false
+		cluster.controlRun(protocol.ActionPause)
+		// The repeated request shows each new agent process that the trainer is alive.
+		repeatRequestUntil := func(description string, condition func(member.Status) bool) {
+			waitUntil(t, description+" around "+step, func() bool {
+				if !m.agent.IsRunning() {
+					hasCrashed = true
+					m.startAgent()
+				}
+				m.pollTask(5 * pollInterval)
+				status, err := m.trainer.GetStatus(t.Context())
+				return m.trainer.SubmitDeltaRequest(t.Context(), request) == nil && err == nil && condition(status)
+			})
+		}
+		repeatRequestUntil("the update is in flight", func(status member.Status) bool { return status.OutboxRound == task.Round })
+		request = m.writeInt8Delta(task)
+		repeatRequestUntil("the delta is accepted", func(status member.Status) bool { return status.AcceptedSequence == task.Sequence })
+		proxy.dropsUploads.Store(false)
+		repeatRequestUntil("the round ends", func(status member.Status) bool {
+			return status.LastSavedRound == task.Round && status.Version == task.Round
+		})
+		require.True(t, hasCrashed, step)
+	}
+	require.Len(t, steps, m.checkInt8Conservation(request.Round))
+}
+
+// Invariant 9 for a member whose step outlasts many rounds.
+func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
+	t.Parallel()
+	for mode, expectedRounds := range map[member.TrainerMode][]uint32{member.ModePipelined: {2, 4, 6}, member.ModeBlocking: {3}, member.ModeLockstep: nil} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
+			slow.trainer.Mode, fast.trainer.Mode = mode, member.ModeLockstep
+			cluster.createRun(setShortPipelinedRounds)
+			slow.startAgent()
+			fast.startAgent()
+			slow.submitLateDelta(slow.waitForTask(), fast)
+			go func() { // As in a trainer, this request is open during the step.
+				for t.Context().Err() == nil {
+					_, _ = slow.trainer.GetTensor(t.Context(), cluster.run, math.MaxUint32, true)
+				}
+			}()
+			for round := uint32(2); round <= 6; round++ {
+				isExpected := slices.Contains(expectedRounds, round)
+				if !isExpected {
+					fast.waitForStatus("the round opens", func(status member.Status) bool { return status.Round == round })
+					fast.trainRounds(1)
+				}
+				cluster.waitForVersion(round)
+				_, isSaved := slow.getManifest(round).FindUpdate(slow.id)
+				require.Equal(t, isExpected, isSaved, "round %d", round)
+			}
+			require.Len(t, expectedRounds, slow.countEvents(member.EventSelected))
+		})
+	}
+}
+
+func TestPipelinedMemberTakesPartWhileItDownloadsButFallsNoFurtherBehind(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	m.trainer.Mode = member.ModePipelined
+	cluster.createRun(setShortPipelinedRounds)
+	m.startAgent()
+	m.submitInt8Delta(m.waitForTask())
+	version := m.getTensor(1, false)
+	proxy.downloadAllowance.Store(0)
+	for _, round := range []uint32{2, 3} {
+		task := m.waitForTask()
+		require.Equal(t, round, task.Round)
+		require.Positive(t, task.OverlapSeconds)
+		m.submitInt8Delta(task)
+		m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == round })
+	}
+	require.Nil(t, m.pollTask(30*pollInterval))
+	require.Equal(t, version, m.getTensor(1, false))
+
+	proxy.downloadAllowance.Store(unlimitedAllowance)
+	expected := m.getTensor(3, false)
+	for index, value := range m.readLedger().Residual {
+		expected[index] += value / 8
+	}
+	require.Equal(t, expected, m.getTensor(3, true))
+	m.checkInt8Conservation(3)
+}
+
+func TestLogsReplaceDenseFilesAndSurviveARestart(t *testing.T) {
+	t.Parallel()
+	const roundCount = 36
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	m.trainer.Mode = member.ModePipelined
+	cluster.createRun(setShortPipelinedRounds)
+	m.startAgent()
+	fileSizes := map[string]int64{}
+	for round := range uint32(roundCount) {
+		m.submitInt8Delta(m.waitForTask())
+		m.getTensor(round+1, false)
+		entries, err := os.ReadDir(filepath.Join(m.directory, "tensors"))
+		require.NoError(t, err)
+		for _, entry := range entries {
+			if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), ".") {
+				fileSizes[entry.Name()] = info.Size()
+			}
+		}
+	}
+	var writtenBytes int64
+	for _, size := range fileSizes {
+		writtenBytes += size
+	}
+	require.Less(t, float64(writtenBytes)/roundCount, 0.35*4*testParameterCount)
+	paths, err := filepath.Glob(filepath.Join(m.directory, "tensors", "*-residual_change-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2, "a checkpoint has replaced the first log")
+
+	m.agent.KillProcess()
+	startBytes := proxy.downloadAllowance.Load()
+	m.startAgent()
+	m.trainer.Mode = member.ModeBlocking
+	m.checkVersion(m.waitForTask())
+	require.Less(t, startBytes-proxy.downloadAllowance.Load(), int64(testParameterCount), "the version was downloaded again")
+	m.checkInt8Conservation(roundCount)
+
+	m.agent.KillProcess()
+	require.NoError(t, os.Truncate(paths[0], 1000))
+	m.startAgent()
+	m.waitForTask()
+	require.Equal(t, 1, m.countEvents(member.EventLost))
+}

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/klauspost/compress/flate"
+
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/learning/sparsify"
+)
+
+// residualChange sets residual = Decay*(residual - update) + Gain*delta. Without a delta it only subtracts the update.
+// Its encoding is the little-endian changeHeader, the update, and the int8 delta as a DEFLATE stream.
+type residualChange struct {
+	changeHeader
+	update []byte      // a signed update that was saved, or empty
+	delta  io.ReaderAt // or nil
+}
+
+type changeHeader struct {
+	Decay, Gain float64
+	// Scale is the value of one int8 unit of the delta, or 0 for a float32 delta.
+	Scale      float32
+	UpdateSize uint32
+	LevelValue float64
+}
+
+// applyChange writes the changed source to destination, which may be source.
+func (c *residualChange) applyChange(destination, source []float32) error {
+	entries, err := decodeEntries(c.update, len(source))
+	if err != nil {
+		return err
+	}
+	return processChunks(destination, func(start int, chunk, buffer []float32) error {
+		copy(chunk, source[start:])
+		sparsify.SubtractEntries(chunk, start, entries, c.LevelValue)
+		if c.delta == nil {
+			return nil
+		}
+		if err := c.readDelta(buffer, start); err != nil {
+			return err
+		}
+		return sparsify.AccumulateDelta(chunk, buffer, recipe.Plan{Decay: c.Decay, Gain: c.Gain, Anneal: 1})
+	})
+}
+
+func (c *residualChange) readDelta(values []float32, start int) error {
+	if c.Scale == 0 {
+		return readValues(c.delta, values, start)
+	}
+	// The levels occupy the last quarter of values, so the loop overwrites only those that it has read.
+	levels := weights.ViewBytes(values)[3*len(values):]
+	_, err := c.delta.ReadAt(levels, int64(start))
+	for index, level := range levels {
+		values[index] = c.Scale * float32(int8(level))
+	}
+	return err
+}
+
+// encodeChange requires an int8 delta or none.
+func (c *residualChange) encodeChange(parameterCount int) ([]byte, error) {
+	content, err := binary.Append(make([]byte, 0, parameterCount/2), binary.LittleEndian, c.changeHeader)
+	if content = append(content, c.update...); err != nil || c.delta == nil {
+		return content, err
+	}
+	buffer := bytes.NewBuffer(content)
+	compressor, err := flate.NewWriter(buffer, flate.HuffmanOnly) // The levels are independent, so a search finds no matches.
+	if err != nil {
+		return nil, err
+	}
+	_, err = io.Copy(compressor, io.NewSectionReader(c.delta, 0, int64(parameterCount)))
+	err = errors.Join(err, compressor.Close())
+	return buffer.Bytes(), err
+}
+
+// decodeResidualChange requires content that encodeChange returned.
+func decodeResidualChange(content []byte) (*residualChange, error) {
+	change, buffer := new(residualChange), bytes.NewBuffer(content)
+	if err := binary.Read(buffer, binary.LittleEndian, &change.changeHeader); err != nil {
+		return nil, err
+	}
+	if change.update = buffer.Next(int(change.UpdateSize)); buffer.Len() == 0 {
+		return change, nil
+	}
+	levels, err := io.ReadAll(flate.NewReader(buffer))
+	change.delta = bytes.NewReader(levels)
+	return change, err
+}

@@ -1,0 +1,106 @@
+package member
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/learning/sparsify"
+)
+
+// Response headers of a startPoint.
+const (
+	headerVersion          = "Sparsemerge-Version"
+	headerAcceptedSequence = "Sparsemerge-Accepted-Sequence"
+)
+
+// startPoint is where training continues: a version, plus the step ahead by the member's mass that the version lacks.
+// It refers only to immutable vectors, so a slow reader holds no lock.
+type startPoint struct {
+	version          uint32
+	acceptedSequence uint64
+	values           []float32
+	// residual is nil if the start point is the version. entries is the update that the version has taken from it.
+	residual   []float32
+	entries    codec.Entries
+	levelValue float64
+	plan       recipe.Plan
+}
+
+// createStartPoint returns the held version with or without the step ahead. The caller holds transitionMutex.
+func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *startPoint, err error) {
+	run := &a.state.Load().Run
+	start = &startPoint{version: held.Number, acceptedSequence: run.AcceptedSequence, values: held.values}
+	if start.values == nil {
+		start.values = allocateVector(run.ParameterCount)
+		if err := readVector(a.getPath(run, kindVersion, uint64(held.Number)), start.values); err != nil {
+			a.setVerifiedVersion(nil)
+			return nil, err
+		}
+	}
+	if !hasStepAhead || !run.hasStepAhead() {
+		return start, nil
+	}
+	start.plan = run.Task.Descriptor.Plan
+	if start.residual, err = a.recoverResidual(); err != nil {
+		return nil, err
+	}
+	if update := a.state.Load().Run.Update; update != nil && update.Round <= held.Number && (update.IsSaved || update.Round == a.view.Load().Member.LastSavedRound) {
+		start.levelValue = update.LevelValue
+		start.entries, err = decodeEntries(update.content, run.ParameterCount)
+	}
+	return start, err
+}
+
+func (s *startPoint) writeValues(writer io.Writer) error {
+	start, buffer, residual := 0, []float32(nil), []float32(nil)
+	for chunk := range slices.Chunk(s.values, chunkLength) {
+		if s.residual != nil {
+			buffer, residual = append(buffer[:0], chunk...), append(residual[:0], s.residual[start:start+len(chunk)]...)
+			sparsify.SubtractEntries(residual, start, s.entries, s.levelValue)
+			sparsify.AddStepAhead(buffer, residual, s.plan)
+			chunk = buffer
+		}
+		if _, err := writer.Write(weights.ViewBytes(chunk)); err != nil {
+			return err
+		}
+		start += len(chunk)
+	}
+	return nil
+}
+
+func (s *startPoint) writeResponse(writer http.ResponseWriter) {
+	header := writer.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Length", strconv.Itoa(4*len(s.values)))
+	header.Set(headerVersion, strconv.FormatUint(uint64(s.version), 10))
+	header.Set(headerAcceptedSequence, strconv.FormatUint(s.acceptedSequence, 10))
+	_ = s.writeValues(writer) // The trainer repeats a request whose response it did not get.
+}
+
+// waitForStartPoint returns nil if the request ends before the agent holds the query's minimum_version.
+func (a *agent) waitForStartPoint(request *http.Request, hasStepAhead bool) (start *startPoint, err error) {
+	query := request.URL.Query()
+	minimumVersion, err := strconv.ParseUint(query.Get("minimum_version"), 10, 32)
+	if err != nil {
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "minimum_version is %.40q, expected a version number", query.Get("minimum_version"))
+	}
+	a.trainer.countStartRequests(1)
+	defer a.trainer.countStartRequests(-1)
+	a.waitUntil(request.Context(), func() bool {
+		a.transitionMutex.Lock()
+		defer a.transitionMutex.Unlock()
+		if run, held := &a.state.Load().Run, a.verifiedVersion.Load(); run.ID.String() != query.Get("run_id") {
+			err = protocol.NewRefusal(protocol.CodeConflict, "run_id is %.40q, but the current run is %s", query.Get("run_id"), run.ID)
+		} else if held != nil && held == run.Version && uint64(held.Number) >= minimumVersion {
+			start, err = a.createStartPoint(held, hasStepAhead)
+		}
+		return start != nil || err != nil
+	})
+	return start, err
+}

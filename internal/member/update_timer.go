@@ -1,0 +1,49 @@
+package member
+
+import (
+	"time"
+
+	"sparsemerge/internal/client/schedule"
+)
+
+// blockingMissLimit is the number of rounds in a row that a blocking trainer may miss before the agent stops waiting for it.
+const blockingMissLimit = 2
+
+// isUpdateUseful reports whether the open round should get an update even if the trainer's delta is late. Members with
+// nothing new take only their reserved slots, which are fewer than a quorum, so a run cannot advance without training.
+func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
+	if !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) || run.Residual == nil || !a.isCurrent(run, view, maximumVersionLag) || !a.trainer.isTraining() {
+		return false
+	}
+	missedCount := view.Version - run.LastSavedRound
+	mode := a.trainer.getMode()
+	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && run.isDeltaUnsent() && missedCount >= blockingMissLimit)
+}
+
+// fillOutbox takes an update from the residual when the upload must start and no delta has come, so that a member's
+// inclusion does not depend on when its steps end.
+func (a *agent) fillOutbox(view *timedView) error {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	if !a.isUpdateUseful(&a.state.Load().Run, view) {
+		return nil
+	}
+	if delay := a.planner.PlanUpload(view.View, time.Since(view.receiveTime)); delay > 0 {
+		a.updateTimer.Reset(delay)
+		return nil
+	}
+	if err := a.applyRestrictions(); err != nil {
+		return err
+	}
+	values, err := a.recoverResidual()
+	next := *a.state.Load()
+	if err != nil || next.Run.Residual == nil {
+		return err
+	}
+	if err := a.changeResidual(&next.Run, values, residualChange{}, &updateRequest{descriptor: view.Round, weight: view.Member.Weight}); err != nil {
+		return err
+	}
+	update := next.Run.Update
+	return a.commitState("selected", next,
+		LedgerRecord{Event: EventSelected, Run: next.Run.ID, Round: update.Round, Update: update.Digest, LevelValue: update.LevelValue})
+}
