@@ -19,7 +19,7 @@ import (
 func newRunCommand() *cobra.Command {
 	command := newGroupCommand("run", "Create and control training runs")
 	command.AddCommand(
-		newRunCreateCommand(), newRunContinueCommand(), newRunUpdateCommand(), newRunListCommand(), newRunDefaultsCommand(),
+		newRunCreateCommand(), newRunContinueCommand(), newRunUpdateCommand(), newRunListCommand(), newRunFollowCommand(), newRunDefaultsCommand(),
 		newRunControlCommand(protocol.ActionPause, "Let the open round finish, and open no further round"),
 		newRunControlCommand(protocol.ActionResume, "Continue a paused run"),
 		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run permanently"),

@@ -46,6 +46,9 @@ func printReport(output io.Writer, report *health.Report) {
 		} else {
 			printRun(output, report.Runs[len(report.Runs)-1])
 		}
+		if report.Evaluation != nil {
+			printCurve(output, *report.Evaluation)
+		}
 		stateCounts := map[string]uint64{}
 		for _, member := range report.Members {
 			stateCounts[member.DisplayState]++
@@ -111,6 +114,19 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",
 			merge.SavedCount, formatBytes(int64(merge.UploadBytes)), formatBytes(merge.DeltaBytes), merge.Scale, merge.MergeSeconds)
 	}
+}
+
+// printCurve prints the first point of each quarter of the training time, and the last point.
+func printCurve(output io.Writer, curve health.CurveReport) {
+	last, nextSeconds := curve.Points[len(curve.Points)-1], 0.0
+	fmt.Fprintf(output, "Operator's loss\t%.4f for the base model\n", curve.BaseLoss)
+	for _, point := range curve.Points {
+		if point.TrainedSeconds >= nextSeconds || point == last {
+			fmt.Fprintf(output, "\t%.4f after %s (version %d)\n", point.Loss, formatSeconds(point.TrainedSeconds), point.Version)
+			nextSeconds = point.TrainedSeconds + last.TrainedSeconds/4
+		}
+	}
+	fmt.Fprintf(output, "\t%s\n", curve.Advice)
 }
 
 func describeLoss(point protocol.LossPoint) string {

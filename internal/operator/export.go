@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/digest"
@@ -41,7 +42,11 @@ func CheckExportDirectory(directory string) error {
 
 // ExportVersion downloads a version, verifies it against its signed manifest and writes it as a labelled PEFT adapter.
 func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, version uint32, directory string) (Export, error) {
-	exported, copied, err := o.downloadVersion(ctx, run, version)
+	source, err := o.openRun(ctx, run)
+	if err != nil {
+		return Export{}, err
+	}
+	exported, err := source.downloadVersion(ctx, version)
 	if err != nil {
 		return Export{}, err
 	}
@@ -49,28 +54,42 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 		return Export{}, err
 	}
 	label := fmt.Appendf(nil, `{"run_id": "%s", "version": %d, "format_version": 1}`, run, version)
-	return Export{Directory: directory, Run: run, Version: version, Weights: copied.Weights, ParameterCount: len(copied.Values)},
+	return Export{Directory: directory, Run: run, Version: version, Weights: source.weights.Weights, ParameterCount: len(exported.Values)},
 		durable.WriteFile(filepath.Join(directory, labelFileName), label)
 }
 
-// downloadVersion returns a verified version, and the model that shares its values.
-func (o *Operator) downloadVersion(ctx context.Context, run protocol.RunID, version uint32) (downloaded adapter.Version, copied *model.Model, err error) {
-	if downloaded.Specification, _, err = o.Client.GetSpecification(ctx, run); err != nil {
-		return downloaded, nil, err
+// runCopy downloads successive versions of one run.
+type runCopy struct {
+	cluster *client.Client
+	// version and weights share their values.
+	version adapter.Version
+	weights *model.Model
+}
+
+func (o *Operator) openRun(ctx context.Context, run protocol.RunID) (*runCopy, error) {
+	specification, _, err := o.Client.GetSpecification(ctx, run)
+	if err != nil {
+		return nil, err
 	}
-	if downloaded.Specification.HasCoordinateMap() {
-		if downloaded.CoordinateMap, err = o.downloadCoordinateMap(ctx, run, downloaded.Specification); err != nil {
-			return downloaded, nil, fmt.Errorf("download the coordinate map: %w", err)
+	weights, err := model.NewModel(run, specification.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	version := adapter.Version{Specification: specification, Values: weights.Values}
+	if specification.HasCoordinateMap() {
+		if version.CoordinateMap, err = o.downloadCoordinateMap(ctx, run, specification); err != nil {
+			return nil, fmt.Errorf("download the coordinate map: %w", err)
 		}
 	}
-	if copied, err = model.NewModel(run, downloaded.Specification.ParameterCount); err != nil {
-		return downloaded, nil, err
+	return &runCopy{cluster: o.Client, version: version, weights: weights}, nil
+}
+
+// downloadVersion returns a verified version. The next call continues from its values.
+func (c *runCopy) downloadVersion(ctx context.Context, version uint32) (adapter.Version, error) {
+	if err := c.weights.SynchronizeVersion(ctx, c.cluster, version); err != nil {
+		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
-	if err := copied.SynchronizeVersion(ctx, o.Client, version); err != nil {
-		return downloaded, nil, fmt.Errorf("download version %d: %w", version, err)
-	}
-	downloaded.Values = copied.Values
-	return downloaded, copied, nil
+	return c.version, nil
 }
 
 func (o *Operator) downloadCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {

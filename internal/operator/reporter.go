@@ -55,6 +55,10 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 	for _, aggregator := range cluster.Aggregators {
 		observation.AggregatorAddresses = append(observation.AggregatorAddresses, aggregator.Address)
 	}
+	if len(status.Runs) > 0 {
+		stored, err := r.operator.readCurve(status.Runs[len(status.Runs)-1].ID)
+		observation.Curve, observation.CurveError = stored.Curve, err
+	}
 	return new(health.NewReport(observation)), err
 }
 

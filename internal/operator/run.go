@@ -87,7 +87,11 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, nam
 	if err != nil {
 		return id, 0, err
 	}
-	initial, _, err := o.downloadVersion(ctx, previous, result.Version)
+	source, err := o.openRun(ctx, previous)
+	if err != nil {
+		return id, 0, err
+	}
+	initial, err := source.downloadVersion(ctx, result.Version)
 	if err != nil {
 		return id, 0, err
 	}

@@ -41,6 +41,8 @@ type Report struct {
 	Time      time.Time `json:"time"`
 	HasQuorum bool      `json:"has_quorum"`
 	Warnings  []Warning `json:"warnings"`
+	// Evaluation is present once sparsemerge-evaluate has measured the newest run.
+	Evaluation *CurveReport `json:"evaluation,omitempty"`
 }
 
 // Observation is what the operator knows about a cluster at one time.
@@ -51,6 +53,9 @@ type Observation struct {
 	// AggregatorAddresses come from the cluster file. Coordinators know only the aggregators with recent heartbeats.
 	AggregatorAddresses       []string
 	OperatorCertificateExpiry time.Time
+	// Curve is that of the newest run, unless reading it failed with CurveError.
+	Curve      Curve
+	CurveError error
 }
 
 // NewReport derives the warnings and the members' notes from observation.
@@ -73,6 +78,11 @@ func NewReport(observation Observation) Report {
 		report.checkRun()
 		report.Members = AnnotateMembers(report.Members, report.Time)
 		report.checkMembers()
+	}
+	if err := observation.CurveError; err != nil {
+		report.addWarning("evaluation_unreadable", SeverityWarning, "%s", escapeBackticks(err.Error()))
+	} else if len(observation.Curve.Points) > 0 {
+		report.Evaluation = new(observation.Curve.AssessTrend())
 	}
 	return report
 }

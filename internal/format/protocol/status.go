@@ -242,6 +242,8 @@ type AuditRecord struct {
 	Round    uint32    `json:"round,omitempty"`
 	Member   uint32    `json:"member,omitempty"`
 	Code     Code      `json:"code,omitempty"`
+	// TrainedSeconds is set on EventPublished: the run's training time up to that version.
+	TrainedSeconds float64 `json:"trained_seconds,omitzero"`
 	// Count is set on EventRefusalsCounted.
 	Count  uint64 `json:"count,omitempty"`
 	Detail string `json:"detail,omitempty"`

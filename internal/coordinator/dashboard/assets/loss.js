@@ -1,9 +1,10 @@
-// The loss curve.
+// The loss curves: the members' by version, and the operator's by training time.
 
-import { createPlaceholder, createShape, updateContent } from "./elements.js";
+import { createBadge, createPlaceholder, createShape, formatSeconds, updateContent } from "./elements.js";
 
 const margin = { left: 46, right: 14, top: 10, bottom: 24 };
 const maximumMarkerCount = 120;
+const trendTones = { falling: "good", rising: "critical" };
 
 // listTicks returns round values, about tickCount of them, that enclose minimum and maximum.
 function listTicks(minimum, maximum, tickCount, minimumStep) {
@@ -23,19 +24,14 @@ export function getLossLabel(run) {
   return run?.settings.privacy?.epsilon ? "Public-text loss" : "Held-out loss";
 }
 
-export function renderLoss(run) {
-  document.getElementById("loss-label").textContent = getLossLabel(run);
-  const points = run?.losses ?? [];
-  if (points.length === 0) {
-    updateContent("loss", createPlaceholder("No member has reported a loss yet."));
-    return;
-  }
-  const { width, height } = document.getElementById("loss").getBoundingClientRect();
+// drawChart draws points, each with a position, a loss and a title, and optionally a kind and a label, into element id.
+function drawChart(id, description, points, lastPosition) {
+  const { width, height } = document.getElementById(id).getBoundingClientRect();
   const losses = points.map((point) => point.loss);
-  const versionTicks = listTicks(0, Math.max(run.version, 4), Math.max(2, width / 90), 1);
+  const positionTicks = listTicks(0, Math.max(lastPosition, 4), Math.max(2, width / 90), 1);
   const lossTicks = listTicks(Math.min(...losses), Math.max(...losses), 6, 0.001);
   const bottom = height - margin.bottom;
-  const getX = createScale(versionTicks, margin.left, width - margin.right);
+  const getX = createScale(positionTicks, margin.left, width - margin.right);
   const getY = createScale(lossTicks, bottom, margin.top);
   const decimalCount = Math.max(...lossTicks.map((tick) => (String(tick).split(".")[1] ?? "").length));
 
@@ -44,21 +40,46 @@ export function renderLoss(run) {
       createShape("line", { class: "grid-line", x1: margin.left, x2: width - margin.right, y1: getY(tick), y2: getY(tick) }),
       createShape("text", { x: margin.left - 8, y: getY(tick) + 4, "text-anchor": "end" }, tick.toFixed(decimalCount)),
     ]),
-    ...versionTicks.map((tick) => createShape("text", { x: getX(tick), y: height - 5, "text-anchor": "middle" }, tick)),
+    ...positionTicks.map((tick) => createShape("text", { x: getX(tick), y: height - 5, "text-anchor": "middle" }, tick)),
   ];
-  const line = points.map((point) => `${getX(point.version)},${getY(point.loss)}`).join(" ");
-  const area = `${getX(points[0].version)},${bottom} ${line} ${getX(points.at(-1).version)},${bottom}`;
-  const markers = points.flatMap((point) => {
-    const isBest = point.version === run.best_version;
-    if (!isBest && points.length > maximumMarkerCount) return [];
-    const [x, y] = [getX(point.version), getY(point.loss)];
-    const kind = isBest ? "best" : point.representative ? "" : "provisional";
-    const title = createShape("title", {}, `Version ${point.version}: ${point.loss.toFixed(4)}, from ${point.report_count} members`);
-    const marker = createShape("circle", { class: `point ${kind}`, cx: x, cy: y, r: isBest ? 5 : 2.5 }, title);
-    if (!isBest) return [marker];
-    const position = { x, y: y < 40 ? y + 22 : y - 14, "text-anchor": x > width - 100 ? "end" : x < 120 ? "start" : "middle" };
-    return [marker, createShape("text", { class: "best", ...position }, `best: version ${point.version}`)];
+  const line = points.map((point) => `${getX(point.position)},${getY(point.loss)}`).join(" ");
+  const area = `${getX(points[0].position)},${bottom} ${line} ${getX(points.at(-1).position)},${bottom}`;
+  const markers = points.flatMap(({ position, loss, title, kind = "", label }) => {
+    if (!label && points.length > maximumMarkerCount) return [];
+    const [x, y] = [getX(position), getY(loss)];
+    const marker = createShape("circle", { class: `point ${kind}`, cx: x, cy: y, r: label ? 5 : 2.5 }, createShape("title", {}, title));
+    if (!label) return [marker];
+    const anchor = { x, y: y < 40 ? y + 22 : y - 14, "text-anchor": x > width - 100 ? "end" : x < 120 ? "start" : "middle" };
+    return [marker, createShape("text", { class: kind, ...anchor }, label)];
   });
   const curve = [createShape("polygon", { class: "area", points: area }), createShape("polyline", { class: "curve", points: line })];
-  updateContent("loss", createShape("svg", { role: "img", "aria-label": `${getLossLabel(run)} by version` }, axes, curve, markers));
+  updateContent(id, createShape("svg", { role: "img", "aria-label": description }, axes, curve, markers));
+}
+
+function renderMemberLoss(run) {
+  document.getElementById("loss-label").textContent = getLossLabel(run);
+  const points = (run?.losses ?? []).map(({ version, loss, representative, report_count: reportCount }) => ({
+    position: version, loss, title: `Version ${version}: ${loss.toFixed(4)}, from ${reportCount} members`,
+    ...(version === run.best_version ? { kind: "best", label: `best: version ${version}` } : { kind: representative ? "" : "provisional" }),
+  }));
+  if (points.length === 0) updateContent("loss", createPlaceholder("No member has reported a loss yet."));
+  else drawChart("loss", `${getLossLabel(run)} by version`, points, run.version);
+}
+
+function renderOperatorLoss(evaluation) {
+  document.getElementById("evaluation").hidden = !evaluation;
+  if (!evaluation) return;
+  const last = evaluation.points.at(-1);
+  const [unit, unitSeconds] = [["hours", 3600], ["minutes", 60]].find(([, seconds]) => last.trained_seconds >= 3 * seconds) ?? ["seconds", 1];
+  const points = evaluation.points.map(({ version, loss, trained_seconds: seconds }) => ({
+    position: seconds / unitSeconds, loss, title: `Version ${version}: ${loss.toFixed(4)} after ${formatSeconds(seconds)}`,
+  }));
+  updateContent("evaluation-detail", `by ${unit} of training; ${last.loss.toFixed(4)} at version ${last.version}, base model ${evaluation.base_loss.toFixed(4)}`);
+  updateContent("evaluation-advice", createBadge(trendTones[evaluation.trend] ?? "neutral", evaluation.trend), " ", evaluation.advice);
+  drawChart("evaluation-chart", `Loss on the operator's files by ${unit} of training`, points, points.at(-1).position);
+}
+
+export function renderLoss(run, evaluation) {
+  renderMemberLoss(run);
+  renderOperatorLoss(evaluation);
 }

@@ -13,6 +13,7 @@ const overdueMilliseconds = 3000;
 const timeoutMilliseconds = 10000;
 const main = document.querySelector("main");
 let run;
+let evaluation;
 let lastUpdate = "";
 
 function renderOutdatedState(className, label) {
@@ -31,13 +32,14 @@ function renderReport(report) {
   }
   main.className = "";
   run = report.runs.at(-1);
+  evaluation = report.evaluation;
   renderSummary(run, report.members);
   renderRound(run, report.members);
   renderShards(report.aggregators ?? [], run?.last_merge?.entry_counts ?? {});
   renderRefusals(report.run_refusals, report.members);
   renderMembers(report.members);
   renderMemberDetail(run, report.members);
-  renderLoss(run);
+  renderLoss(run, evaluation);
   document.title = `${report.warnings.length ? "⚠ " : ""}${run ? `Version ${run.version}, ${run.state}` : "No run"} · sparsemerge`;
   lastUpdate = new Date().toLocaleTimeString();
   updateContent("connection", `Updated ${lastUpdate}`);
@@ -73,5 +75,5 @@ async function pollReport() {
   else renderFailure("Disconnected", failure);
 }
 
-window.addEventListener("resize", () => run && renderLoss(run));
+window.addEventListener("resize", () => run && renderLoss(run, evaluation));
 pollReport();
