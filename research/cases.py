@@ -62,8 +62,11 @@ class Case:
 
     def replace_value(self, name: str, value: object) -> "Case":
         """Returns the case with another value of one flag."""
-        flags = [flag for flag in self.flags if not flag.startswith(f"{name}=")]
-        return Case(self.workload, tuple(sorted([*flags, f"{name}={value}"])))
+        return Case(self.workload, tuple(sorted([*self.remove_flags(name).flags, f"{name}={value}"])))
+
+    def remove_flags(self, *names: str) -> "Case":
+        """Returns the case with the workload's values of these flags."""
+        return Case(self.workload, tuple(flag for flag in self.flags if flag.partition("=")[0] not in names))
 
 
 Results = dict[Case, dict[str, Any]]

@@ -14,9 +14,9 @@ from research.cases import Case, read_results
 
 LOSS_KEYS = ("validation_loss", "loss", "slowest_quarter_loss")
 REPORT_KEYS = (
-    *("modeled_seconds", "upload_compression", "download_bits_per_parameter", "longest_missed_streak"),
+    *("upload_compression", "download_bits_per_parameter", "longest_missed_streak"),
     *("suspended_honest_count", "suspended_hostile_count", "better_than_alone_fraction", "epsilon_lower_bound"),
-    "pause_count",
+    *("pause_count", "map_download_seconds", "probe_seconds", "map_multiplication_seconds"),
 )
 
 
@@ -24,22 +24,29 @@ def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> di
     """Returns the result row of a case. A case with an averaging baseline runs only that baseline."""
     baseline = case.get_value("baseline")
     arm = "sparse" if baseline in ("", "alone") else baseline.replace("-", "_")
-    command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json", *simulator_flags]
+    command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json"]
     if arm != "sparse":
         command += ["--baseline-only", f"--evaluation-interval={sys.maxsize}"]
     command += [*(f"--{flag}" for flag in case.list_all_flags()), f"--data={data_directory / case.get_value('data')}"]
     start_time = time.monotonic()
-    report = json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL))
+    report = json.loads(subprocess.check_output([*command, *simulator_flags], stdin=subprocess.DEVNULL))
     numbers = {
-        **{key: report[arm][key] for key in LOSS_KEYS},
+        **{key: report[arm][key] for key in (*LOSS_KEYS, "token_count")},
+        "modeled_seconds": report.get("modeled_seconds") or report[arm]["modeled_seconds"] or math.nan,
         **{f"initial_{key}": report["initial"][key] for key in LOSS_KEYS},
         **{key: report[key] for key in REPORT_KEYS if key in report},
         **{key: value for key, value in report.get("alone", {}).items() if key.endswith("_loss")},
         "round_count": len(report[arm]["curve"]),
         "wall_seconds": round(time.monotonic() - start_time),
     }
-    # JSON has no NaN, so the losses of a diverged run are null.
-    return {"case": str(case), **{key: round(x, 4) if math.isfinite(x) else None for key, x in numbers.items()}}
+    points = [point for point in report[arm]["curve"] if "validation_loss" in point]
+    curve = {point["round"]: round_number(point["validation_loss"]) for point in points}
+    return {"case": str(case), **{key: round_number(x) for key, x in numbers.items()}, "validation_curve": curve}
+
+
+def round_number(value: float) -> float | None:
+    """JSON has no NaN, so the losses of a diverged run are null."""
+    return round(value, 4) if math.isfinite(value) else None
 
 
 def run_sweep() -> int:

@@ -53,7 +53,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
         dataset, members = canaries.insert_into(dataset, members)
     # Dealing the members out by speed gives every machine the same amount of training.
     local_members = sorted(members, key=lambda member: member.speed)[options.machine_index :: options.machine_count]
-    model = _create_model(options, dataset, tokenizer)
+    model = create_model(options, dataset, tokenizer)
     plain_values = AdapterLayout(model).get_values()
     needs_adapter = not options.baseline_only or "dense-whitened" in (options.baseline or [])
 
@@ -120,7 +120,8 @@ def _run_arms(
     return report
 
 
-def _create_model(options: SimulationOptions, dataset: Dataset, tokenizer: PreTrainedTokenizerBase) -> PeftModel:
+def create_model(options: SimulationOptions, dataset: Dataset, tokenizer: PreTrainedTokenizerBase) -> PeftModel:
+    """Returns the base model with the LoRA adapter that --seed initializes."""
     attention = choose_attention(torch.device("cuda" if torch.cuda.device_count() else "cpu"), options.sequence_length)
     model_options: dict[str, Any] = {"dtype": torch.float32, "attn_implementation": attention}
     if dataset.label_count:

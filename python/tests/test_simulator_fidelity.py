@@ -1,0 +1,84 @@
+"""Real trainers and the simulator, each through its own cluster, learn the same adapter from the same batches."""
+
+import dataclasses
+import subprocess
+import sys
+
+import numpy as np
+import torch
+from consortium import TIMEOUT_SECONDS
+from transformers import AutoTokenizer
+
+from sparsemerge import Member
+from sparsemerge.process_pool import create_process_pool
+from sparsemerge.simulation.dataset_cache import load_cached_dataset
+from sparsemerge.simulation.initial_version import create_adapter_directory
+from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.population import create_members
+from sparsemerge.simulation.runner import create_model
+from sparsemerge.training.examples import Example
+from sparsemerge.training.language_model import ModelOptions, load_trainer
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.saved_adapter import read_plain_values
+
+# Relative to the distance that the adapter moves in the run. A learning rate that is 5% off gives 0.06.
+MAXIMUM_DISTANCE = 0.02
+# With a coarse grid, one value that rounds the other way would grow to a distance of 0.07.
+SETTINGS = {"learning.compression": 8, "learning.step_ratio": 0.05}
+
+
+def run_simulator(options):
+    values = {field.name: getattr(options, field.name) for field in dataclasses.fields(options)}
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value]
+    flags += [f"--set={key}={value}" for key, value in SETTINGS.items()]
+    subprocess.run([sys.executable, "-m", "sparsemerge.commands.simulate", *flags], check=True, timeout=TIMEOUT_SECONDS)
+
+
+def run_trainer(member_directory, options, simulated_member, tokens):
+    """The model, optimizer and round loop of `sparsemerge-train`, on the simulated member's batches."""
+    with Member(member_directory) as member:
+        model_options = ModelOptions(device="cpu", precision="float32")
+        trainer, tokenizer = load_trainer(member.get_adapter_config(), member.get_trainer_settings(), model_options)
+        for current_round in member.iterate_rounds(trainer.model, tokenizer):
+            generator = np.random.default_rng([options.seed, simulated_member.index, current_round.number])
+            for _ in current_round.iterate_steps():
+                rows = generator.integers(simulated_member.rows.start, simulated_member.rows.stop, options.batch_size)
+                trainer.run_step([Example(row, row) for row in tokens[rows].tolist()], current_round.learning_rate)
+
+
+def test_trainers_and_simulator_learn_the_same_adapter(consortium, base_directory, contracts_directory, tmp_path):
+    options = SimulationOptions(
+        data=contracts_directory,
+        base_model=str(base_directory),
+        output_directory=tmp_path / "simulation",
+        precision="float32",
+        rank=8,
+        members=2,
+        rounds=6,
+        local_steps=12,
+        compute_spread=1,
+        sequence_length=32,
+        evaluation_tokens=256,
+        workers=1,
+    )
+    run_simulator(options)
+
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    dataset = load_cached_dataset(options, tokenizer)
+    model = create_model(options, dataset, tokenizer)
+    create_adapter_directory(options, model, tokenizer, tmp_path / "initial")
+    members = create_members(options, len(dataset.train))
+    directories = {member: consortium.enroll_member(member.name, member.contract_count) for member in members}
+    consortium.create_run(
+        tmp_path / "initial", rounds=6, local_steps=12, minimum_members=2, minimum_updates=2, **SETTINGS
+    )
+    with create_process_pool(len(members)) as pool:
+        futures = [pool.submit(run_trainer, directories[item], options, item, dataset.train.tokens) for item in members]
+        for future in futures:
+            future.result(TIMEOUT_SECONDS)
+
+    initial, simulated, trained = (
+        read_plain_values(directory, AdapterLayout(model))
+        for directory in (tmp_path / "initial", options.output_directory / "adapter", consortium.export_adapter())
+    )
+    assert torch.dist(trained, simulated) / torch.dist(initial, simulated) < MAXIMUM_DISTANCE
