@@ -8,11 +8,12 @@ import pytest
 import scipy.stats
 import torch
 from opacus.accountants import PRVAccountant
+from opacus.accountants.analysis import rdp
 
 from sparsemerge.agent.client import Run
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.privacy.accounting import Budget
-from sparsemerge.privacy.ledger import FILE_NAME, Ledger
+from sparsemerge.privacy.budget import ORDERS, Budget, convert_to_epsilon
+from sparsemerge.privacy.ledger import FILE_NAME, Ledger, store_own_budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.spending import BudgetAccount
 
@@ -30,10 +31,13 @@ def spend_rounds(directory, run_id, round_numbers, run_epsilon=None, own_epsilon
     """Returns the plans of the rounds, each of which a restarted trainer makes."""
     privacy, plans = run_epsilon and {"epsilon": run_epsilon, "delta": 1e-7}, []
     for number in round_numbers:
-        account = BudgetAccount(directory, Run(run_id, "", privacy=privacy), own_epsilon and Budget(own_epsilon))
-        task = SimpleNamespace(run_id=run_id, round=number, rounds=rounds, privacy=privacy)
+        if own_epsilon:
+            store_own_budget(directory, Budget(own_epsilon))
+        account = BudgetAccount(directory, Run(run_id, "", privacy=privacy))
+        progress, remaining_rounds = (number - 1) / rounds, rounds - number + 1
+        task = SimpleNamespace(round=number, progress=progress, remaining_rounds=remaining_rounds, privacy=privacy)
         if plan := account.plan_round(task, 0.01 * number, 5):
-            account.record_round(number, plan)
+            account.record_round(task, plan)
             plans.append(plan)
     return plans
 
@@ -82,8 +86,39 @@ def test_only_the_member_raises_its_budget(tmp_path):
     assert Ledger.read_file(tmp_path).compute_spent_epsilon() == pytest.approx(3)
     assert len(spend_rounds(tmp_path, "c", [1, 2, 3, 4], run_epsilon=3, own_epsilon=50)) == 4
     ledger = Ledger.read_file(tmp_path)
-    assert ledger.runs["c"].divergence == pytest.approx(ledger.runs["a"].divergence)
+    assert ledger.runs["c"].divergences == pytest.approx(ledger.runs["a"].divergences)
     assert 3.2 < ledger.compute_spent_epsilon() < 6
+
+
+@pytest.mark.filterwarnings("ignore:Optimal order")
+def test_conversion_to_epsilon_equals_that_of_opacus():
+    for order in ORDERS:
+        expected, _ = rdp.get_privacy_spent(orders=order, rdp=0.3, delta=1e-7)
+        assert convert_to_epsilon(0.3, order, 1e-7) == pytest.approx(expected, 1e-12)
+
+
+@pytest.mark.parametrize("own_epsilon", [None, 60])
+def test_order_of_the_first_run_does_not_limit_the_second(tmp_path_factory, own_epsilon):
+    directory = tmp_path_factory.mktemp("member")
+    assert len(spend_rounds(directory, "a", [1, 2], 50, own_epsilon, rounds=2)) == 2
+    expected = spend_rounds(tmp_path_factory.mktemp("new"), "b", [1, 2], 1, rounds=2)
+    assert len(expected) == 2 and spend_rounds(directory, "b", [1, 2], 1, rounds=2) == expected
+
+
+@pytest.mark.filterwarnings("ignore:Optimal order")
+@pytest.mark.parametrize("first_own_epsilon", [None, 1, 50])
+def test_changed_budget_is_usable_and_covers_the_earlier_runs(tmp_path, first_own_epsilon):
+    plans = spend_rounds(tmp_path, "a", [1, 2], 1, first_own_epsilon, rounds=2)
+    plans += spend_rounds(tmp_path, "b", [1, 2], own_epsilon=4, rounds=2)
+    accountant = PRVAccountant()
+    accountant.history = [(plan.noise_multiplier, plan.sample_rate, plan.step_count) for plan in plans]
+    assert len(plans) == 4 and 2.5 < accountant.get_epsilon(1e-7) <= 4
+
+
+def test_member_that_skips_rounds_spends_in_step_with_the_progress(tmp_path):
+    spend_rounds(tmp_path, "a", range(2, 51, 8), 8, rounds=100)
+    entry = Ledger.read_file(tmp_path).runs["a"]
+    assert entry.divergences[entry.order] == pytest.approx(Budget(8).compute_divergence_limit(entry.order) / 2, 0.02)
 
 
 @pytest.mark.parametrize(("completed_sync_count", "expected_sequence"), [(0, 1), (1, 2)])

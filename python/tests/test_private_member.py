@@ -3,8 +3,11 @@
 import itertools
 import json
 import shutil
+import sys
+import threading
 from pathlib import Path
 
+import numpy
 import peft
 import pytest
 import torch
@@ -14,8 +17,9 @@ from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
-from sparsemerge.privacy.ledger import FILE_NAME, Ledger
+from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
+from sparsemerge.privacy.withdrawal import DISCARD_REQUEST_FILE_NAME, record_contracts
 from sparsemerge.training.step_size import RateController
 
 PRIVATE_RUN = {"privacy.epsilon": 8}
@@ -109,7 +113,9 @@ def test_ledger_precedes_each_release_and_its_loss_stops_training(
     assert not any(token_counts), "the size of a sampled batch must not reach step-size control"
 
 
-def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_directory, train_privately, monkeypatch):
+def test_steps_without_privacy_are_refused(
+    consortium, adapter_directory, base_directory, train_privately, monkeypatch, capfd
+):
     def train_without_privacy():
         with sparsemerge.Member(directory) as member:
             for _ in member.iterate_rounds(create_model(base_directory)):
@@ -119,12 +125,8 @@ def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_d
     consortium.create_run(adapter_directory, rounds=9)
     with sparsemerge.Member(directory) as member:
         list(itertools.islice(member.iterate_rounds(create_model(base_directory)), 2))
-    with pytest.raises(sparsemerge.SparsemergeError, match="residual"):
-        train_privately(directory, epsilon=5)
-    consortium.run_command("run", "stop")
-
-    consortium.create_run(adapter_directory, rounds=9)
-    train_privately(directory, stop_round=2, epsilon=5)
+    train_privately(directory, stop_round=3, epsilon=5)
+    assert "the residual is discarded" in capfd.readouterr().err
     with pytest.raises(sparsemerge.SparsemergeError, match="step is not private"):
         train_privately(directory, run_step=lambda optimizer: optimizer.step())
     with pytest.raises(sparsemerge.SparsemergeError, match="0 calls of PrivateTraining"):
@@ -134,7 +136,7 @@ def test_steps_without_privacy_are_refused(consortium, adapter_directory, base_d
     monkeypatch.setattr("sparsemerge.member.check_training_without_privacy", lambda run, status: None)
     with pytest.raises(sparsemerge.SparsemergeError, match="has no entry for the delta"):
         train_without_privacy()
-    assert consortium.get_run()["version"] == 1
+    assert consortium.get_run()["version"] == 2
 
 
 def test_hugging_face_trainer_refuses_a_private_run(consortium, adapter_directory, base_directory, tmp_path):
@@ -158,7 +160,92 @@ def test_ledger_of_release_0_2_0_limits_the_next_run(consortium, adapter_directo
     current = json.loads((directory / FILE_NAME).read_text())
     assert current["spent_epsilon"] == pytest.approx(stored["epsilon"])
     assert current["sequence"] == stored["sequence"] + 2
-    assert {run_id: current["runs"][run_id] for run_id in stored["runs"]} == stored["runs"]
+    for run_id, expected in stored["runs"].items():
+        assert Ledger.read_file(directory).runs[run_id] == RunEntry({6: expected.pop("divergence")}, 6, **expected)
+
+
+def start_trainer_without_pytorch(consortium, data_directory, *flags):
+    """Runs sparsemerge-train until its import of PyTorch fails."""
+    program = "import sys; sys.modules['torch'] = None; from sparsemerge.commands.train import main; main()"
+    command = [sys.executable, "-c", program, "--data", data_directory, "--directory=firm", *flags]
+    consortium.start_process("interrupted", *command).wait(TIMEOUT_SECONDS)
+    assert "import of torch halted" in consortium.read_log("interrupted")
+
+
+def test_epsilon_is_stored_before_pytorch_is_imported(consortium, adapter_directory, contracts_directory):
+    consortium.enroll_member("firm")
+    start_trainer_without_pytorch(consortium, contracts_directory, "--epsilon=3")
+    consortium.create_run(adapter_directory, rounds=1)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert 2.99 < consortium.run_command("member", "status", "--directory=firm")["privacy"]["spent_epsilon"] <= 3
+
+
+def test_private_pilot_does_not_limit_later_runs(consortium, adapter_directory, base_directory, train_privately):
+    directory = consortium.enroll_member("firm")
+    for _ in range(2):
+        consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)
+        train_privately(directory)
+        consortium.create_run(adapter_directory, rounds=1)
+        with sparsemerge.Member(directory) as member:
+            list(member.iterate_rounds(create_model(base_directory)))
+            status = member.get_status()
+        assert status["saved_count"] == 1
+    assert 8 < status["privacy"]["spent_epsilon"] <= status["privacy"]["epsilon"] <= 16
+
+
+def test_empty_rounds_spend_nothing(consortium, adapter_directory, train_privately):
+    def end_outage():
+        wait_until(lambda: (ledger := Ledger.read_file(directory)) and ledger.sequence >= 4)
+        consortium.run_command("run", "update", "--set=minimum_updates=1", "--set=deadline_seconds=60")
+
+    directory = consortium.enroll_member("firm")
+    consortium.enroll_member("absent firm")
+    settings = {"minimum_updates": 2, "minimum_members": 2, "deadline_seconds": 2, "training_seconds": 1}
+    consortium.create_run(adapter_directory, rounds=2, quorum_percent=50, **settings, **PRIVATE_RUN)
+    threading.Thread(target=end_outage, daemon=True).start()
+    train_privately(directory)
+    (entry,) = Ledger.read_file(directory).runs.values()
+    assert entry.step_count == consortium.get_run()["trained_round_count"] == 2
+    assert entry.last_round > 4
+
+
+@pytest.mark.parametrize(("digests", "is_discarded"), [([2, 1], False), ([1, 2, 3], False), ([1, 3], True)])
+def test_only_a_missing_contract_requests_a_discard(tmp_path, digests, is_discarded):
+    record_contracts(tmp_path, numpy.array([1, 2]))
+    record_contracts(tmp_path, numpy.array(digests))
+    assert (tmp_path / DISCARD_REQUEST_FILE_NAME).exists() == is_discarded
+
+
+SAMPLING_PROGRAM = """
+import sys, torch, sparsemerge
+from tiny_models import create_model
+
+def compute_loss(index):
+    with open(f"sampled-{torch.distributed.get_rank()}", "a") as file:
+        print(index, file=file)
+    return model(torch.tensor([[1, 2]]), labels=torch.tensor([[1, 2]])).loss
+
+torch.distributed.init_process_group("gloo")
+model = create_model(sys.argv[1])
+contracts = [[index] for index in range(9)]
+privacy = sparsemerge.PrivateTraining(torch.optim.SGD(model.parameters()), contracts, compute_loss, batch_size=20)
+with sparsemerge.Member("firm") as member:
+    for current_round in member.iterate_rounds(model, privacy=privacy):
+        for _ in current_round.iterate_steps():
+            privacy.run_step(current_round.learning_rate)
+torch.distributed.destroy_process_group()
+"""
+
+
+def test_processes_together_sample_a_contract_at_most_once(consortium, adapter_directory, base_directory, tmp_path):
+    consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)
+    shutil.copy(Path(__file__).with_name("tiny_models.py"), tmp_path)
+    (tmp_path / "program.py").write_text(SAMPLING_PROGRAM)
+    launcher = ["torchrun", "--standalone", "--local-addr=127.0.0.1", "--nproc-per-node=2"]
+    assert consortium.start_process("firm", *launcher, "program.py", base_directory).wait(TIMEOUT_SECONDS) == 0
+    samples = [(tmp_path / f"sampled-{rank}").read_text().split() for rank in range(2)]
+    assert sorted(map(int, itertools.chain(*samples))) == list(range(9))
 
 
 @pytest.mark.parametrize("batch_size", [320, 640])

@@ -7,10 +7,14 @@ import logging
 import os
 from pathlib import Path
 
+from sparsemerge.agent.binary import run_command
+from sparsemerge.agent.connection import acquire_trainer_lock
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
-from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
+from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan, store_exclusions
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import RunReplacedError
+from sparsemerge.privacy.budget import Budget
+from sparsemerge.privacy.ledger import store_own_budget
 
 logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
 
@@ -78,8 +82,28 @@ def run_trainer() -> None:
     os.umask(0o077)
     if arguments.scan_only or arguments.print_text:
         run_scan(arguments)
-    else:
-        _train_in_runs(arguments)
+        return
+    is_main_process = os.environ.get("RANK", "0") == "0"
+    if is_main_process and (arguments.directory / "member.toml").exists():  # Otherwise Member reports the cause.
+        _store_restrictions(arguments)
+    _train_in_runs(arguments)
+
+
+def _store_restrictions(arguments: argparse.Namespace) -> None:
+    """Precedes the import of PyTorch, during which the trainer may be killed, and the start of the agent."""
+    with contextlib.ExitStack() as resources:
+        resources.callback(acquire_trainer_lock(arguments.directory).release)
+        if arguments.epsilon is not None:
+            store_own_budget(arguments.directory, Budget(arguments.epsilon))
+        store_exclusions(arguments)
+        # A starting agent uploads its outbox at once, so a withdrawal must be known by then.
+        if run_command("member", "status", "--directory", arguments.directory)["outbox_round"]:
+            _update_corpus(arguments, resources)
+
+
+def _update_corpus(arguments: argparse.Namespace, resources: contextlib.ExitStack) -> None:
+    """Scans the contracts and records withdrawals. The corpus stays locked until `resources` closes."""
+    resources.enter_context(open_corpus(arguments))
 
 
 def _train_in_runs(arguments: argparse.Namespace) -> None:
@@ -90,12 +114,9 @@ def _train_in_runs(arguments: argparse.Namespace) -> None:
     from sparsemerge.training.language_model import ModelOptions
 
     def train_in_run(member: Member) -> None:
-        def scan_contracts() -> None:
-            resources.enter_context(open_corpus(arguments))
-
         with contextlib.ExitStack() as resources:
             member.announce_preparation()
-            processes.run_on_main(scan_contracts)
+            processes.run_on_main(lambda: _update_corpus(arguments, resources))
             corpus = resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite")))
             options = ModelOptions.from_arguments(arguments)
             train_on_corpus(

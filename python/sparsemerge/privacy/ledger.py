@@ -3,14 +3,15 @@
 import dataclasses
 import hashlib
 import json
-import os
+import math
 from pathlib import Path
 
+from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.privacy.accounting import Budget, convert_to_epsilon
+from sparsemerge.privacy.budget import ORDERS, Budget, convert_to_epsilon
 
 FILE_NAME = "privacy-ledger.json"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 def create_ledger_error(directory: Path, cause: str) -> SparsemergeError:
@@ -23,19 +24,40 @@ def create_ledger_error(directory: Path, cause: str) -> SparsemergeError:
 
 @dataclasses.dataclass
 class RunEntry:
-    """What one run has spent, up to and including `last_round`."""
+    """What one run has spent, up to and including `last_round`, which began at `last_progress`.
 
-    divergence: float = 0
+    `divergences` maps orders to Renyi divergences. The run's budget, if it has one, limits that of `order`.
+    """
+
+    divergences: dict[float, float] = dataclasses.field(default_factory=lambda: dict.fromkeys(ORDERS, 0))
+    order: float = 0
     step_count: int = 0
     last_round: int = 0
+    last_progress: float = 0
+
+    def get_divergence(self, order: float) -> float:
+        """Returns an upper bound. Format version 1 recorded one order, which bounds only the lower ones."""
+        bounding_orders = [recorded_order for recorded_order in self.divergences if recorded_order >= order]
+        return self.divergences[min(bounding_orders)] if bounding_orders else math.inf
 
 
 @dataclasses.dataclass
 class Ledger:
-    """`budget` limits the sum over `runs` of the Renyi divergence of `order`. `sequence` counts the hand-overs."""
+    """The spending of all runs.
+
+    Attributes:
+        budget: Limits the sum over `runs` of the divergence of `order`.
+        budget_source: "member" for the member's own budget, and "runs" if `budget` only reports the total that the runs
+            allow. Format version 1 gives "unknown", which counts as the member's own.
+        first_schedule: The sample rate and total step count that were planned before the first release. `order` is
+            chosen for these, because the accounting does not hold for an order that depends on a release.
+        sequence: Counts the private deltas.
+    """
 
     budget: Budget
-    order: float
+    budget_source: str
+    order: float = 0
+    first_schedule: tuple[float, int] | None = None
     sequence: int = 0
     runs: dict[str, RunEntry] = dataclasses.field(default_factory=dict)
     is_incomplete: bool = False
@@ -45,26 +67,33 @@ class Ledger:
         """Returns the ledger of a member directory, or None if it has no such file."""
         try:
             fields = json.loads((directory / FILE_NAME).read_bytes())
-            if fields["format_version"] != FORMAT_VERSION:
-                raise ValueError(f"format_version is {fields['format_version']}, expected {FORMAT_VERSION}")
+            if fields["format_version"] not in (1, FORMAT_VERSION):
+                raise ValueError(f"format_version is {fields['format_version']}, expected at most {FORMAT_VERSION}")
             if fields.pop("checksum") != _compute_checksum(fields):
                 raise ValueError("its checksum is wrong")
-            runs = {run_id: RunEntry(**entry) for run_id, entry in fields["runs"].items()}
-            budget = Budget(fields["epsilon"], fields["delta"])
-            return cls(budget, fields["order"], fields["sequence"], runs, fields["is_incomplete"])
+            if fields.pop("format_version") == 1:
+                fields["budget_source"] = "unknown"
+                for entry in fields["runs"].values():
+                    entry |= {"order": fields["order"], "divergences": [(fields["order"], entry.pop("divergence"))]}
+            del fields["spent_epsilon"]
+            for run_id, entry in fields["runs"].items():
+                fields["runs"][run_id] = RunEntry(dict(entry.pop("divergences")), **entry)
+            return cls(Budget(fields.pop("epsilon"), fields.pop("delta")), **fields)
         except FileNotFoundError:
             return None
         except (ValueError, KeyError, TypeError) as error:
             raise create_ledger_error(directory, f"is damaged ({error})") from error
 
-    def sum_divergence(self) -> float:
-        """Returns what all runs have spent."""
-        return sum(entry.divergence for entry in self.runs.values())
+    def sum_divergence(self, order: float) -> float:
+        """Returns what all runs have spent at `order`."""
+        return sum(entry.get_divergence(order) for entry in self.runs.values())
 
     def compute_spent_epsilon(self) -> float:
-        """Returns the epsilon of all releases so far, at the budget's delta."""
-        divergence = self.sum_divergence()
-        return convert_to_epsilon(divergence, self.order, self.budget.delta) if divergence else 0
+        """Returns the epsilon of all releases so far, at the budget's delta and the best order that a budget uses."""
+        if not any(entry.step_count for entry in self.runs.values()):
+            return 0
+        orders = {self.order, *(entry.order for entry in self.runs.values())} - {0} or ORDERS
+        return min(convert_to_epsilon(self.sum_divergence(order), order, self.budget.delta) for order in orders)
 
     def write_file(self, directory: Path) -> None:
         """Replaces the file atomically, and returns once that is durable."""
@@ -74,17 +103,24 @@ class Ledger:
             "format_version": FORMAT_VERSION,
             "spent_epsilon": self.compute_spent_epsilon(),
         }
-        temporary_path = directory / f"{FILE_NAME}.new"
-        with temporary_path.open("w") as file:
-            json.dump({**fields, "checksum": _compute_checksum(fields)}, file, indent=1)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(directory / FILE_NAME)
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        for entry in fields["runs"].values():  # JSON has neither numeric keys nor infinity.
+            entry["divergences"] = [pair for pair in entry["divergences"].items() if math.isfinite(pair[1])]
+        content = json.dumps({**fields, "checksum": _compute_checksum(fields)}, indent=1)
+        replace_file(directory / FILE_NAME, content.encode())
+
+
+def store_own_budget(directory: Path, budget: Budget) -> None:
+    """Makes `budget` the limit over all runs. From then on the agent sends nothing that was trained without privacy.
+
+    The caller must hold the directory's trainer lock.
+    """
+    ledger = Ledger.read_file(directory) or Ledger(budget, "member")
+    if ledger.budget_source == "runs":
+        ledger.budget_source = "member"
+    if ledger.first_schedule and ledger.budget != budget:
+        ledger.order = 0
+    ledger.budget = budget
+    ledger.write_file(directory)
 
 
 def _compute_checksum(fields: dict) -> str:

@@ -13,8 +13,9 @@ logger = logging.getLogger(__name__)
 
 
 def is_privacy_required(run: Run, status: dict[str, Any]) -> bool:
-    """A member with a ledger stays private in every run, because one ordinary update would void its guarantee."""
-    return bool(run.privacy or status.get("privacy"))
+    """A member with its own budget is private in every run, because one ordinary update would void its guarantee."""
+    ledger = status["privacy"]
+    return bool(run.privacy or (ledger and ledger["budget_source"] != "runs"))
 
 
 def check_private_tensors(layout: AdapterLayout) -> None:
@@ -32,4 +33,6 @@ def check_training_without_privacy(run: Run, status: dict[str, Any]) -> None:
             f"{source} requires differential privacy, which this training loop does not provide; use "
             "sparsemerge-train, or pass a sparsemerge.PrivateTraining to Member.iterate_rounds"
         )
+    if status["privacy"]:
+        logger.warning("the guarantee of earlier private runs does not cover this run; pass --epsilon to stay private")
     logger.info("the run is not private: updates and the adapter can reveal contract text")

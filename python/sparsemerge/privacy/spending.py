@@ -1,4 +1,4 @@
-"""Divides a member's remaining budget among the remaining rounds of a run, and records it in the ledger."""
+"""Divides a member's remaining budget over the rest of a run, and records it in the ledger."""
 
 import dataclasses
 import logging
@@ -8,7 +8,8 @@ from typing import Any
 
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.privacy.accounting import ORDERS, Budget, compute_noise_multiplier, plan_noise
+from sparsemerge.privacy.accounting import compute_divergences, compute_noise_multiplier, plan_noise
+from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import Ledger, RunEntry, create_ledger_error
 
 logger = logging.getLogger(__name__)
@@ -21,12 +22,15 @@ CONTRACT_COUNT_RATIO = 2**0.25
 
 @dataclasses.dataclass(frozen=True)
 class RoundPlan:
-    """The parameters of one round. `divergence` is the cost of all `step_count` steps, taken or not."""
+    """The parameters of one round. All `step_count` steps are charged, taken or not.
+
+    `charges` maps the order of the budget that set the noise to the round's share of that budget.
+    """
 
     step_count: int
     sample_rate: float
     noise_multiplier: float
-    divergence: float
+    charges: dict[float, float] = dataclasses.field(default_factory=dict)
 
 
 def round_contract_count(contract_count: int) -> float:
@@ -40,97 +44,91 @@ def compute_sample_rate(batch_size: int, contract_count: int) -> float:
 
 
 class BudgetAccount:
-    """One run's use of the ledger.
+    """One run's use of the ledger. The run's budget limits this run, and the member's own limits all runs together."""
 
-    Only `own_budget` replaces the ledger's limit. Without it, the run's budget also limits the sum over all runs.
-    """
-
-    def __init__(self, directory: Path, run: Run, own_budget: Budget | None) -> None:
+    def __init__(self, directory: Path, run: Run) -> None:
         self._directory = directory
         self._run = run
-        self._ledger = Ledger.read_file(directory)
-        self._run_budgets = [Budget(**run.privacy)] if run.privacy else []
-        stored_budgets = [self._ledger.budget] if self._ledger else []
-        self._total_budgets = [own_budget] if own_budget else stored_budgets + self._run_budgets
-        if not self._total_budgets:
+        self._run_budget = Budget(**run.privacy) if run.privacy else None
+        ledger = Ledger.read_file(directory)
+        self._own_budget = ledger.budget if ledger and ledger.budget_source != "runs" else None
+        if not (budget := self._own_budget or self._run_budget):
             raise SparsemergeError("the run does not require privacy, so private training needs an epsilon of its own")
-        if self._ledger and own_budget:
-            self._ledger.budget = own_budget
-            self._ledger.write_file(directory)
+        self._ledger = ledger = ledger or Ledger(budget, "runs")
+        if not self._own_budget and run.run_id not in ledger.runs:
+            total_epsilon = ledger.compute_spent_epsilon() + budget.epsilon
+            ledger.budget = Budget(total_epsilon, max(ledger.budget.delta, budget.delta))
+        self._entry = ledger.runs.setdefault(run.run_id, RunEntry())
 
     def describe_budget(self) -> str:
         """Returns the limits and the spent epsilon."""
-        budget = min(self._total_budgets, key=lambda budget: budget.epsilon)
-        spent = self._ledger.compute_spent_epsilon() if self._ledger else 0
-        run_limit = "".join(f"; the run allows epsilon {item.epsilon:g}" for item in self._run_budgets)
+        budget, spent = self._ledger.budget, self._ledger.compute_spent_epsilon()
+        run_limit = f"; the run allows epsilon {self._run_budget.epsilon:g}" if self._run_budget else ""
         return f"epsilon {spent:.3g} of {budget.epsilon:g} is spent (delta {budget.delta:g}){run_limit}"
 
     def check_ledger(self, status: dict[str, Any]) -> None:
         """Raises SparsemergeError if the agent's `status` shows a release that the ledger lacks."""
-        ledger = self._ledger
         if (status["privacy"] or {}).get("is_lost"):
             raise create_ledger_error(self._directory, "was lost or rolled back")
-        if status.get("run_id") != self._run.run_id:
-            return
         saved_round = status["last_saved_round"]
-        if not ledger and status["accepted_sequence"]:
-            raise SparsemergeError(
-                "this member has trained without privacy in this run, and later updates would carry the residual of "
-                "those rounds; start private training with the next run"
-            )
-        if saved_round <= self._get_entry().last_round:
-            return
-        # The next run has no such evidence, so the ledger keeps it.
-        ledger = ledger or Ledger(self._total_budgets[0], ORDERS[-1])
-        ledger.is_incomplete = True
-        ledger.write_file(self._directory)
-        raise create_ledger_error(self._directory, f"was lost or rolled back (it lacks round {saved_round})")
+        if self._run_budget and status.get("run_id") == self._run.run_id and saved_round > self._entry.last_round:
+            self._ledger.is_incomplete = True  # The next run has no such evidence, so the ledger keeps it.
+            self._ledger.write_file(self._directory)
+            raise create_ledger_error(self._directory, f"was lost or rolled back (it lacks round {saved_round})")
 
-    def is_spent_by_earlier_runs(self) -> bool:
-        """Reports whether this run has spent nothing and can spend nothing."""
-        return not self._get_entry().step_count and self._ledger is not None and not self._get_remainder(self._ledger)
+    def is_round_repeated(self, task: Task) -> bool:
+        """Reports whether every round since the last charged one, and that one too, has closed empty."""
+        return self._entry.step_count > 0 and task.progress == self._entry.last_progress
 
     def plan_round(self, task: Task, sample_rate: float, step_count: int) -> RoundPlan | None:
-        """Returns a plan that spends an equal share of the remaining budget, or None if that is used up."""
+        """Returns a plan that spends the round's share of the tighter budget, or None if a budget is used up."""
         if task.privacy != self._run.privacy:
             raise SparsemergeError(
                 f"round {task.round} has privacy {task.privacy}, but the run has {self._run.privacy}"
             )
-        round_count = max(1, task.rounds - task.round + 1)
-        if not self._ledger:
-            budgets = self._total_budgets + self._run_budgets
-            _, order = max(plan_noise(budget, sample_rate, step_count * round_count) for budget in budgets)
-            self._ledger = Ledger(self._total_budgets[0], order)
-        divergence = self._get_remainder(self._ledger) / round_count
-        noise_multiplier = compute_noise_multiplier(divergence, self._ledger.order, sample_rate, step_count)
-        return (
-            RoundPlan(step_count, sample_rate, noise_multiplier, divergence)
-            if math.isfinite(noise_multiplier)
-            else None
-        )
+        ledger, entry, share = self._ledger, self._entry, self._compute_share(task)
 
-    def record_round(self, round_number: int, plan: RoundPlan) -> None:
+        def plan_within_budget(budget: Budget, order: float, spent_divergence: float) -> RoundPlan:
+            remainder = budget.compute_divergence_limit(order) - spent_divergence - DIVERGENCE_MARGIN
+            divergence = share * remainder if remainder > DIVERGENCE_MARGIN else 0
+            noise_multiplier = compute_noise_multiplier(divergence, order, sample_rate, step_count)
+            return RoundPlan(step_count, sample_rate, noise_multiplier, {order: divergence})
+
+        plans, schedule = [], (sample_rate, step_count * task.remaining_rounds)
+        if not ledger.sequence:
+            ledger.first_schedule = ledger.first_schedule or schedule
+        if self._own_budget:
+            ledger.order = ledger.order or plan_noise(self._own_budget, *ledger.first_schedule or schedule)[1]
+            plans.append(plan_within_budget(self._own_budget, ledger.order, ledger.sum_divergence(ledger.order)))
+        if self._run_budget:
+            entry.order = entry.order or plan_noise(self._run_budget, *schedule)[1]
+            plans.append(plan_within_budget(self._run_budget, entry.order, entry.get_divergence(entry.order)))
+        plan = max(plans, key=lambda plan: plan.noise_multiplier)
+        return plan if math.isfinite(plan.noise_multiplier) else None
+
+    def record_round(self, task: Task, plan: RoundPlan) -> None:
         """Makes the cost of `plan` durable. Nothing that its steps computed may leave the trainer before."""
-        assert self._ledger
-        entry = self._get_entry()
-        last_round = max(entry.last_round, round_number)
-        self._ledger.runs[self._run.run_id] = RunEntry(
-            entry.divergence + plan.divergence, entry.step_count + plan.step_count, last_round
-        )
+        entry = self._entry
+        # The share is slightly above the exact cost, so that the last round leaves no unusable remainder.
+        costs = compute_divergences(plan.sample_rate, plan.noise_multiplier, plan.step_count) | plan.charges
+        entry.divergences = {order: entry.get_divergence(order) + cost for order, cost in costs.items()}
+        entry.step_count += plan.step_count
+        entry.last_progress = task.progress
+        self.record_delta(task)
+        logger.info("round %d: noise multiplier %.3g; %s", task.round, plan.noise_multiplier, self.describe_budget())
+
+    def record_delta(self, task: Task) -> None:
+        """Writes the entry without which the agent accepts no delta. It adds no cost."""
+        self._entry.last_round = max(self._entry.last_round, task.round)
         self._ledger.sequence += 1
         self._ledger.write_file(self._directory)
-        logger.info("round %d: noise multiplier %.3g; %s", round_number, plan.noise_multiplier, self.describe_budget())
 
-    def _get_entry(self) -> RunEntry:
-        return self._ledger.runs.get(self._run.run_id, RunEntry()) if self._ledger else RunEntry()
+    def _compute_share(self, task: Task) -> float:
+        """Returns the fraction of the remaining budget for `task`.
 
-    def _get_remainder(self, ledger: Ledger) -> float:
-        remainder = min(
-            budget.compute_divergence_limit(ledger.order) - spent
-            for budgets, spent in (
-                (self._total_budgets, ledger.sum_divergence()),
-                (self._run_budgets, self._get_entry().divergence),
-            )
-            for budget in budgets
-        )
-        return remainder - DIVERGENCE_MARGIN if remainder > 2 * DIVERGENCE_MARGIN else 0
+        It follows the progress since the last charged round, so a member that skips rounds still uses its budget.
+        """
+        round_progress = (1 - task.progress) / task.remaining_rounds
+        elapsed_progress = task.progress - self._entry.last_progress if self._entry.last_progress else 0
+        round_count = max(1, elapsed_progress / round_progress) if round_progress else 1
+        return round_count / (round_count + task.remaining_rounds - 1)

@@ -11,7 +11,8 @@ from torch.utils.hooks import RemovableHandle
 
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.privacy.accounting import DEFAULT_DELTA, Budget
+from sparsemerge.privacy.budget import DEFAULT_DELTA, Budget
+from sparsemerge.privacy.ledger import store_own_budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.spending import BudgetAccount, RoundPlan, compute_sample_rate
 from sparsemerge.privacy.step_size import compute_learning_rate
@@ -81,32 +82,46 @@ class PrivateTraining:
 
     # Member.iterate_rounds calls the remaining methods.
 
+    def store_budget(self, directory: Path) -> None:
+        """Stores `epsilon` before the first task, so that the agent discards what was trained without privacy."""
+        if budget := self._own_budget:
+            run_on_main(lambda: store_own_budget(directory, budget))
+
     def start_run(self, agent: SharedAgent, directory: Path, run: Run, sequence_length: int) -> RemovableHandle:
         """Opens the ledger. Until the result is removed, the optimizer refuses to step."""
 
-        def open_account() -> bool:
-            self._account = BudgetAccount(directory, run, self._own_budget)
+        def open_account() -> None:
+            self._account = BudgetAccount(directory, run)
             logger.info("training with differential privacy: %s", self._account.describe_budget())
-            if status["run_state"] == "finished":
-                return False
-            self._account.check_ledger(status)
-            return self._account.is_spent_by_earlier_runs()
 
-        self._agent, status = agent, agent.get_status()
-        if run_on_main(open_account):
-            self._leave_run(run.run_id)
-        self._sequence_length = sequence_length
+        self.store_budget(directory)
+        run_on_main(open_account)
+        self._agent, self._sequence_length = agent, sequence_length
         return self._optimizer.register_step_pre_hook(_refuse_optimizer_step)
+
+    def skip_repeated_round(self, task: Task) -> bool:
+        """Returns whether the last delta's round closed empty, and if so records a zero delta for `task`.
+
+        The agent then builds the update from the residual. That is post-processing, so it spends nothing.
+        It precedes start_round, and raises SparsemergeError if the ledger lacks a release.
+        """
+
+        def record_zero_delta() -> bool:
+            self._account.check_ledger(status)
+            if is_repeated := status["is_delta_unsent"] and self._account.is_round_repeated(task):
+                self._account.record_delta(task)
+            return is_repeated
+
+        status = self._agent.get_status()
+        return run_on_main(record_zero_delta)
 
     def start_round(self, task: Task) -> None:
         """Plans the round. If the budget is used up, it withdraws the member and raises SparsemergeError."""
 
         def plan_round() -> tuple[int, RoundPlan | None]:
-            self._account.check_ledger(status)
             batch_size, step_count = self._choose_batches(task)
             return batch_size, self._plan_steps(task, batch_size, step_count)
 
-        status = self._agent.get_status()
         self.batch_size, self._plan = run_on_main(plan_round)
         self._step_count = 0
         if not self._plan:
@@ -126,15 +141,15 @@ class PrivateTraining:
         """Returns the fraction of the planned steps that are taken. Unlike elapsed time, it is independent of data."""
         return self._step_count / self._plan.step_count if self._plan else 1
 
-    def record_round(self, round_number: int, step_count: int) -> None:
-        """Writes the ledger. It precedes the hand-over of a round that yielded `step_count` steps."""
+    def record_round(self, task: Task, step_count: int) -> None:
+        """Writes the ledger. It precedes the submission of a round that yielded `step_count` steps."""
         plan, self._plan = self._plan, None
         if not plan or not self._step_count or self._step_count != step_count:
             raise SparsemergeError(
-                f"round {round_number} had {step_count} steps but {self._step_count} calls of "
+                f"round {task.round} had {step_count} steps but {self._step_count} calls of "
                 "PrivateTraining.run_step, so its change is not private and is not sent"
             )
-        run_on_main(lambda: self._account.record_round(round_number, plan))
+        run_on_main(lambda: self._account.record_round(task, plan))
 
     def _choose_batches(self, task: Task) -> tuple[int, int]:
         """Returns the round's batch size and step count."""
@@ -163,7 +178,7 @@ class PrivateTraining:
         description = run_on_main(lambda: self._account.describe_budget())
         raise SparsemergeError(
             f"the privacy budget is used up, so this member has left the run: {description}; "
-            "only a higher --epsilon of its own lets it join a later run"
+            "a member that has set --epsilon can join a later run only within that budget, or with a higher one"
         )
 
 

@@ -75,7 +75,7 @@ class PrivateMember:
     def _account(self) -> BudgetAccount:
         run = self._client.get_run()
         assert run is not None
-        return BudgetAccount(self._client.member_directory, run, None)
+        return BudgetAccount(self._client.member_directory, run)
 
     def start_round(self, task: Task, ordinary_step_count: int) -> PrivateRound:
         """Plans and records a round that reads as many examples as `ordinary_step_count` steps without privacy."""
@@ -83,7 +83,7 @@ class PrivateMember:
         batch_size, step_count = choose_batches(task, length, example_count, self._contract_count, self._plan_steps)
         if not (plan := self._plan_steps(task, batch_size, step_count)):
             raise SparsemergeError(f"the privacy budget {task.privacy} is used up in round {task.round}")
-        self._account.record_round(task.round, plan)
+        self._account.record_round(task, plan)
         learning_rate = compute_learning_rate(task, length, step_count, compute_signal(plan, self._contract_count))
         return PrivateRound(self._boundaries, self._options.stand_in_contracts, plan, learning_rate)
 

@@ -156,6 +156,9 @@ class RoundLoop:
             self._count_tokens(),
         ):
             while self.task.state == "train":
+                if self._privacy and self._privacy.skip_repeated_round(self.task):
+                    self._submit_zero_delta()
+                    continue
                 if self._privacy:
                     self._privacy.start_round(self.task)
                 if not self._is_overlapping:
@@ -227,7 +230,7 @@ class RoundLoop:
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
         if self._privacy:
-            self._privacy.record_round(current_round.number, current_round.step_count)
+            self._privacy.record_round(self.task, current_round.step_count)
         self._report_tokens()
         submission = self._recipe.finish_round(self._weights, current_round.step_count, self.task.version)
         run_on_main(lambda: self._write_delta(current_round, submission.factor))
@@ -247,6 +250,11 @@ class RoundLoop:
                 self._layout.load_values(self._reference)
         if not self._is_overlapping:
             self._wait_for_task()
+
+    def _submit_zero_delta(self) -> None:
+        run_on_main(lambda: write_tensors(Path(self.task.result_path), [torch.zeros_like(self._reference)]))
+        self._agent.submit_delta(self.task, 0, 0)
+        self._wait_for_task()
 
     def _finish_overlap(self, current_round: Round) -> None:
         self._is_overlapping = False
