@@ -1,3 +1,5 @@
+import concurrent.futures
+import itertools
 import json
 import random
 import sqlite3
@@ -6,7 +8,9 @@ import tracemalloc
 import pytest
 
 from sparsemerge.documents.corpus import Corpus, CorpusSummary
+from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.passage_order import iterate_passage_keys
 
 
 @pytest.fixture
@@ -41,22 +45,57 @@ def test_rescan_follows_changed_and_removed_files(tmp_path, database_path):
     assert b"text of removed" not in database_path.read_bytes()
 
 
-def test_sample_is_bounded_uniform_and_independent_of_order(tmp_path, database_path):
-    samples = []
+def scan_corpus(database_path):
+    corpus = Corpus(database_path)
+    corpus.scan_files(database_path.parent.parent)
+    return corpus
+
+
+def list_private_texts(corpus, are_distinct=False):
+    """Returns the set of passages of each privacy unit."""
+    units = (
+        corpus.list_group_passages("text", key) for key in corpus.list_privacy_units("text", are_distinct).tolist()
+    )
+    return {frozenset(corpus.get_record(key)["text"] for key in keys) for keys in units}
+
+
+def test_every_passage_is_stored_with_bounded_memory(tmp_path, database_path, monkeypatch):
+    monkeypatch.setattr("sparsemerge.documents.corpus.PASSAGE_LENGTH", 40)
     write_records(tmp_path / "all.jsonl", range(100), "x" * 2000)
-    Corpus(database_path).scan_files(tmp_path)  # Loads the encoding detector's tables.
-    for indices in (range(20_000), reversed(range(20_000))):
-        write_records(tmp_path / "all.jsonl", indices, "x" * 2000)
-        corpus = Corpus(database_path, passage_limit=400)
-        tracemalloc.start()
-        assert corpus.scan_files(tmp_path).contract_count == 20_000
-        _, peak_bytes = tracemalloc.get_traced_memory()
-        tracemalloc.stop()
-        assert peak_bytes < 2e6 and database_path.stat().st_size < 4e6  # The contracts have 40 MB.
-        samples.append({int(text.split()[0]) for text in list_texts(corpus)})
-    assert samples[0] == samples[1]
-    assert 300 < len(samples[0]) < 440
-    assert 0.4 < sum(index < 10_000 for index in samples[0]) / len(samples[0]) < 0.6
+    scan_corpus(database_path)  # Loads the encoding detector's tables.
+    texts = ("".join(f"{start + index:040}" for index in range(520)) for start in range(0, 260_000, 520))
+    write_records(tmp_path / "all.jsonl", texts)
+    tracemalloc.start()
+    corpus = scan_corpus(database_path)
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak_bytes < 2e6  # The contracts have 10 MB.
+    assert len(corpus.list_passages(False)) + len(corpus.list_passages(True)) == 260_000
+
+
+def draw_keys(database_path, count):
+    keys = iterate_passage_keys(Corpus(database_path), "text", database_path.with_name("position"))
+    return list(itertools.islice(keys, count))
+
+
+def test_concurrent_and_restarted_readers_use_each_passage_once_per_cycle(tmp_path, database_path):
+    write_records(tmp_path / "all.jsonl", range(1000))
+    expected = scan_corpus(database_path).list_passages(is_held_out=False)
+    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+        keys = list(itertools.chain(*executor.map(draw_keys, [database_path] * 6, [50, 100, 150] * 2)))
+    keys += draw_keys(database_path, 2 * len(expected) - len(keys))
+    assert sorted(keys[: len(expected)]) == sorted(keys[len(expected) :]) == expected
+
+
+def test_position_survives_a_removal_and_a_rebuild(tmp_path, database_path):
+    write_records(tmp_path / "kept.jsonl", range(300))
+    write_records(tmp_path / "removed.jsonl", range(300, 600))
+    scan_corpus(database_path)
+    used_keys = draw_keys(database_path, 200)
+    (tmp_path / "removed.jsonl").unlink()
+    database_path.unlink()
+    unused_keys = set(scan_corpus(database_path).list_passages(is_held_out=False)).difference(used_keys)
+    assert set(draw_keys(database_path, len(unused_keys))) == unused_keys
 
 
 def test_duplicates_of_a_held_out_contract_are_not_trained_on(tmp_path, database_path):
@@ -83,26 +122,76 @@ def test_drafts_are_one_contract_in_one_split(tmp_path, database_path):
         (tmp_path / f"{index} draft.txt").write_text("\n".join([f"{index} DRAFT", *words]))
     corpus = Corpus(database_path)
     assert corpus.scan_files(tmp_path) == CorpusSummary(600, {}, duplicate_count=200, near_duplicate_count=200)
-    held_out, training = (
-        [{corpus.get_record(key)["text"].split()[0] for key in keys} for keys in corpus.list_contracts(is_held_out)]
-        for is_held_out in (True, False)
-    )
+    held_out = [
+        {corpus.get_record(key)["text"].split()[0] for key in keys} for keys in corpus.list_held_out_units("text", 1000)
+    ]
+    training = [{text.split()[0] for text in texts} for texts in list_private_texts(corpus)]
     assert 2 < len(held_out) < 25
     assert sorted(int(number) for (number,) in held_out + training) == list(range(200))
 
 
-def test_sample_after_removals_equals_that_of_a_new_scan(tmp_path, database_path):
-    for index in range(10):
-        write_records(tmp_path / f"{index}.jsonl", range(300 * index, 300 * index + 300))
-    corpus = Corpus(database_path, passage_limit=100)
-    corpus.scan_files(tmp_path)
-    for index in range(3, 10):
-        (tmp_path / f"{index}.jsonl").unlink()
-    write_records(tmp_path / "new.jsonl", range(5000, 5100))
-    corpus.scan_files(tmp_path, ["2.jsonl"])
-    expected = Corpus(database_path.with_name("expected.sqlite"), passage_limit=100)
-    expected.scan_files(tmp_path, ["2.jsonl"])
-    assert list_texts(corpus) == list_texts(expected) and len(list_texts(corpus)) > 60
+@pytest.mark.parametrize("first_character", "一ぁกကក", ids=["Chinese", "Japanese", "Thai", "Burmese", "Khmer"])
+def test_drafts_without_spaces_are_one_unit(tmp_path, database_path, first_character):
+    alphabet = [chr(ord(first_character) + offset) for offset in range(30)]
+    for number, amount in itertools.product(range(5), range(4)):
+        generator = random.Random(number)
+        text = f"{amount}".join("".join(generator.choices(alphabet, k=200)) for _ in range(4))
+        (tmp_path / f"{number} {amount}.txt").write_text(text)
+    assert Corpus(database_path).scan_files(tmp_path) == CorpusSummary(20, {}, near_duplicate_count=15)
+
+
+def test_blank_form_does_not_merge_the_contracts_made_from_it(tmp_path, database_path):
+    for index in range(30):
+        (tmp_path / f"{index}.txt").write_text(f"{generate_text('form')} {generate_text(index, 190)}")
+    expected = list_private_texts(scan_corpus(database_path))
+    (tmp_path / "form.txt").write_text(generate_text("form"))
+    assert list_private_texts(scan_corpus(database_path)) == expected and len(expected) > 24
+
+
+def test_texts_are_ambiguous_exactly_if_a_removal_changes_another_unit(tmp_path):
+    def group_texts(texts):
+        indices, is_ambiguous = group_sketches(map(compute_sketch, texts), len(texts), tmp_path)
+        return [texts[index] for index in indices], is_ambiguous
+
+    generator, outcomes = random.Random(0), set()
+    clauses = [generate_text(seed, 30 + seed) for seed in range(10)]
+    for _ in range(40):
+        texts = {" ".join(sorted(generator.sample(clauses, generator.randint(3, 7)))) for _ in range(10)}
+        texts = sorted(texts, key=lambda text: (-len(text), text))
+        before, is_ambiguous = group_texts(texts)
+        is_local = True
+        for index, text in enumerate(texts):
+            after, _ = group_texts(texts[:index] + texts[index + 1 :])
+            added_units = [before[texts.index(item)] for item in set(after) - set(before)]
+            is_local &= set(before) - set(after) <= {text} and added_units in ([], [text])
+        outcomes.add((is_local, is_ambiguous.any()))
+    assert outcomes == {(True, False), (False, True)}
+
+
+def test_text_that_links_different_contracts_is_refused_for_privacy(tmp_path, database_path):
+    first, shared, last = (generate_text(seed) for seed in range(3))
+    for name, text in {"a": f"{first} {shared}", "b": f"{shared} {last}", "bundle": f"{first} {shared} {last}"}.items():
+        (tmp_path / f"{name}.txt").write_text(text)
+    corpus = scan_corpus(database_path)
+    with pytest.raises(SparsemergeError, match=r"bundle\.txt.*--exclude"):
+        list_private_texts(corpus)
+    corpus.scan_files(tmp_path, ["bundle.txt"])
+    assert list_private_texts(corpus) == {frozenset([f"{first} {shared}"]), frozenset([f"{shared} {last}"])}
+
+
+def test_lines_without_a_contract_are_refused_for_privacy(tmp_path, database_path):
+    write_records(tmp_path / "clauses.jsonl", range(40))
+    corpus = scan_corpus(database_path)
+    with pytest.raises(SparsemergeError, match=r'clauses\.jsonl.*"contract".*--distinct-contracts'):
+        list_private_texts(corpus)
+    assert len(list_private_texts(corpus, are_distinct=True)) > 30
+
+
+def test_shared_clause_does_not_merge_declared_contracts(tmp_path, database_path):
+    records = [{"contract": index, "text": text} for index in range(40) for text in ("shared clause", f"own {index}")]
+    (tmp_path / "clauses.jsonl").write_text("\n".join(map(json.dumps, records)))
+    units = list_private_texts(scan_corpus(database_path))
+    assert len(units) > 30 and all(len(texts) == 2 and "shared clause" in texts for texts in units)
 
 
 def test_records_are_whole_and_grouped_by_their_contract(tmp_path, database_path):
@@ -112,10 +201,11 @@ def test_records_are_whole_and_grouped_by_their_contract(tmp_path, database_path
     (tmp_path / "records.jsonl").write_text("\n".join(map(json.dumps, records)))
     corpus = Corpus(database_path)
     corpus.scan_files(tmp_path)
-    assert corpus.count_passages() == {"completion": 2, "chat": 1}
-    assert [corpus.get_record(key) for key in corpus.list_passages(False, "chat")] == [chat]
-    (keys,) = corpus.list_contracts(False, "completion")
-    assert sorted(map(corpus.get_record, keys), key=completions.index) == completions
+    path = {"path": str(tmp_path / "records.jsonl")}
+    assert [corpus.get_record(key) for key in corpus.list_passages(False, "chat")] == [chat | path]
+    (group_key,) = corpus.list_privacy_units("completion", are_distinct=False).tolist()
+    records = list(map(corpus.get_record, corpus.list_group_passages("completion", group_key)))
+    assert len(records) == 2 and all(record | path in records for record in completions)
 
 
 def test_format_version_1_is_rebuilt_from_the_files(tmp_path, database_path):

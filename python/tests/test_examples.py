@@ -41,7 +41,7 @@ def decode_example(tokenizer, record, sequence_length=128, seed=0):
     return tokenizer.decode(example.input_ids), tokenizer.decode(targets)
 
 
-def test_every_text_window_starts_with_bos_and_has_no_other_special_token(tokenizer):
+def test_every_text_window_starts_with_bos_and_has_eos_only_after_a_passage(tokenizer):
     records = [{"text": "The <end> of the term. " * count} for count in (1, 1, 1, 1, 50, 50)]
     examples = list(ExampleEncoder(tokenizer, 32).iterate_examples(records, random.Random(0)))
     assert len(examples) >= 3
@@ -51,15 +51,45 @@ def test_every_text_window_starts_with_bos_and_has_no_other_special_token(tokeni
             33,
             32,
         )
-        assert set(example.input_ids[1:]).isdisjoint(tokenizer.all_special_ids)
+        assert tokenizer.bos_token_id not in example.input_ids[1:]
+    assert sum(example.input_ids.count(tokenizer.eos_token_id) for example in examples) == 4
 
 
-def test_completion_trains_the_response_and_eos_also_after_a_long_prompt(tokenizer):
+def test_short_passages_are_separated_and_none_is_dropped(tokenizer):
+    texts = [f"Clause {index}." for index in range(50)]
+    examples = ExampleEncoder(tokenizer, 32).iterate_examples(({"text": text} for text in texts * 2), random.Random(0))
+    tokens = [token for example in examples for token in example.input_ids[1:]]
+    assert tokenizer.decode(tokens).split("<end>")[:50] == texts
+
+
+def test_completion_trains_the_response_and_eos(tokenizer):
     record = {"prompt": "Governing law:", "completion": " Texas"}
     assert decode_example(tokenizer, record) == ("<bos>Governing law: Texas<end>", " Texas<end>")
-    inputs, targets = decode_example(tokenizer, {**record, "prompt": "The Buyer shall pay. " * 200 + record["prompt"]})
-    assert inputs.startswith("<bos>") and inputs.endswith("pay. Governing law: Texas<end>")
-    assert targets == " Texas<end>"
+
+
+@pytest.mark.parametrize("is_chat", [False, True])
+def test_long_record_keeps_its_whole_prompt_or_is_skipped_with_a_warning(tokenizer, caplog, is_chat):
+    def create_record(prompt, completion):
+        messages = [{"role": "user", "content": prompt}, {"role": "assistant", "content": completion}]
+        return {"path": "a.jsonl"} | (
+            {"messages": messages} if is_chat else {"prompt": prompt, "completion": completion}
+        )
+
+    long_text = " The Buyer shall pay." * 200
+    for seed in range(5):
+        inputs, targets = decode_example(tokenizer, create_record("Who pays?", long_text), seed=seed)
+        assert "Who pays?" in inputs and long_text.startswith(targets)
+    assert "'a.jsonl' lose" in caplog.text
+    record = create_record(f"Who pays?{long_text}", " The Buyer.")
+    assert ExampleEncoder(tokenizer, 128).encode_record(record, random.Random(0)) is None
+    assert "'a.jsonl' are skipped" in caplog.text
+
+
+def test_response_with_weight_0_is_context_but_no_target(tokenizer):
+    inputs, targets = decode_example(
+        tokenizer, {"messages": [*MESSAGES[:2], MESSAGES[2] | {"weight": 0}, *MESSAGES[3:]]}
+    )
+    assert "A year." in inputs and targets == "Texas.<end>"
 
 
 def test_chat_trains_every_assistant_turn(tokenizer):

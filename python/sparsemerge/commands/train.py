@@ -33,6 +33,11 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--epsilon", type=float, help="train with differential privacy, within this budget over all runs"
     )
+    parser.add_argument(
+        "--distinct-contracts",
+        action="store_true",
+        help='for privacy, declare that each document, and each line without the field "contract", is another contract',
+    )
     add_model_arguments(parser)
     parser.add_argument(
         "--gradient-accumulation-steps",
@@ -120,7 +125,13 @@ def _train_in_runs(arguments: argparse.Namespace) -> None:
             corpus = resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite")))
             options = ModelOptions.from_arguments(arguments)
             train_on_corpus(
-                member, corpus, options, arguments.batch_size, arguments.gradient_accumulation_steps, arguments.epsilon
+                member,
+                corpus,
+                options,
+                arguments.batch_size,
+                arguments.gradient_accumulation_steps,
+                arguments.epsilon,
+                arguments.distinct_contracts,
             )
 
     with processes.join_process_group():

@@ -32,7 +32,8 @@ HIDDEN_MARKDOWN = re.compile(
     re.DOTALL,
 )
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
-RECORD_FORMS = 'a JSON object with the string "text", the strings "prompt" and "completion", or the list "messages"'
+RECORD_FORMS = 'a JSON object with "text", with "prompt" and "completion", or with "messages"'
+ROLE_SYNONYMS = {"human": "user", "developer": "system", **dict.fromkeys(["gpt", "model", "ai", "bot"], "assistant")}
 
 
 def _extract_markdown(content: bytes) -> Extraction:
@@ -156,21 +157,57 @@ def _parse_record(location: str, line: str) -> Contract | Problem:
         return Problem(location, "unreadable", str(error))
 
 
-def _encode_record(record: object) -> tuple[str, str]:
+def _encode_record(record: Any) -> tuple[str, str]:
     """Returns the objective and the text of a Contract."""
     match record:
         case {"text": str(text)}:
             return "text", _normalize_text(text)
-        case {"messages": list(messages)}:
-            for index, message in enumerate(messages):
-                if not isinstance(message, dict) or {type(message.get(key)) for key in ("role", "content")} != {str}:
-                    raise ValueError(f'messages[{index}] needs the strings "role" and "content"')
-            if not any(message["role"] == "assistant" and message["content"].strip() for message in messages):
-                raise ValueError('"messages" has no content with the role "assistant"')
-            messages = [{"role": message["role"], "content": message["content"]} for message in messages]
-            return "chat", json.dumps({"messages": messages}, ensure_ascii=False)
+        case {"messages": list(turns)} | {"conversations": list(turns)} | {"conversation": list(turns)}:
+            return _encode_chat(_parse_messages(record.get("system") or [], "system") + _parse_messages(turns))
         case {"prompt": str(prompt), "completion": str(completion)}:
             if not completion.strip():
                 raise ValueError('"completion" is empty')
             return "completion", json.dumps({"prompt": prompt, "completion": completion}, ensure_ascii=False)
+        case {"prompt": list() | str() as context, "completion": list() | str() as response}:
+            return _encode_chat(_parse_messages(context, is_trained=False) + _parse_messages(response, "assistant"))
+        case {"instruction": str(instruction), "output": str(completion)}:
+            prompt = "".join(f"{part}\n\n" for part in (record.get("system"), instruction, record.get("input")) if part)
+            return _encode_record({"prompt": prompt, "completion": completion})
     raise ValueError(f"expected {RECORD_FORMS}")
+
+
+def _encode_chat(messages: list[dict[str, Any]]) -> tuple[str, str]:
+    if not any(message["role"] == "assistant" and message.get("weight", 1) for message in messages[1:]):
+        raise ValueError('no message after the first has the role "assistant", content and a "weight" other than 0')
+    return "chat", json.dumps({"messages": messages}, ensure_ascii=False)
+
+
+def _parse_messages(value: object, role: str = "user", is_trained: bool = True) -> list[dict[str, Any]]:
+    """Returns plain messages, with "weight": 0 for an untrained response. A string is one message of `role`."""
+    messages: list[dict[str, Any]] = []
+    for index, item in enumerate(value if isinstance(value, list) else [{"role": role, "content": value}]):
+        match item:
+            case {"role": str(role)} | {"from": str(role)} if item.keys() & {"content", "value", "tool_calls"}:
+                role = ROLE_SYNONYMS.get(role.lower(), role.lower())
+                content = _join_text_parts(item.get("content", item.get("value")), index)
+            case _:
+                raise ValueError(f'messages[{index}] needs "role" and "content", or "from" and "value"')
+        weights = [item[name] for name in ("weight", "train", "loss") if item.get(name) is not None]
+        if any(weight not in (0, 1) for weight in weights):
+            raise ValueError(f"messages[{index}] has the weight {weights}, expected 0 or 1")
+        tool_fields = {name: item[name] for name in ("tool_calls", "tool_call_id") if item.get(name)}
+        messages.append({"role": role, "content": content, **tool_fields})
+        if role == "assistant" and not (is_trained and all(weights) and content.strip()):
+            messages[-1]["weight"] = 0
+    return messages
+
+
+def _join_text_parts(content: object, index: int) -> str:
+    match content:
+        case str(text) | {"text": str(text)}:
+            return text
+        case None:
+            return ""
+        case list(parts):
+            return "\n".join(_join_text_parts(part, index) for part in parts)
+    raise ValueError(f"the content of messages[{index}] is neither a string nor a list of text parts")

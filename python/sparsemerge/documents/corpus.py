@@ -1,7 +1,6 @@
-"""A bounded uniform sample of a member's contracts, in a SQLite file that is updated incrementally.
+"""All passages of a member's contracts, in a SQLite file that is updated incrementally.
 
-The sample holds the passages whose digests are below a limit that depends only on the total number of passages. It is
-therefore a function of the current files, whatever their order and whatever earlier scans read.
+Passages, units and the held-out split are functions of the current files, whatever earlier scans read.
 """
 
 import collections
@@ -9,7 +8,6 @@ import dataclasses
 import hashlib
 import itertools
 import logging
-import math
 import os
 import sqlite3
 import time
@@ -18,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy
+from numpy.typing import NDArray
 
 from sparsemerge.documents.contracts import Contract, decode_record
 from sparsemerge.documents.extraction import Problem
@@ -28,41 +27,42 @@ from sparsemerge.errors import SparsemergeError
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: a corpus of an earlier version is rebuilt from the files.
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 PASSAGE_LENGTH = 4000
-# About 1 GB of text, or 200 million tokens.
-DEFAULT_PASSAGE_LIMIT = 250_000
-# The key limit changes in steps, so that one contract rarely affects the sample of the others, and a removal rarely
-# requires reading files again.
-LIMIT_STEPS_PER_HALVING = 4
 HELD_OUT_PERIOD = 20
 # A larger group is a standard form, which can be most of a member's data.
 MAXIMUM_HELD_OUT_GROUP_SIZE = 50
 COMMIT_INTERVAL_SECONDS = 5
-LARGEST_KEY = 2**63 - 1
 
-# A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `omitted_key` is the smallest
-# key of its passages that are not in `samples`. `unit` is the smallest digest among its near-duplicates.
+# A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
+# "contract" field, or else of its text. Only a text without that field has a sketch, and its `unit` is the `group_key`
+# of its representative draft. `grouping` identifies the contracts for which the units were assigned.
 SCHEMA = f"""
 BEGIN;
 CREATE TABLE files (id INTEGER PRIMARY KEY, path BLOB UNIQUE, signature TEXT, contract_count INTEGER, scan INTEGER);
 CREATE TABLE problems (file INTEGER REFERENCES files ON DELETE CASCADE, kind TEXT, message TEXT);
 CREATE TABLE contracts (
-    id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, objective TEXT, passage_count INTEGER, omitted_key INTEGER);
+    id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, objective TEXT, length INTEGER, group_key INTEGER,
+    unit INTEGER, is_ambiguous INTEGER, is_held_out INTEGER);
 CREATE TABLE copies (
     file INTEGER REFERENCES files ON DELETE CASCADE, contract INTEGER, PRIMARY KEY (file, contract)) WITHOUT ROWID;
-CREATE TABLE sketches (
-    contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, sketch BLOB, group_key INTEGER);
-CREATE TABLE units (
-    contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, unit INTEGER, is_held_out INTEGER);
+CREATE TABLE sketches (contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, sketch BLOB);
+CREATE TABLE grouping (checksum INTEGER);
 CREATE TABLE samples (
-    contract INTEGER REFERENCES contracts ON DELETE CASCADE, key INTEGER, text TEXT, UNIQUE (contract, key));
+    contract INTEGER REFERENCES contracts ON DELETE CASCADE, objective TEXT, key INTEGER, text TEXT,
+    UNIQUE (contract, key));
 CREATE INDEX problems_by_file ON problems (file);
-CREATE INDEX samples_by_key ON samples (key, contract);
+CREATE INDEX copies_by_contract ON copies (contract);
+CREATE INDEX contracts_by_group ON contracts (objective, group_key);
+CREATE INDEX samples_by_key ON samples (objective, key, contract);
 CREATE VIEW passages AS SELECT samples.rowid AS rowid, file, key, text FROM copies JOIN samples USING (contract);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
+UNIT_PROBLEMS = {
+    "contract_count > 1": 'several lines may be of one contract; give each line the field "contract"',
+    "is_ambiguous": "the text resembles contracts that do not resemble each other; --exclude these files",
+}
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
@@ -84,19 +84,14 @@ class _IndexedContract:
     contract: Contract
     digest: int
     passages: dict[int, str]
+    sketch: bytes | None
 
 
 class Corpus:
-    """The sample at `database_path`, which only its owner can read. One contract in HELD_OUT_PERIOD is held out.
+    """The passages at `database_path`, which only its owner can read. One unit in HELD_OUT_PERIOD is held out."""
 
-    `passage_limit` bounds the expected number of passages.
-    """
-
-    def __init__(self, database_path: Path, passage_limit: int = DEFAULT_PASSAGE_LIMIT) -> None:
-        self._directory = database_path.parent
-        self._passage_limit = passage_limit
-        self._passage_count = 0
-        self._key_limit = LARGEST_KEY
+    def __init__(self, database_path: Path) -> None:
+        self.directory = database_path.parent
         try:
             self._database = _open_database(database_path)
         except sqlite3.DatabaseError as error:
@@ -109,26 +104,23 @@ class Corpus:
     def scan_files(self, root: Path, exclusions: Sequence[str] = ()) -> CorpusSummary:
         """Reads new and changed files, and forgets removed and excluded ones. An interrupted scan resumes."""
         scan = self._query_number("SELECT max(scan) FROM files") + 1
-        with self._database:
-            self._remove_unreferenced_contracts()
-            items = list_files_with_progress(root.resolve(), exclusions, self._directory)
-            self._add_files((item for item in items if not self._keep_unchanged_file(item, scan)), scan)
-            self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
-            self._remove_unreferenced_contracts()
-            # Removals can raise the key limit above passages that an earlier limit omitted.
-            query = """SELECT path FROM files WHERE id IN (SELECT min(file) FROM copies
-                JOIN contracts ON contracts.id = contract WHERE omitted_key < ? GROUP BY contract)"""
-            if rows := self._database.execute(query, [self._key_limit]).fetchall():
-                logger.info("reading %d files again to keep the sample uniform", len(rows))
-                self._add_files((Path(os.fsdecode(path)) for (path,) in rows), scan)
-                self._remove_unreferenced_contracts()
-            self._assign_units()
+        try:
+            with self._database:
+                items = list_files_with_progress(root.resolve(), exclusions, self.directory)
+                self._add_files((item for item in items if not self._keep_unchanged_file(item, scan)), scan)
+                self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
+                self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
+            with self._database:
+                self._assign_units()
+        except sqlite3.OperationalError as error:
+            message = f"cannot update the corpus in {self.directory}, which needs 1.1 times the size of the text"
+            raise SparsemergeError(f"{message}: {error}") from error
         contract_count = self._query_number("SELECT sum(contract_count) FROM files")
         return CorpusSummary(
             contract_count,
             dict(self._database.execute("SELECT kind, count(*) FROM problems GROUP BY kind")),
             contract_count - self._query_number("SELECT count(*) FROM contracts"),
-            self._query_number("SELECT count(*) - count(DISTINCT unit) FROM units"),
+            self._query_number("SELECT count(*) FROM contracts WHERE unit != group_key"),
         )
 
     def list_problems(self) -> Iterator[str]:
@@ -136,35 +128,57 @@ class Corpus:
         return (message for (message,) in self._database.execute("SELECT message FROM problems"))
 
     def count_contracts(self, objective: str = "text") -> int:
-        """Returns the number of distinct contracts that were read, whether or not they are in the sample."""
+        """Returns the number of distinct contracts that were read."""
         return self._query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
 
-    def count_passages(self) -> dict[str, int]:
-        """Returns the number of passages of each objective that has any."""
-        query = "SELECT objective, count(DISTINCT key) FROM samples JOIN contracts ON id = contract GROUP BY objective"
-        return dict(self._database.execute(query))
+    def list_digests(self) -> NDArray[numpy.int64]:
+        """Returns the digest of each distinct contract that was read."""
+        return numpy.fromiter((row[0] for row in self._database.execute("SELECT digest FROM contracts")), numpy.int64)
 
-    def list_passages(self, is_held_out: bool, objective: str = "text") -> list[int]:
-        """Returns keys in ascending order. A passage that occurs in any held-out contract is never for training.
+    def list_passages(self, is_held_out: bool, objective: str = "text", after: int = -1, limit: int = -1) -> list[int]:
+        """Returns the first `limit` keys above `after`. A passage of any held-out contract is never for training."""
+        query = """SELECT key FROM samples CROSS JOIN contracts ON id = contract WHERE samples.objective = ? AND key > ?
+            GROUP BY key HAVING max(is_held_out) = ? ORDER BY key LIMIT ?"""
+        return [key for (key,) in self._database.execute(query, [objective, after, is_held_out, limit])]
 
-        Nothing is held out if that would leave nothing to train on.
+    def list_held_out_units(self, objective: str, passage_limit: int) -> list[list[int]]:
+        """Returns the keys of each held-out unit's passages, up to a total of `passage_limit`."""
+        query = """SELECT unit, key FROM contracts CROSS JOIN samples ON contract = id
+            WHERE is_held_out AND contracts.objective = ? ORDER BY unit, key LIMIT ?"""
+        rows = self._database.execute(query, [objective, passage_limit])
+        return [sorted({key for _, key in group}) for _, group in itertools.groupby(rows, lambda row: row[0])]
+
+    def list_privacy_units(self, objective: str, are_distinct: bool) -> NDArray[numpy.int64]:
+        """Returns the `group_key` of each contract for private training. Of its drafts, only the longest is used.
+
+        Raises SparsemergeError if a contract may be several units or affect another one, unless `are_distinct` declares
+        each document, and each record without the field "contract", a contract of its own.
         """
-        held_out, training = (set(itertools.chain(*self.list_contracts(flag, objective))) for flag in (True, False))
-        if not (training := training - held_out):
-            held_out, training = training, held_out
-        return sorted(held_out if is_held_out else training)
+        for condition, problem in {} if are_distinct else UNIT_PROBLEMS.items():
+            query = f"""SELECT DISTINCT path FROM contracts JOIN sketches ON sketches.contract = contracts.id
+                JOIN copies USING (contract) JOIN files ON files.id = file WHERE objective = ? AND {condition}"""
+            if paths := [os.fsdecode(path) for (path,) in self._database.execute(query, [objective])]:
+                raise SparsemergeError(
+                    f"private training protects one contract at a time, but in {paths} {problem}. Or pass "
+                    '--distinct-contracts if each document, and each line without "contract", is another contract'
+                )
+        # Unlike `is_held_out`, this split does not depend on other contracts.
+        query = f"""SELECT DISTINCT group_key FROM contracts
+            WHERE objective = ? AND group_key % {HELD_OUT_PERIOD} AND (unit = group_key OR ?) ORDER BY group_key"""
+        return numpy.fromiter((key for (key,) in self._database.execute(query, [objective, are_distinct])), numpy.int64)
 
-    def list_contracts(self, is_held_out: bool, objective: str = "text") -> list[list[int]]:
-        """Returns the keys of each contract's passages. A contract and its near-duplicates are one entry."""
-        query = """SELECT DISTINCT unit, key FROM units JOIN contracts ON id = units.contract
-            JOIN samples ON samples.contract = id WHERE is_held_out = ? AND objective = ? ORDER BY unit, key"""
-        rows = self._database.execute(query, [is_held_out, objective])
-        return [[key for _, key in group] for _, group in itertools.groupby(rows, lambda row: row[0])]
+    def list_group_passages(self, objective: str, group_key: int) -> list[int]:
+        """Returns the keys of the passages of one entry of list_privacy_units."""
+        query = """SELECT DISTINCT key FROM contracts CROSS JOIN samples ON contract = id
+            WHERE contracts.objective = ? AND group_key = ?"""
+        return [key for (key,) in self._database.execute(query, [objective, group_key])]
 
     def get_record(self, key: int) -> dict[str, Any]:
-        """Returns a passage as {"text"}, or a whole record as {"prompt", "completion"} or {"messages"}."""
-        query = "SELECT objective, text FROM samples JOIN contracts ON id = contract WHERE key = ?"
-        return decode_record(*self._database.execute(query, [key]).fetchone())
+        """Returns a passage as {"text"}, or a whole record as {"prompt", "completion"} or {"messages"} with "path"."""
+        query = """SELECT objective, text, path FROM samples JOIN copies USING (contract) JOIN files ON id = file
+            WHERE objective IN ('text', 'completion', 'chat') AND key = ? LIMIT 1"""
+        objective, text, path = self._database.execute(query, [key]).fetchone()
+        return decode_record(objective, text) | ({} if objective == "text" else {"path": os.fsdecode(path)})
 
     def _query_number(self, query: str, *parameters: object) -> int:
         return self._database.execute(query, parameters).fetchone()[0] or 0
@@ -209,52 +223,41 @@ class Corpus:
         query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
         self._database.execute(query, [contract_count, signature, file_id])
 
-    def _add_contract(self, indexed: _IndexedContract) -> int:
-        contract, passages = indexed.contract, indexed.passages
-        omitted_key = min((key for key in passages if key >= self._key_limit), default=LARGEST_KEY)
-        query = "UPDATE contracts SET omitted_key = ? WHERE digest = ?"
-        if not self._database.execute(query, [omitted_key, indexed.digest]).rowcount:
-            query = "INSERT INTO contracts VALUES (NULL, ?, ?, ?, ?)"
-            self._database.execute(query, [indexed.digest, contract.objective, len(passages), omitted_key])
-            self._passage_count += len(passages)
-        contract_id = self._query_number("SELECT id FROM contracts WHERE digest = ?", indexed.digest)
-        rows = [(contract_id, key, text) for key, text in passages.items() if key < self._key_limit]
-        if rows and self._database.executemany("INSERT OR IGNORE INTO samples VALUES (?, ?, ?)", rows).rowcount:
-            group_key = _compute_key(ascii(contract.group), "group") if contract.group else indexed.digest
-            query = "INSERT OR IGNORE INTO sketches VALUES (?, ?, ?)"
-            self._database.execute(query, [contract_id, compute_sketch(_get_compared_text(contract)), group_key])
-        self._update_key_limit()
+    def _add_contract(self, indexed: _IndexedContract) -> int | None:
+        if known_id := self._query_number("SELECT max(id) FROM contracts WHERE digest = ?", indexed.digest):
+            return known_id
+        contract = indexed.contract
+        group_key = _compute_key(ascii(contract.group), "group") if contract.group else indexed.digest
+        query = "INSERT INTO contracts (digest, objective, length, group_key) VALUES (?, ?, ?, ?)"
+        values = [indexed.digest, contract.objective, len(contract.text), group_key]
+        contract_id = self._database.execute(query, values).lastrowid
+        rows = [(contract_id, contract.objective, key, text) for key, text in indexed.passages.items()]
+        self._database.executemany("INSERT INTO samples VALUES (?, ?, ?, ?)", rows)
+        if indexed.sketch:
+            self._database.execute("INSERT INTO sketches VALUES (?, ?)", [contract_id, indexed.sketch])
         return contract_id
 
-    def _update_key_limit(self) -> None:
-        halvings = math.log2(max(1, self._passage_count / self._passage_limit))
-        fraction = 0.5 ** (math.ceil(halvings * LIMIT_STEPS_PER_HALVING) / LIMIT_STEPS_PER_HALVING)
-        previous_limit, self._key_limit = self._key_limit, min(LARGEST_KEY, int(LARGEST_KEY * fraction))
-        if self._key_limit < previous_limit:
-            query = """UPDATE contracts
-                SET omitted_key = (SELECT min(key) FROM samples WHERE contract = id AND key >= :limit)
-                WHERE id IN (SELECT contract FROM samples WHERE key >= :limit)"""
-            self._database.execute(query, {"limit": self._key_limit})
-            self._database.execute("DELETE FROM samples WHERE key >= ?", [self._key_limit])
-            self._database.execute("DELETE FROM sketches WHERE contract NOT IN (SELECT contract FROM samples)")
-
-    def _remove_unreferenced_contracts(self) -> None:
-        self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
-        self._passage_count = self._query_number("SELECT sum(passage_count) FROM contracts")
-        self._update_key_limit()
-
     def _assign_units(self) -> None:
-        source = "FROM contracts JOIN sketches ON contract = id ORDER BY digest"
-        rows = self._database.execute(f"SELECT id, group_key {source}")
-        contract_ids, group_keys = numpy.fromiter(rows, numpy.dtype((numpy.int64, 2))).T
-        sketches = b"".join(sketch for (sketch,) in self._database.execute(f"SELECT sketch {source}"))
-        labels = group_sketches(sketches, group_keys)
-        units = numpy.full(len(labels), LARGEST_KEY)
-        numpy.minimum.at(units, labels, group_keys)
-        is_small = numpy.bincount(labels)[labels] <= MAXIMUM_HELD_OUT_GROUP_SIZE
-        columns = (contract_ids, units[labels], is_small & (units[labels] % HELD_OUT_PERIOD == 0))
-        self._database.execute("DELETE FROM units")
-        self._database.executemany("INSERT INTO units VALUES (?, ?, ?)", numpy.stack(columns, 1).tolist())
+        """Sets `unit`, `is_ambiguous` and `is_held_out`, unless the contracts are those of the last call."""
+        execute, checksum = self._database.execute, self._query_number("SELECT sum(digest >> 28) FROM contracts")
+        if checksum == self._query_number("SELECT max(checksum) FROM grouping"):
+            return
+        execute("REPLACE INTO grouping (rowid, checksum) VALUES (1, ?)", [checksum])
+        execute("UPDATE contracts SET unit = group_key, is_ambiguous = 0")
+        # The longest text comes first, so that a blank form does not represent the contracts that were made from it.
+        rows = execute("SELECT id, group_key FROM contracts JOIN sketches ON contract = id ORDER BY -length, digest")
+        ids, group_keys = numpy.fromiter(rows, numpy.dtype((numpy.int64, 2))).T
+        query = "SELECT sketch FROM sketches WHERE contract = ?"
+        sketches = (execute(query, [int(item)]).fetchone()[0] for item in ids)
+        indices, is_ambiguous = group_sketches(sketches, len(ids), self.directory)
+        for index in numpy.flatnonzero(is_ambiguous | (ids[indices] != ids)):
+            values = [int(group_keys[indices[index]]), bool(is_ambiguous[index]), int(ids[index])]
+            execute("UPDATE contracts SET unit = ?, is_ambiguous = ? WHERE id = ?", values)
+        execute(f"""UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts
+            WHERE unit % {HELD_OUT_PERIOD} = 0 GROUP BY unit HAVING count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE})""")
+        for (objective,) in execute("SELECT DISTINCT objective FROM contracts").fetchall():
+            if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
+                execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
 
 
 def _open_database(path: Path) -> sqlite3.Connection:
@@ -265,7 +268,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
         raise sqlite3.DatabaseError(f"its format version is {format_version}, expected at most {FORMAT_VERSION}")
     database.executescript(CONNECTION_SETTINGS)
     if 0 < format_version < FORMAT_VERSION:
-        logger.info("rebuilding %s, because format version %d can hold hidden or deleted text", path, format_version)
+        logger.info("rebuilding %s from the files, because its format version is %d", path, format_version)
     if format_version < FORMAT_VERSION:
         query = "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') ORDER BY rowid DESC"
         database.executescript("".join(f"DROP {kind} {name};" for kind, name in database.execute(query)))
@@ -277,7 +280,9 @@ def _index_contract(contract: Contract) -> _IndexedContract:
     length = PASSAGE_LENGTH if contract.objective == "text" else len(contract.text)
     texts = (contract.text[start : start + length] for start in range(0, len(contract.text), length))
     passages = {_compute_key(text, contract.objective): text for text in texts}
-    return _IndexedContract(contract, _compute_key(contract.text, contract.objective), passages)
+    digest = _compute_key(contract.text, contract.objective + (ascii(contract.group) if contract.group else ""))
+    sketch = None if contract.group else compute_sketch(_get_compared_text(contract))
+    return _IndexedContract(contract, digest, passages, sketch)
 
 
 def _get_compared_text(contract: Contract) -> str:

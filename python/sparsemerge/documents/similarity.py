@@ -1,50 +1,96 @@
-"""Groups near-duplicate texts by MinHash. Sketches are stored, so a change to them needs a new corpus format."""
+"""Groups the drafts of a contract by MinHash. Sketches are stored, so a change to them needs a new corpus format."""
 
+import re
+import tempfile
+import unicodedata
 import zlib
+from collections.abc import Iterable
+from pathlib import Path
 
 import numpy
 from numpy.typing import NDArray
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 
 SHINGLE_WORDS = 5
-SKETCH_LENGTH = 128
+# One byte each. The estimated similarity has a standard deviation of about 0.023.
+SKETCH_LENGTH = 512
 # The Jaccard similarity of two sets of shingles. Replacing every 20th word gives 0.6.
 MINIMUM_SIMILARITY = 0.55
+# Two sketches are compared if they agree in one of this many bands of 4 bytes.
+BAND_COUNT = 48
 # Bounds the comparisons among the many contracts that share a band because they share boilerplate.
 MAXIMUM_NEIGHBORS = 16
-CHUNK_LENGTH = 1024
-MULTIPLIERS = numpy.random.RandomState(0).randint(2**32, size=(SKETCH_LENGTH, 1), dtype=numpy.uint32) | 1
+_GENERATOR = numpy.random.RandomState(0)
+MULTIPLIERS = _GENERATOR.randint(2**32, size=(16, 1), dtype=numpy.uint32) | 1
+SAMPLE_POINTS = _GENERATOR.randint(2**32, size=SKETCH_LENGTH, dtype=numpy.uint32)
 PUNCTUATION_TO_SPACE = bytes(code if code > 127 or chr(code).isalnum() else ord(" ") for code in range(256))
+PUNCTUATION = re.compile("[\u2010-\u2027«»]")  # The typographic forms of dashes, quotation marks and bullets.
+# Thai, Lao, Tibetan, Burmese, Khmer, Chinese and Japanese have no spaces between words, so a character counts as one.
+UNSPACED_CHARACTER = re.compile("([\u0e00-\u109f\u1780-\u17ff\u1950-\u1aaf\u2e80-\ua4cf\U00020000-\U0003ffff])")
+INDEX_ENTRY = numpy.dtype([("sketch", "u1", SKETCH_LENGTH), ("previous", "i4", BAND_COUNT)])
 
 
 def compute_sketch(text: str) -> bytes:
-    """Returns 16 bits of each minimum. Letter case, punctuation and line breaks do not affect it."""
-    words = text.encode().lower().translate(PUNCTUATION_TO_SPACE).split() or [text.encode()]
+    """Returns a byte of the first shingle hash after each sample point. Letter case and punctuation are ignored."""
+    if not text.isascii():
+        text = " ".join(UNSPACED_CHARACTER.split(unicodedata.normalize("NFKC", PUNCTUATION.sub(" ", text))))
+    words = text.lower().encode().translate(PUNCTUATION_TO_SPACE).split() or [text.encode()]
     hashes = numpy.fromiter(map(zlib.crc32, words), numpy.uint32, len(words))
     width = min(SHINGLE_WORDS, len(words))
     shingles = numpy.zeros(len(words) - width + 1, numpy.uint32)
     for offset in range(width):
         shingles = (shingles + hashes[offset : offset + len(shingles)]) * MULTIPLIERS[offset]
         shingles ^= shingles >> 15
-    starts = range(0, len(shingles), CHUNK_LENGTH)
-    minima = numpy.min([(MULTIPLIERS * shingles[start : start + CHUNK_LENGTH]).min(axis=1) for start in starts], axis=0)
-    return minima.astype("<u2").tobytes()
+    ring = numpy.sort(MULTIPLIERS * shingles, axis=None)  # Several hashes per shingle equalize their probabilities.
+    return (ring.take(ring.searchsorted(SAMPLE_POINTS), mode="wrap") % 251).astype(numpy.uint8).tobytes()
 
 
-def group_sketches(content: bytes, groups: NDArray[numpy.int64]) -> NDArray[numpy.int64]:
-    """Returns a label for each of the concatenated sketches. Similar sketches, and equal `groups`, share a label."""
-    sketches = numpy.frombuffer(content, "<u2").reshape(-1, SKETCH_LENGTH)
-    labels = numpy.unique(groups, return_inverse=True)[1]
-    for band in sketches.view("<u8").T:
-        order = numpy.argsort(band, kind="stable")
-        values = band[order]
-        for distance in range(1, MAXIMUM_NEIGHBORS + 1):
-            (indices,) = numpy.nonzero(values[distance:] == values[:-distance])
-            pairs = numpy.stack([order[indices], order[indices + distance]])
-            pairs = pairs[:, labels[pairs[0]] != labels[pairs[1]]]
-            pairs = pairs[:, (sketches[pairs[0]] == sketches[pairs[1]]).mean(axis=1) >= MINIMUM_SIMILARITY]
-            if pairs.size:
-                graph = coo_array((numpy.ones(pairs.shape[1]), tuple(labels[pairs])), shape=(len(labels), len(labels)))
-                labels = connected_components(graph, directed=False)[1][labels]
-    return labels
+def group_sketches(
+    sketches: Iterable[bytes], count: int, directory: Path
+) -> tuple[NDArray[numpy.int32], NDArray[numpy.bool_]]:
+    """Returns the index of each sketch's representative, and whether the sketch is ambiguous.
+
+    A sketch is a representative unless an earlier representative is similar to it. Its successor is the first sketch
+    that no other representative is similar to. If no sketch is ambiguous, removing one leaves the representatives as
+    they are, except that a removed representative is replaced by its successor.
+    """
+    representatives, successors = numpy.arange(count, dtype=numpy.int32), numpy.full(count, -1, numpy.int32)
+    is_ambiguous, bands = numpy.zeros(count, bool), numpy.arange(BAND_COUNT)
+    is_candidate = numpy.ones(count + 1, bool)  # Representatives, successors, and the sentinel at index -1.
+    values, previous = _index_sketches(sketches, count, directory)
+    for index in numpy.flatnonzero(previous.max(axis=1) >= 0):
+        links = previous[index]
+        links[:] = numpy.where(is_candidate[links], links, previous[links, bands])
+        chains = [links]
+        while len(chains) < MAXIMUM_NEIGHBORS and (links := previous[links, bands]).max() >= 0:
+            chains.append(links)
+        candidates = numpy.setdiff1d(chains, [-1])
+        similar = candidates[(values[candidates] == values[index]).sum(axis=1) >= MINIMUM_SIMILARITY * SKETCH_LENGTH]
+        matches = similar[representatives[similar] == similar]
+        if not len(matches):
+            is_ambiguous[similar] = True  # As a representative, such a successor would displace this one.
+            continue
+        representatives[index] = representative = matches[0]
+        is_candidate[index] = len(matches) == 1 and successors[representative] < 0
+        if is_candidate[index]:
+            successors[representative] = index
+        elif len(matches) == 1 and successors[representative] not in similar:
+            is_ambiguous[representative] = True
+    return representatives, is_ambiguous
+
+
+def _index_sketches(
+    sketches: Iterable[bytes], count: int, directory: Path
+) -> tuple[NDArray[numpy.uint8], NDArray[numpy.int32]]:
+    """Returns, mapped from a file in `directory`, the sketches and the previous index with an equal band, or -1."""
+    with tempfile.TemporaryFile(dir=directory) as file:
+        entries = numpy.asarray(numpy.memmap(file, INDEX_ENTRY, "w+", shape=count + 1))
+    values, previous = entries["sketch"], entries["previous"]
+    for index, sketch in enumerate(sketches):
+        values[index] = numpy.frombuffer(sketch, numpy.uint8)
+    previous.fill(-1)
+    for band_index in range(BAND_COUNT):
+        band = values.view("<u4")[:count, band_index].copy()
+        order = band.argsort(kind="stable")
+        is_equal = band[order[1:]] == band[order[:-1]]
+        previous[order[1:][is_equal], band_index] = order[:-1][is_equal]
+    return values, previous

@@ -2,6 +2,8 @@
 
 import random
 import time
+from collections.abc import Sequence
+from typing import Any
 
 import torch
 
@@ -17,6 +19,21 @@ from sparsemerge.training.processes import count_processes
 # The rest of the time is for the noise, the step-size control and batches above the expected size.
 GRADIENT_TIME_FRACTION = 0.75
 CALIBRATION_TIME_FRACTION = 0.02
+
+
+class _PrivacyUnits(Sequence[list[int]]):
+    """The passage keys of each privacy unit, which are read from the corpus when the unit is sampled."""
+
+    def __init__(self, corpus: Corpus, objective: str, are_distinct: bool) -> None:
+        self._corpus = corpus
+        self._objective = objective
+        self._group_keys = corpus.list_privacy_units(objective, are_distinct)
+
+    def __len__(self) -> int:
+        return len(self._group_keys)
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._corpus.list_group_passages(self._objective, int(self._group_keys[index]))
 
 
 class PrivateCorpusTraining(PrivateTraining):
@@ -36,8 +53,9 @@ class PrivateCorpusTraining(PrivateTraining):
         objective: str,
         examples_per_step: int,
         epsilon: float | None,
+        are_distinct: bool,
     ) -> None:
-        contracts = corpus.list_contracts(is_held_out=False, objective=objective)
+        contracts = _PrivacyUnits(corpus, objective, are_distinct)
         super().__init__(trainer.optimizer, contracts, self._backpropagate_passage, epsilon=epsilon)
         self.token_count = 0
         self._corpus = corpus

@@ -31,6 +31,8 @@ from sparsemerge.training.settings import TrainerSettings
 logger = logging.getLogger(__name__)
 
 TIMED_STEP_COUNT = 4
+# Bounds the memory for the keys from which the validation and test examples are drawn.
+HELD_OUT_PASSAGE_LIMIT = 200_000
 
 
 @dataclasses.dataclass
@@ -100,7 +102,7 @@ def adapt_to_corpus(
     validation, test = (_sample_examples(corpus, encoder, half, example_count) for half in held_out_halves)
 
     run_map = read_coordinate_map(adapter_directory, layout)
-    training_examples = iterate_training_examples(corpus, encoder, objective)
+    training_examples = iterate_training_examples(corpus, encoder, objective, "adaptation.position")
     learner = CorpusLearner(
         trainer, layout, run_map, training_examples, list(itertools.chain(*validation)), settings.batch_size
     )
@@ -136,9 +138,8 @@ def adapt_to_corpus(
 
 def split_held_out_contracts(corpus: Corpus, objective: str) -> tuple[list[list[int]], list[list[int]]]:
     """Returns the passage keys of each validation contract and of each test contract. No passage is in both."""
-    held_out_keys = set(corpus.list_passages(is_held_out=True, objective=objective))
-    contracts = corpus.list_contracts(is_held_out=True, objective=objective)
-    test_keys = held_out_keys.difference(*contracts[::2])
+    contracts = corpus.list_held_out_units(objective, HELD_OUT_PASSAGE_LIMIT)
+    test_keys = set(itertools.chain(*contracts[1::2])).difference(*contracts[::2])
     test = [remaining for keys in contracts[1::2] if (remaining := [key for key in keys if key in test_keys])]
     if not test:
         raise SparsemergeError(

@@ -21,6 +21,7 @@ from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
+from sparsemerge.training.passage_order import iterate_passage_keys
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
@@ -41,18 +42,19 @@ def train_on_corpus(
     batch_size: int | None = None,
     accumulation_steps: int = 1,
     epsilon: float | None = None,
+    are_distinct: bool = False,
 ) -> None:
     """Trains until the run finishes, and saves its result in the member's directory.
 
     A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
-    member's own privacy budget.
+    member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`.
     """
     run, config, settings = member.get_run(), member.get_adapter_config(), member.get_trainer_settings()
     objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
     _check_corpus(corpus, objective, run.contract_count)
     trainer, tokenizer = load_trainer(config, dataclasses.replace(settings, batch_size=batch_size), options)
     encoder = ExampleEncoder(tokenizer, settings.sequence_length)
-    examples = iterate_training_examples(corpus, encoder, objective)
+    examples = iterate_training_examples(corpus, encoder, objective, f"{objective}.position")
     held_out = sample_held_out_examples(corpus, encoder, objective, _count_evaluation_tokens(trainer))
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
@@ -65,13 +67,16 @@ def train_on_corpus(
         from sparsemerge.privacy.corpus_training import PrivateCorpusTraining  # Only a private member needs Opacus.
 
         examples_per_step = batch_size * accumulation_steps * count_processes()
-        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon)
+        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)
+        next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
     record = RunRecord.resume_run(member.directory, run.run_id)
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
         rounds = member.iterate_rounds(
             trainer.model, tokenizer, compute_held_out_loss if held_out else None, objective=objective, privacy=privacy
         )
-        for current_round in rounds:
+        for round_index, current_round in enumerate(rounds):
+            if not round_index and member.coordinate_map:  # The check of load_trainer preceded the map.
+                trainer.check_gradients(tokenizer, settings.sequence_length)
             start_time, token_count, losses = time.monotonic(), 0, []
             for _ in current_round.iterate_steps():
                 if privacy:
@@ -95,17 +100,19 @@ def train_on_corpus(
     run_on_main(lambda: _save_adapter(trainer.model, settings, record, member))
 
 
-def iterate_training_examples(corpus: Corpus, encoder: ExampleEncoder, objective: str) -> Iterator[Example]:
-    """Yields examples of uniformly drawn passages, in another order in each process and after each restart."""
-    generator, keys = random.Random(), corpus.list_passages(is_held_out=False, objective=objective)
-    return encoder.iterate_examples(map(corpus.get_record, iter(lambda: generator.choice(keys), None)), generator)
+def iterate_training_examples(
+    corpus: Corpus, encoder: ExampleEncoder, objective: str, position_name: str
+) -> Iterator[Example]:
+    """Yields examples of all passages in turn, from the position in the file `position_name` beside the corpus."""
+    keys = iterate_passage_keys(corpus, objective, corpus.directory / position_name)
+    return encoder.iterate_examples(map(corpus.get_record, keys), random.Random())
 
 
 def sample_held_out_examples(
     corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int
 ) -> list[Example]:
     """Returns the same examples after a restart, so that the losses of all versions are comparable."""
-    records = map(corpus.get_record, corpus.list_passages(is_held_out=True, objective=objective))
+    records = map(corpus.get_record, corpus.list_passages(is_held_out=True, objective=objective, limit=token_count))
     examples: list[Example] = []
     for example in encoder.iterate_examples(records, random.Random(0)):
         token_count -= len(example.input_ids) - 1
@@ -125,13 +132,11 @@ def _count_evaluation_tokens(trainer: LanguageModelTrainer) -> int:
 def _check_corpus(corpus: Corpus, objective: str, declared_count: int) -> None:
     if objective not in BUILT_IN_OBJECTIVES:
         raise SparsemergeError(f"the run's objective {objective!r} needs a trainer that uses the Python API")
-    if not corpus.list_passages(is_held_out=False, objective=objective):
-        raise SparsemergeError(
-            f"the run's objective is {objective!r}, but --data has no such records; it has {corpus.count_passages()}"
-        )
-    if unused := {name: count for name, count in corpus.count_passages().items() if count and name != objective}:
+    unused = {name: count for name in BUILT_IN_OBJECTIVES if (count := corpus.count_contracts(name))}
+    if not (contract_count := unused.pop(objective, 0)):
+        raise SparsemergeError(f"the run's objective is {objective!r}, but --data has no such records; it has {unused}")
+    if unused:
         logger.warning("the run's objective is %r, so these records are not used: %s", objective, unused)
-    contract_count = corpus.count_contracts(objective)
     if declared_count > MAXIMUM_DECLARED_RATIO * contract_count:
         raise SparsemergeError(
             f"this member's weight is that of {declared_count} contracts, but it can read only {contract_count}, which "

@@ -66,40 +66,57 @@ class ExampleEncoder:
         self.tokenizer = tokenizer
         self.prefix = get_prefix(tokenizer)
         self._token_limit = sequence_length + 1
+        self._text_limit = self._token_limit - len(self.prefix)
+        self._eos = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
         self._logged_problems: set[str] = set()
 
     def encode_record(self, record: Record, generator: random.Random) -> Example | None:
-        """Returns the example of one record, or None if it has nothing to predict.
+        """Returns the example of one record, or None with a warning if it has nothing to predict.
 
-        Of a record that is too long, it is a random window that contains predicted tokens.
+        A long text gives a random window. Any other record loses its end, so that a response keeps its whole prompt.
         """
-        if "messages" in record:
-            example = self._encode_chat(record["messages"], generator)
-        elif "completion" in record:
-            prompt = self.prefix + self._encode_text(record["prompt"])
-            tokens = self.prefix + self._encode_text(record["prompt"] + record["completion"])
-            if self.tokenizer.eos_token_id is not None:
-                tokens.append(self.tokenizer.eos_token_id)
-            example = self._select_window(tokens, [_find_response(prompt, tokens)], generator)
-        else:
-            example = self._select_text_window(self._encode_text(record["text"] + "\n"), generator)
-        return example if example and example.count_targets() else None
+        if "text" in record:
+            example = self._create_text_example(self._encode_passage(record["text"], self._text_limit, generator))
+            return example if example.count_targets() else None
+        try:
+            turns = self._encode_turns(record, generator)
+        except (jinja2.TemplateError, TypeError) as error:  # Templates expect different types in a tool call.
+            self._log_problem(record, f"are skipped, because the tokenizer's chat template refuses them: {error}")
+            return None
+        tokens = turns[-1][1][: self._token_limit] if turns else []
+        labels = [IGNORED_LABEL] * len(tokens)
+        for prompt, turn in turns:
+            start = _count_common_tokens(prompt, turn)  # A token that spans the boundary belongs to the response.
+            labels[start : len(turn)] = tokens[start : len(turn)]
+        example, limit = Example(tokens, labels), f"the run's sequence_length of {self._token_limit - 1} tokens"
+        if example.count_targets() <= 0:
+            self._log_problem(record, f"are skipped, because no response starts within {limit}; shorten the prompts")
+            return None
+        if len(turns[-1][1]) > self._token_limit:
+            self._log_problem(record, f"lose the part of their responses that exceeds {limit}")
+        return example
 
     def iterate_examples(self, records: Iterable[Record], generator: random.Random) -> Iterator[Example]:
-        """Yields one example per record, except that texts are joined until they fill a sequence."""
+        """Yields one example per record, except that texts fill whole sequences, with a separator after each."""
         tokens: list[int] = []
-        skip_count = 0
+        skip_count, limit = 0, self._text_limit
         for record in records:
             if "text" in record:
-                tokens += self._encode_text(record["text"] + "\n")
-                if len(self.prefix) + len(tokens) >= self._token_limit:
-                    yield self._select_text_window(tokens, generator)
-                    tokens = []
+                # The window of a long text ends where a sequence ends. A short text continues in the next sequence.
+                tokens += self._encode_passage(record["text"], limit + -len(tokens) % limit, generator)
+                while len(tokens) >= limit:
+                    yield self._create_text_example(tokens[:limit])
+                    del tokens[:limit]
             elif example := self.encode_record(record, generator):
                 skip_count = 0
                 yield example
             elif (skip_count := skip_count + 1) == MAXIMUM_CONSECUTIVE_SKIPS:
-                raise SparsemergeError(f"{skip_count} consecutive records have no usable response; check --data")
+                raise SparsemergeError(f"{skip_count} consecutive records have no usable response; see the warnings")
+
+    def _log_problem(self, record: Record, problem: str) -> None:
+        if (message := f"records of {record.get('path', '--data')!r} {problem}") not in self._logged_problems:
+            self._logged_problems.add(message)
+            logger.warning("%s", message)
 
     def _encode_text(self, text: str) -> list[int]:
         # The spelling of a special token in a contract is text.
@@ -109,48 +126,30 @@ class ExampleEncoder:
         text = self.tokenizer.apply_chat_template(messages, tokenize=False, add_generation_prompt=add_generation_prompt)
         return self.tokenizer(text, add_special_tokens=False, split_special_tokens=False, verbose=False)["input_ids"]
 
-    def _encode_chat(self, messages: list[Record], generator: random.Random) -> Example | None:
-        try:
-            turns = [
-                (self._encode_messages(messages[:index], True), self._encode_messages(messages[: index + 1]))
-                for index, message in enumerate(messages)
-                if index and message["role"] == "assistant"
-            ]
-        except jinja2.TemplateError as error:
-            if str(error) not in self._logged_problems:
-                self._logged_problems.add(str(error))
-                logger.warning("skipping chat records that the tokenizer's chat template refuses: %s", error)
-            return None
-        if not turns:
-            return None
+    def _encode_turns(self, record: Record, generator: random.Random) -> list[tuple[list[int], list[int]]]:
+        """Returns the tokens up to the start and up to the end of each trained response."""
+        if "completion" in record:
+            prompt, text = record["prompt"], record["prompt"] + record["completion"]
+            return [(self.prefix + self._encode_text(prompt), self.prefix + self._encode_text(text) + self._eos)]
+        messages = record["messages"]
+        turns = [
+            (self._encode_messages(messages[:index], True), self._encode_messages(messages[: index + 1]))
+            for index, message in enumerate(messages)
+            if index and message["role"] == "assistant" and message.get("weight", 1)
+        ]
         # Some templates render a response differently once further turns follow it.
         if any(turns[-1][1][: len(tokens)] != tokens for _, tokens in turns):
-            turns = [generator.choice(turns)]
-        return self._select_window(turns[-1][1], [_find_response(*turn) for turn in turns], generator)
+            return [generator.choice([turn for turn in turns if len(turn[0]) < self._token_limit] or turns)]
+        return turns
 
-    def _select_text_window(self, tokens: list[int], generator: random.Random) -> Example:
-        width = self._token_limit - len(self.prefix)
-        start = generator.randint(0, max(0, len(tokens) - width))
-        window = tokens[start : start + width]
-        return Example(self.prefix + window, [IGNORED_LABEL] * len(self.prefix) + window)
+    def _encode_passage(self, text: str, token_limit: int, generator: random.Random) -> list[int]:
+        """Returns a random window of the text and its separator: EOS, or an empty line if the tokenizer has none."""
+        tokens = self._encode_text(text) + (self._eos or self._encode_text("\n\n"))
+        start = generator.randint(0, max(0, len(tokens) - token_limit))
+        return tokens[start : start + token_limit]
 
-    def _select_window(self, tokens: list[int], responses: list[range], generator: random.Random) -> Example | None:
-        target_indices = [index for response in responses for index in response]
-        if not target_indices:
-            return None
-        labels = [IGNORED_LABEL] * len(tokens)
-        for index in target_indices:
-            labels[index] = tokens[index]
-        # A chat template writes the BOS token itself, also for tokenizers that add none.
-        prefix_length = max(_count_common_tokens(self.prefix, tokens), int(tokens[0] == self.tokenizer.bos_token_id))
-        width = self._token_limit - prefix_length
-        start = max(prefix_length, min(generator.choice(target_indices) - width // 2, len(tokens) - width))
-        return Example(*(values[:prefix_length] + values[start : start + width] for values in (tokens, labels)))
-
-
-def _find_response(prompt: list[int], tokens: list[int]) -> range:
-    """Returns the indices of `tokens` after `prompt`. A token that spans the boundary belongs to the response."""
-    return range(_count_common_tokens(prompt, tokens), len(tokens))
+    def _create_text_example(self, tokens: list[int]) -> Example:
+        return Example(self.prefix + tokens, [IGNORED_LABEL] * len(self.prefix) + tokens)
 
 
 def _count_common_tokens(first: list[int], second: list[int]) -> int:
