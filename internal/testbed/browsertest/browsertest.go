@@ -40,6 +40,8 @@ func OpenPage(t *testing.T, url string) Page {
 	clustertest.SkipIfUnavailable(t, "chromium", err)
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WSURLReadTimeout(browserTimeout),
 		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		// Under load, Chromium can cancel an animated scroll that starts just after a focus change, before it has moved.
+		chromedp.Flag("disable-smooth-scrolling", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium refuses to start as root with its sandbox.
