@@ -102,7 +102,7 @@ func RunService(ctx context.Context, settings Config) error {
 func openCoordinator(settings Config) (c *coordinator, err error) {
 	c = &coordinator{
 		Config: settings, machine: newMachine(settings.Credentials.AddRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
-		peerClient: settings.newHTTPClient(identity.RoleCoordinator),
+		peerClient: settings.newHTTPClient(identity.RoleCoordinator), gate: quorumGate{released: make(chan struct{}, 1)},
 	}
 	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
 		return nil, err

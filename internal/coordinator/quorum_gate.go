@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -21,32 +20,34 @@ const (
 type quorumGate struct {
 	mutex         sync.Mutex
 	inFlightCount int
-	// released notifies when an update leaves the gate.
-	released wait.Broadcaster
+	// released has a capacity of 1. It wakes one waiting update, which wakes the next if it passes. Waking all would make
+	// the cost of a burst quadratic.
+	released chan struct{}
 }
 
-// tryAcquirePosition takes a position if fewer than limit are taken, and otherwise returns a channel to wait on.
-func (g *quorumGate) tryAcquirePosition(limit int) <-chan struct{} {
+// tryAcquirePosition takes a position if fewer than limit are taken.
+func (g *quorumGate) tryAcquirePosition(limit int) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.inFlightCount < limit {
-		g.inFlightCount++
-		return nil
+	if g.inFlightCount >= limit {
+		return false
 	}
-	return g.released.GetChannel()
+	g.inFlightCount++
+	return true
 }
 
 func (g *quorumGate) releasePosition() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.inFlightCount--
-	g.released.NotifySubscribers()
+	sendSignal(g.released)
 }
 
 // enterGate returns once the update may be replicated or its round has no slot for it.
 func (c *coordinator) enterGate(ctx context.Context, save *round.Save) (leave func()) {
 	replicaCount := max(1, len(c.node.GetStatus().Voters))
 	timeout := time.After(gateTimeout)
+	defer sendSignal(c.gate.released)
 	for {
 		progress := c.machine.watchProgress()
 		var neededCount int
@@ -54,12 +55,11 @@ func (c *coordinator) enterGate(ctx context.Context, save *round.Save) (leave fu
 		if neededCount == 0 {
 			return func() {}
 		}
-		released := c.gate.tryAcquirePosition(neededCount/replicaCount + gateSlack)
-		if released == nil {
+		if c.gate.tryAcquirePosition(neededCount/replicaCount + gateSlack) {
 			return c.gate.releasePosition
 		}
 		select {
-		case <-released:
+		case <-c.gate.released:
 		case <-progress:
 		case <-timeout:
 			return func() {}
