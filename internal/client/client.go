@@ -61,6 +61,8 @@ type Client struct {
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
 	cache         cacheSelection
+	// requiredLink is the value of protocol.ParameterRequiredLink.
+	requiredLink atomic.Pointer[float64]
 
 	mutex        sync.Mutex
 	coordinators []string

@@ -45,10 +45,18 @@ func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Re
 	return view, err
 }
 
+// SetRequiredLink makes later view requests report the slowest_link_mbit that would admit the member, or nothing if mbit is 0.
+func (c *Client) SetRequiredLink(mbit float64) {
+	c.requiredLink.Store(&mbit)
+}
+
 // pollReplica is one attempt of PollView.
 func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout time.Duration, tag string, readiness protocol.Readiness) (view View, err error) {
 	message := newRequest(protocol.RouteView)
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
+	if mbit := c.requiredLink.Load(); mbit != nil && *mbit > 0 {
+		message.path += fmt.Sprintf("&%s=%f", protocol.ParameterRequiredLink, *mbit)
+	}
 	err = c.callReplica(ctx, address, stallTimeout, message, func(content []byte) error {
 		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
 			return err

@@ -73,9 +73,10 @@ type agent struct {
 	verifiedVersion atomic.Pointer[heldVersion]
 	// verifiedMapRun is the run whose coordinate map this process has verified.
 	verifiedMapRun atomic.Pointer[protocol.RunID]
-	isCatchingUp   atomic.Bool
-	download       atomic.Pointer[DownloadProgress]
-	changes        wait.Broadcaster
+	// needsLongerRounds makes rounds wait for a member that is still catching up.
+	needsLongerRounds atomic.Bool
+	download          atomic.Pointer[DownloadProgress]
+	changes           wait.Broadcaster
 	// readinessChanges wakes only pollView, so a failing catch-up does not cut its own retry interval short.
 	readinessChanges wait.Broadcaster
 

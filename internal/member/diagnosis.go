@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"syscall"
 
-	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
@@ -50,8 +49,6 @@ func suggestFix(err error) string {
 		return "exempt the coordinators from TLS inspection"
 	case errors.Is(err, identity.ErrRevoked):
 		return "ask the operator to stop that coordinator, or to install its new identity.pem"
-	case errors.As(err, new(*model.SlowLinkError)):
-		return "downloads pause until the rounds are longer: ask the operator to lower slowest_link_mbit to this link's speed, or to raise training_seconds"
 	case errors.Is(err, syscall.ENOSPC):
 		return "free disk space; `sparsemerge member check` shows how much the run needs"
 	case errors.Is(err, syscall.ECONNREFUSED):

@@ -28,13 +28,18 @@ type versionSource struct {
 	*client.Client
 	member     uint32
 	onProgress func(version uint32, receivedBytes, totalBytes int64)
-	manifest   protocol.Manifest
-	digest     digest.Digest
+	// checkLink, if set, can end a download at each new manifest.
+	checkLink func(protocol.Manifest) error
+	manifest  protocol.Manifest
+	digest    digest.Digest
 }
 
 func (s *versionSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
 	if s.manifest.Run != run || s.manifest.Version != version {
 		manifest, manifestDigest, err := s.GetMemberManifest(ctx, run, version, s.member, client.MaximumListedUpdates)
+		if err == nil && s.checkLink != nil {
+			err = s.checkLink(manifest)
+		}
 		if err != nil {
 			return manifest, manifestDigest, err
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -64,10 +63,6 @@ func (a *agent) publishView(view client.View) error {
 	previous := a.view.Swap(&timedView{View: view, receiveTime: time.Now()})
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
-	}
-	if count := view.Member.ExpiredReservations; count >= protocol.LateMemberThreshold && previous != nil && previous.Version != view.Version && !a.isCatchingUp.Load() {
-		a.logger.Warn("this member's updates arrive too late to be saved; use a faster link or machine, "+
-			"or ask the operator to lower slowest_link_mbit or raise training_seconds", "expired_reservations", count)
 	}
 	a.changes.NotifySubscribers()
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
@@ -161,10 +156,9 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil {
 		return nil
 	}
-	defer a.isCatchingUp.Store(false)
-	source := &versionSource{Client: a.cluster, member: view.Member.ID, onProgress: a.setVersionProgress}
+	source := &versionSource{Client: a.cluster, member: view.Member.ID, onProgress: a.setVersionProgress, checkLink: a.checkLink}
 	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
-	if cause, isLinkSlow := errors.AsType[*model.SlowLinkError](err); isLinkSlow {
+	if cause, isLinkSlow := errors.AsType[*slowLinkError](err); isLinkSlow {
 		a.pauseDownloads(ctx, cause)
 	}
 	return err

@@ -110,11 +110,12 @@ func (a *agent) getReadiness() protocol.Readiness {
 		return protocol.ReadinessIdle
 	}
 	// A round that waits for the member lasts longer than its delta's transfer, so a catch-up gains on the run.
-	if view != nil && view.RunState == protocol.RunRunning && view.Version > 0 && a.isCatchingUp.Load() {
+	if view != nil && view.RunState == protocol.RunRunning && a.needsLongerRounds.Load() {
 		return protocol.ReadinessReady
 	}
 	readiness := a.trainer.getReadiness()
-	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && run.Version != nil && a.hasCoordinateMap(run)
+	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.hasCoordinateMap(run) &&
+		run.Version != nil && view.Version <= run.Version.Number+maximumReadyLag
 	if readiness == protocol.ReadinessReady && !canTrain {
 		return protocol.ReadinessPreparing
 	}

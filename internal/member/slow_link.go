@@ -2,52 +2,94 @@ package member
 
 import (
 	"context"
+	"fmt"
+	"strconv"
 	"time"
 
-	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/protocol"
 )
 
+// journal/catch-up.md has the reasons for these values.
 const (
+	// maximumReadyLag is the number of versions that a member may be behind while rounds wait for it.
+	maximumReadyLag = 3
+	// maximumDeltaShare is the share of a round that one delta may take on the link. From 1 on, a catch-up cannot end.
+	maximumDeltaShare = 0.9
 	// A slow link is measured again after initialPauseDeltaCount delta times, and then after pauses that grow by pauseGrowth.
 	initialPauseDeltaCount = 16
 	pauseGrowth            = 4
+	// linkMargin is the share of a measured speed that the member asks the operator to rely on.
+	linkMargin      = 0.9
+	bytesPerMegabit = 125_000
 )
+
+// slowLinkError reports a link that does not gain on the run.
+type slowLinkError struct {
+	deltaSeconds, requiredMbit float64
+}
+
+func (e *slowLinkError) Error() string {
+	return fmt.Sprintf("this link is too slow to reach the newest version: a delta takes %.3g s, which is over %.0f%% of a round; "+
+		"downloads pause until the rounds are longer: ask the operator to lower slowest_link_mbit to %g", e.deltaSeconds, 100*maximumDeltaShare, e.requiredMbit)
+}
+
+// computeRequiredMbit returns, to two digits, the slowest_link_mbit that admits a link of the given speed.
+func computeRequiredMbit(bytesPerSecond float64) float64 {
+	rounded, _ := strconv.ParseFloat(fmt.Sprintf("%.2g", linkMargin*bytesPerSecond/bytesPerMegabit), 64) // The text is a number.
+	return rounded
+}
 
 // linkState is what downloadView has measured since the member last held the newest version.
 type linkState struct {
-	deltaMonitor model.LinkMonitor
-	pause        time.Duration
+	monitor linkMonitor
+	pause   time.Duration
 }
 
-// checkLag fails once downloads of deltas stop gaining on the run. The last one began at startView and applied deltaCount.
-func (a *agent) checkLag(startView *timedView, heldVersion, deltaCount uint32) error {
-	view := a.view.Load()
-	if view == nil || view.Run != startView.Run || view.Version <= heldVersion {
-		a.link = linkState{}
+// checkLink is called with each manifest that a download needs. If the download does not gain on the run, it first makes
+// rounds wait for the member, which gives them their planned length, and fails if that is not enough.
+func (a *agent) checkLink(manifest protocol.Manifest) error {
+	deltaSeconds, roundSeconds, bytesPerSecond := a.link.monitor.addSample(linkSample{time.Now(), a.bytesReceived.Load(), a.view.Load().Version, manifest.Delta.Size})
+	if deltaSeconds <= maximumDeltaShare*roundSeconds {
 		return nil
 	}
-	publishedCount := view.Version - startView.Version
-	return a.link.deltaMonitor.RecordInterval(publishedCount, float64(publishedCount)/float64(max(1, deltaCount)), model.ConclusiveIntervalCount)
+	a.link.monitor = nil
+	if a.needsLongerRounds.Swap(true) {
+		return &slowLinkError{deltaSeconds: deltaSeconds, requiredMbit: computeRequiredMbit(bytesPerSecond)}
+	}
+	a.readinessChanges.NotifySubscribers()
+	return nil
 }
 
 // pauseDownloads reports a slow link, and returns once a round is long enough for it, the run stands still, or the pause ends.
-func (a *agent) pauseDownloads(ctx context.Context, cause *model.SlowLinkError) {
+func (a *agent) pauseDownloads(ctx context.Context, cause *slowLinkError) {
 	a.reportError(cause)
-	a.beginCatchUp()
-	a.link.pause = max(pauseGrowth*a.link.pause, initialPauseDeltaCount*cause.DeltaTime)
+	a.cluster.SetRequiredLink(cause.requiredMbit)
+	a.needsLongerRounds.Store(false)
+	a.link.pause = max(pauseGrowth*a.link.pause, protocol.ConvertSeconds(initialPauseDeltaCount*cause.deltaSeconds))
 	ctx, cancel := context.WithTimeout(ctx, a.link.pause)
 	defer cancel()
 	for isRoundShort := true; isRoundShort; {
 		version := a.view.Load().Version
-		roundContext, cancelRound := context.WithTimeout(ctx, cause.DeltaTime*3/2)
+		roundContext, cancelRound := context.WithTimeout(ctx, protocol.ConvertSeconds(cause.deltaSeconds/maximumDeltaShare))
 		isRoundShort = a.waitUntil(roundContext, func() bool { return a.view.Load().Version != version })
 		cancelRound()
+		if round := a.view.Load().Round; round != nil && cause.deltaSeconds <= maximumDeltaShare*round.RoundSeconds {
+			return
+		}
 	}
 }
 
-// beginCatchUp makes rounds wait for the member until downloadView returns.
-func (a *agent) beginCatchUp() {
-	a.link.deltaMonitor = model.LinkMonitor{}
-	a.isCatchingUp.Store(true)
-	a.readinessChanges.NotifySubscribers()
+// recordDownload follows the download of one version, whose transfer of byteCount bytes took duration. It reports a link
+// that follows the run, but leaves too little of a round for the upload.
+func (a *agent) recordDownload(byteCount int64, duration time.Duration) {
+	view, requiredMbit := a.view.Load(), 0.0
+	if round, expiredCount := view.Round, view.Member.ExpiredReservations; round != nil && expiredCount >= protocol.LateMemberThreshold && !a.needsLongerRounds.Load() {
+		remedy := "use a faster machine, or ask the operator to raise training_seconds"
+		if transferSeconds := (duration + a.planner.GetLeadTime(round.Plan.ByteLimit)).Seconds(); transferSeconds > round.RoundSeconds {
+			requiredMbit = computeRequiredMbit(min(float64(byteCount)/duration.Seconds(), (float64(byteCount)+float64(round.Plan.ByteLimit))/transferSeconds))
+			remedy = fmt.Sprintf("use a faster link, or ask the operator to lower slowest_link_mbit to %g", requiredMbit)
+		}
+		a.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", expiredCount)
+	}
+	a.cluster.SetRequiredLink(requiredMbit)
 }

@@ -52,13 +52,14 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 	removeFile(filepath.Join(a.tensorDirectory, run.getPartialVersionName()))
 	receivedBytes := a.bytesReceived.Load() - startBytes
 	a.logger.Info("version verified", "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
-	if next.Number > view.Version && receivedBytes > 5*int64(run.ParameterCount) {
-		a.logger.Warn("catching up took over 1.25 times the dense size, because new deltas took most of this link; ask the operator to lower slowest_link_mbit")
+	if held != nil && next.Number == held.Number+1 {
+		a.recordDownload(receivedBytes, time.Since(startTime))
 	}
-	if held == nil {
-		return nil
+	if next.Number >= a.view.Load().Version {
+		a.link = linkState{}
+		a.needsLongerRounds.Store(false)
 	}
-	return a.checkLag(view, next.Number, next.Number-held.Number)
+	return nil
 }
 
 // downloadVersion advances weights by deltas or, if those are too large or no longer retained, replaces them.
@@ -68,7 +69,6 @@ func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource,
 			return next, err
 		}
 	}
-	a.beginCatchUp()
 	err := weights.CatchUp(ctx, source, filepath.Join(a.tensorDirectory, run.getPartialVersionName()), func(version uint32, valueCount int) {
 		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
 	})

@@ -126,21 +126,3 @@ func BenchmarkSynchronizeVersion(b *testing.B) {
 		})
 	}
 }
-
-func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {
-	for _, deltaShare := range []float64{0.5, 0.8, 1, 2} {
-		a := new(agent)
-		getView := func(deltaCount uint32) *timedView {
-			view := new(timedView)
-			view.Version = 5 + uint32(deltaShare*float64(deltaCount))
-			return view
-		}
-		var err error
-		for version := uint32(1); err == nil && version <= getView(version-1).Version; version++ {
-			require.Less(t, version, uint32(30))
-			a.view.Store(getView(version))
-			err = a.checkLag(getView(version-1), version, 1)
-		}
-		require.Equal(t, deltaShare >= 1, err != nil, "delta share %g", deltaShare)
-	}
-}

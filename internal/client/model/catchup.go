@@ -17,10 +17,8 @@ import (
 
 const (
 	// maximumChainFraction is the size of a delta chain, relative to the dense size, above which CatchUp transfers less
-	// when a delta takes 0.6 of a round.
-	maximumChainFraction = 0.5
-	// slowIntervalLimit is the number of slow intervals, each ended by a new version, at which CatchUp fails.
-	slowIntervalLimit = 3
+	// when a delta takes 0.8 of a round.
+	maximumChainFraction = 1.0 / 3
 	// A progress file is progressMagic, a uint32 version number, and the first values of that version.
 	progressMagic      = "SMP1"
 	progressHeaderSize = len(progressMagic) + 4
@@ -41,7 +39,7 @@ func (m *Model) IsChainTooLarge(next protocol.Manifest, version uint32) bool {
 // CatchUp moves the model from any state to a version that is the newest when its last segment is sent. It needs no
 // old content, so retention cannot interrupt it. It keeps its progress in the file at progressPath, from which a later
 // call continues; the caller deletes the file once it has stored the version. onProgress receives the count of values held.
-// It fails early with a *SlowLinkError if the deltas alone take nearly all of the link.
+// If the deltas alone take all of the link, it ends only with an error of source.
 func (m *Model) CatchUp(ctx context.Context, source CatchUpSource, progressPath string, onProgress func(version uint32, valueCount int)) error {
 	m.Valid = false
 	held := &prefix{model: m, source: source, path: progressPath, onProgress: onProgress, requestSegmentCount: 1}
@@ -75,20 +73,6 @@ type prefix struct {
 	// requestSegmentCount keeps a response to about a quarter of a round. Network buffers would otherwise hold so much of one
 	// version that the deltas after it leave retention before they are requested.
 	requestSegmentCount int
-
-	monitor LinkMonitor
-	// receivedBytes counts from the monitor's last interval, and deltaSize is that of the last manifest.
-	receivedBytes byteCount
-	deltaSize     int64
-	// wasDiscarded is true if the last new version emptied the prefix.
-	wasDiscarded bool
-}
-
-type byteCount int64
-
-func (c *byteCount) Write(content []byte) (int, error) {
-	*c += byteCount(len(content))
-	return len(content), nil
 }
 
 func (p *prefix) loadProgress() error {
@@ -151,7 +135,7 @@ func (p *prefix) downloadSegments(ctx context.Context) error {
 	defer file.Close()
 	for values := p.model.Values; p.length < len(values); {
 		segment := values[p.length:min(p.length+weights.SegmentLength, len(values))]
-		if err := weights.ReadSegment(io.TeeReader(response, &p.receivedBytes), segment); err != nil && p.length == start {
+		if err := weights.ReadSegment(response, segment); err != nil && p.length == start {
 			return fmt.Errorf("read the weights at index %d: %w", start, err)
 		} else if err != nil {
 			break
@@ -174,19 +158,8 @@ func (p *prefix) followVersion(ctx context.Context, version uint32) error {
 	case p.version == version:
 		return nil
 	}
-	versionCount := version - min(version, p.version)
-	deltaShare := float64(versionCount) * float64(p.deltaSize) / float64(max(1, p.receivedBytes))
-	if p.wasDiscarded {
-		deltaShare = max(1, deltaShare)
-	} else if p.length > len(p.model.Values)/2 { // This much is given up only if the download cannot end.
-		deltaShare *= maximumDeltaShare
-	}
-	if err := p.monitor.RecordInterval(versionCount, deltaShare, slowIntervalLimit); err != nil {
-		return err
-	}
-	p.receivedBytes = 0
 	err := p.advanceToVersion(ctx, version)
-	if p.wasDiscarded = protocol.GetCode(err) == protocol.CodeGone; p.wasDiscarded {
+	if protocol.GetCode(err) == protocol.CodeGone {
 		p.length, err = 0, nil
 	}
 	return err
@@ -202,7 +175,7 @@ func (p *prefix) advanceToVersion(ctx context.Context, version uint32) error {
 		if err != nil {
 			return err
 		}
-		if p.deltaSize = manifest.Delta.Size; p.model.IsChainTooLarge(manifest, version) {
+		if p.model.IsChainTooLarge(manifest, version) {
 			return protocol.NewRefusal(protocol.CodeGone, "the partial download has version %d, too far behind %d", p.version, version)
 		}
 		if err := p.applyDelta(ctx, manifest); err != nil {
@@ -221,7 +194,7 @@ func (p *prefix) applyDelta(ctx context.Context, manifest protocol.Manifest) err
 		return err
 	}
 	defer response.Close()
-	length, delta, err := codec.ReadDeltaLength(io.TeeReader(response, &p.receivedBytes))
+	length, delta, err := codec.ReadDeltaLength(response)
 	if err != nil {
 		return err
 	}

@@ -151,8 +151,6 @@ func (r *simulatedRun) runCatchUp() error {
 }
 
 func TestCatchUpCompletesWhileVersionsArePublished(t *testing.T) {
-	// A delta takes 0.28 of a round on the slowest link of the reference consortium.
-	// The schedule keeps that share below 0.5 on every supported link.
 	for deltaShare, expectedLimit := range map[float64]float64{0.01: 0.87, 0.28: 1.05, 0.5: 1.25} {
 		for _, startFraction := range []float64{0, 0.3, 0.6, 0.9} {
 			run := newSimulatedRun(t, deltaShare)
@@ -211,38 +209,13 @@ func TestCatchUpDiscardsProgressThatIsTooOldOrDamaged(t *testing.T) {
 	}
 }
 
-// journal/catch-up.md derives the minimum. These shares occur only on links below slowest_link_mbit.
-func TestCatchUpOnAnUnsupportedLinkTransfersTheMinimum(t *testing.T) {
+// journal/catch-up.md derives the minimum. A delta takes 0.73 of a round on the slowest link of the reference consortium.
+func TestCatchUpOnABusyLinkTransfersTheMinimum(t *testing.T) {
 	const compressedFraction = 0.843
 	for _, deltaShare := range []float64{0.65, 0.8, 0.9} {
 		run := newSimulatedRun(t, deltaShare)
 		require.NoError(t, run.runCatchUp())
 		t.Logf("delta share %.2f: %.3f times the dense size", deltaShare, float64(run.sentBytes)/denseSize)
 		require.Less(t, float64(run.sentBytes)/denseSize, -compressedFraction*math.Log(1-deltaShare)/deltaShare)
-	}
-}
-
-func TestCatchUpStopsEarlyOnALinkThatDoesNotGainOnTheRun(t *testing.T) {
-	for _, deltaShare := range []float64{1, 1.05, 1.5, 3, 30} {
-		run := newSimulatedRun(t, deltaShare)
-		run.disconnectionBytes = 2 * denseSize
-		require.ErrorAs(t, run.runCatchUp(), new(*SlowLinkError), "delta share %g", deltaShare)
-		t.Logf("delta share %.2f: stopped after %.3f times the dense size", deltaShare, float64(run.sentBytes)/denseSize)
-		run.publishVersions(retainedDeltaCount)
-		run.roundBytes = math.MaxInt
-		require.NoError(t, run.runCatchUp())
-		require.Less(t, float64(run.sentBytes), 1.25*denseSize)
-	}
-}
-
-func TestJitterAndOutagesDoNotMakeALinkSlow(t *testing.T) {
-	for name, deltaShares := range map[string][]float64{
-		"jitter": {0.8, 0.8, 0.7, 0.5, 1.1, 0.8, 0.9, 0.7, 0.8},
-		"outage": {0.5, 100, 0.5, 0.5, 100, 0.5, 0.5},
-	} {
-		var monitor LinkMonitor
-		for _, deltaShare := range deltaShares {
-			require.NoError(t, monitor.RecordInterval(1, deltaShare, slowIntervalLimit), name)
-		}
 	}
 }

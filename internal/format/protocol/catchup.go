@@ -9,3 +9,7 @@ const (
 	// RouteDeltaPrefix takes ?length=COUNT. Its response is a delta for the first COUNT or more parameters.
 	RouteDeltaPrefix Route = "GET /v1/runs/{run}/versions/{version}/delta-prefix"
 )
+
+// ParameterRequiredLink is the optional query parameter of RouteView by which a member whose link is too slow for the
+// rounds reports the slowest_link_mbit that would admit it.
+const ParameterRequiredLink = "required_link_mbit"
