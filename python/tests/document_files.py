@@ -62,6 +62,9 @@ def create_open_document(body, automatic_styles="", named_styles=""):
     return create_archive(
         {
             "mimetype": "application/vnd.oasis.opendocument.text",
+            "META-INF/manifest.xml": '<manifest:manifest xmlns:manifest="urn:oasis:names:tc:opendocument:xmlns:manifest'
+            ':1.0"><manifest:file-entry manifest:full-path="/" manifest:media-type="application/vnd.oasis.opendocument.'
+            'text"/></manifest:manifest>',
             "styles.xml": f"<office:document-styles {OPEN_DOCUMENT_NAMESPACES}><office:styles>{named_styles}"
             "</office:styles></office:document-styles>",
             "content.xml": f"<office:document-content {OPEN_DOCUMENT_NAMESPACES}><office:automatic-styles>"

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from document_files import create_open_document, create_word_file, format_paragraph
 
+from sparsemerge.documents.extraction import Extraction
 from sparsemerge.documents.office import extract_office_text
 
 DRAWING_NAMESPACES = " ".join(
@@ -20,49 +21,71 @@ def create_word_body(drawing):
     )
 
 
-def create_drawing_file(is_picture, is_behind=False, is_in_margin=False):
-    content = "<blip/>" if is_picture else '<wsp><spPr><prstGeom prst="ellipse"/></spPr></wsp>'
-    content += f'<positionV relativeFrom="{"page" if is_in_margin else "paragraph"}"><posOffset>0</posOffset>'
-    content += '</positionV><extent cx="900000" cy="152400"/><wrapNone/>'
+def create_drawing_file(left_points=0, is_behind=False):
+    schema = "http://schemas.openxmlformats.org/drawingml/2006"
+    shape_schema = "http://schemas.microsoft.com/office/word/2010/wordprocessingShape"
     return create_word_body(
-        f'<w:drawing><anchor xmlns="urn:x" behindDoc="{is_behind:d}">{content}</anchor></w:drawing>'
+        f'<w:drawing><wp:anchor xmlns:wp="{schema}/wordprocessingDrawing" xmlns:a="{schema}/main" relativeHeight="2" '
+        f'behindDoc="{is_behind:d}"><wp:positionH relativeFrom="column"><wp:posOffset>{12700 * left_points}'
+        '</wp:posOffset></wp:positionH><wp:positionV relativeFrom="paragraph"><wp:posOffset>0</wp:posOffset>'
+        '</wp:positionV><wp:extent cx="900000" cy="152400"/><wp:wrapNone/><wp:docPr id="1" name="secret"/><a:graphic>'
+        f'<a:graphicData uri="{shape_schema}"><wps:wsp xmlns:wps="{shape_schema}"><wps:spPr><a:xfrm>'
+        '<a:ext cx="900000" cy="152400"/></a:xfrm><a:prstGeom prst="rect"/><a:solidFill><a:srgbClr val="FFFF00"/>'
+        "</a:solidFill></wps:spPr><wps:bodyPr/></wps:wsp></a:graphicData></a:graphic></wp:anchor></w:drawing>"
     )
 
 
-def create_vml_file(is_picture, is_behind=False, is_in_margin=False):
-    style = f"position:absolute;width:1in;height:12pt;z-index:{-1 if is_behind else 1}"
-    style += ";mso-position-vertical-relative:page" * is_in_margin
-    return create_word_body(f'<w:pict><v:oval style="{style}">{"<v:imagedata/>" * is_picture}</v:oval></w:pict>')
+def create_vml_file(left_points=0, is_behind=False):
+    style = f"position:absolute;margin-left:{left_points}pt;width:1in;height:12pt;z-index:{-1 if is_behind else 1}"
+    return create_word_body(f'<w:pict><v:rect stroked="f" style="{style}"/></w:pict>')
 
 
-def create_open_document_file(is_picture, is_behind=False, is_in_margin=False):
-    style = '<style:style style:name="G" style:family="graphic"><style:graphic-properties style:wrap="run-through"'
-    style += ' style:run-through="background"' * is_behind + ' style:vertical-rel="page"' * is_in_margin
-    tag, content = ("draw:frame", "<draw:image/>") if is_picture else ("draw:ellipse", "<svg:desc>secret</svg:desc>")
-    shape = f'<{tag} {DRAWING_NAMESPACES} draw:style-name="G" svg:width="1in" svg:height="12pt">{content}</{tag}>'
-    body = "".join(f"<text:p>{text}</text:p>" for text in ("Rent", f"{shape}Sum", "Tax"))
-    return create_open_document(body, style + "/></style:style>")
+def create_open_document_file(left_points=0, is_behind=False):
+    style = '<style:style style:name="G" style:family="graphic"><style:graphic-properties style:wrap="run-through" '
+    style += f'style:run-through="{"background" if is_behind else "foreground"}"/></style:style>'
+    shape = f'<draw:rect {DRAWING_NAMESPACES} draw:style-name="G" text:anchor-type="paragraph" svg:x="{left_points}pt" '
+    shape += 'svg:y="0pt" svg:width="1in" svg:height="13pt"><svg:desc>secret</svg:desc></draw:rect>'
+    return create_open_document("".join(f"<text:p>{text}</text:p>" for text in ("Rent", f"{shape}Sum", "Tax")), style)
 
 
-def create_rtf_file(is_picture, is_behind=False, is_in_margin=False):
-    shape = rb"\shpleft0\shptop0\shpright1440\shpbottom240\shpwr3\shpfblwtxt%d" % is_behind
-    shape += rb"{\sp{\sn pib}{\sv {\pict 00}}}" * is_picture + rb"{\sp{\sn posrelv}{\sv 1}}" * is_in_margin
-    shape = rb"{\shp{\*\shpinst%s}}" % shape
-    return rb"{\rtf1{\headerr %s}Rent\par %sSum\par Tax\par}" % (shape.replace(b"pib", b"other"), shape)
+def create_rtf_file(left_points=0, is_behind=False):
+    shape = rb"\shpleft%d\shptop0\shpright%d\shpbottom260" % (20 * left_points, 20 * left_points + 1440)
+    shape += rb"\shpwr3\shpfblwtxt%d{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fBehindDocument}{\sv %d}}" % (
+        is_behind,
+        is_behind,
+    )
+    return rb"{\rtf1 Rent\par {\shp{\*\shpinst%s}}Sum\par Tax\par}" % shape
 
 
 @pytest.mark.parametrize(
     "create_file", [create_drawing_file, create_vml_file, create_open_document_file, create_rtf_file]
 )
-def test_covered_text_is_not_read(create_file):
-    with pytest.raises(ValueError, match="may cover its text"):
-        extract_office_text(create_file(is_picture=False))
-    extraction = extract_office_text(create_file(is_picture=True))
+def test_only_covered_text_is_skipped(create_file):
+    extraction = extract_office_text(create_file())
     assert extraction.text == "Rent\nTax"
     assert extraction.omissions["partly hidden"].startswith("3 characters")
-    for is_picture in (False, True):
-        assert extract_office_text(create_file(is_picture, is_behind=True)).text == "Rent\nSum\nTax"
-        assert extract_office_text(create_file(is_picture, is_in_margin=True)).text == "Rent\nSum\nTax"
+    assert extract_office_text(create_file(left_points=200)) == Extraction("Rent\nSum\nTax")
+
+
+@pytest.mark.parametrize("create_file", [create_drawing_file, create_vml_file, create_open_document_file])
+def test_shape_behind_text_covers_nothing(create_file):
+    """RTF is absent, because LibreOffice 7.4 displays its shapes in front of the text."""
+    assert extract_office_text(create_file(is_behind=True)) == Extraction("Rent\nSum\nTax")
+
+
+def test_covered_word_is_kept_where_it_is_visible():
+    shape = (
+        '<w:r><w:pict><v:rect stroked="f" style="position:absolute;width:3in;height:12pt;z-index:1"/></w:pict></w:r>'
+    )
+    body = "".join(format_paragraph(shape * (name == "Bob"), f"{name} pays the rent") for name in ("Ann", "Bob", "Eve"))
+    assert extract_office_text(create_word_file(body)).text == "Ann pays the rent\nEve pays the rent"
+
+
+def test_white_text_is_read_only_in_front_of_a_dark_shape():
+    shape = '<v:rect fillcolor="navy" style="position:absolute;width:1in;height:12pt;z-index:-1"/>'
+    white = '<w:color w:val="FFFFFF"/>'
+    body = format_paragraph(f"<w:r><w:pict>{shape}</w:pict></w:r>", ("Rent", white))
+    assert extract_office_text(create_word_file(body + format_paragraph(("secret", white)))).text == "Rent"
 
 
 @pytest.mark.parametrize("filled", ["t", "f"])
@@ -75,7 +98,7 @@ def test_only_a_filled_text_box_covers_text(filled):
 
 @pytest.mark.parametrize(
     ("name", "expected"),
-    [("covering_picture", "Title One Three Four Name"), ("text_box", "Title One Two Three Four Name Boxed")],
+    [("covering_picture", "Title One Three Four Name"), ("text_box", "Title One Boxed Two Three Four Name")],
 )
 def test_binary_word_drawings(name, expected):
     """LibreOffice saved the files. Both have a header, and the second has a comment and hidden text in its box."""

@@ -42,8 +42,12 @@ from sparsemerge.documents.html import extract_html_text
         ("", "<script>function msoCommentShow(c){c.style.top=0}</script>kept<div class=msocomtxt>secret</div>"),
         ("", "<details><summary>kept</summary>sec<p>ret</details>"),
         ("p{position:relative} i{position:absolute;inset:0;background:#000}", "<p>secret<i></i><p>kept"),
-        ("img{position:absolute;width:9em}", "<p>secret<img src=a.png></p><img src=logo.png><p>kept"),
-        ("@import url(https://example.invalid/a.css);", "<p class=a>secret<p>kept"),
+        (
+            "p{position:relative} .a::after{content:'';position:absolute;inset:0;background:red}",
+            "<p class=a>secret<p>kept",
+        ),
+        (".a{font-size:calc(2px - 1px)}", "<p class=a>secret<p>kept"),
+        ("html{font-size:1px} p{font-size:16rem} .a{font-size:1rem}", "<p class=a>secret<p>kept"),
     ],
 )
 def test_hidden_text_is_skipped_and_reported(sheet, body):
@@ -75,7 +79,16 @@ def test_complete_page_is_read_with_its_style_sheets(tmp_path):
     assert extract_html_text(markup, tmp_path / "My lease.html").text == "kept"
 
 
-def test_page_is_refused_only_if_a_script_can_change_what_is_displayed():
-    extraction = extract_html_text("<p id=a>secret</p><script>a.hidden = true</script>")
-    assert (extraction.text, list(extraction.omissions)) == ("", ["unsupported"])
-    assert extract_html_text("<p id=a>kept</p><script>window.print()</script>").text == "kept"
+def test_remote_style_sheet_hides_nothing():
+    markup = "<style>@import url(https://example.invalid/a.css); .b{display:none}</style><p class=a>kept<p class=b>no"
+    assert extract_html_text(markup).text == "kept"
+
+
+def test_rendered_page_has_screen_styles_counters_and_scrolled_text(tmp_path):
+    (tmp_path / "main.css").write_text("""
+        @media screen and (min-width:1000px){.a{display:none}} @media print{p{display:none}}
+        div{height:50px;overflow:auto;counter-reset:n} p{counter-increment:n} p::before{content:"(" counter(n) ") "}
+        h1{position:fixed;top:0;background:white}""")
+    markup = "<link rel=stylesheet href=main.css><h1>Lease</h1><div><p class=a>secret" + "<p>Rent" * 60
+    expected = ["Lease", *(f"({number}) Rent" for number in range(1, 61))]
+    assert extract_html_text(markup, tmp_path / "lease.html").text.splitlines() == expected

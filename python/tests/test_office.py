@@ -47,6 +47,62 @@ def test_word_numbers_are_those_that_word_displays():
     assert text == "Article I Rent\n1. Amount\nIt is:\n(i) fixed\nArticle II Repairs\nArticle IX Notices"
 
 
+def read_labels(paragraph_properties, levels, overrides="", styles="", definition=""):
+    """Lists 1 and 2 have `levels`, and list 2 has `overrides`. List 3 has the content `definition`."""
+    content = "".join(
+        f'<w:lvl w:ilvl="{index}"><w:start w:val="1"/><w:numFmt w:val="{number_format}"/>{"".join(options)}'
+        f'<w:lvlText w:val="{label}"/></w:lvl>'
+        for index, (number_format, label, *options) in enumerate(levels)
+    )
+    numbering = f'<w:abstractNum w:abstractNumId="0"><w:styleLink w:val="List"/>{content}</w:abstractNum>'
+    numbering += f'<w:abstractNum w:abstractNumId="1">{definition}</w:abstractNum>'
+    for list_id, definition_id, children in [(1, 0, ""), (2, 0, overrides), (3, 1, "")]:
+        numbering += f'<w:num w:numId="{list_id}"><w:abstractNumId w:val="{definition_id}"/>{children}</w:num>'
+    body = "".join(format_paragraph("Rent", properties=properties) for properties in paragraph_properties)
+    return extract_office_text(create_word_file(body, numbering=numbering, styles=styles)).text.split()[::2]
+
+
+def test_restarted_sublist_keeps_the_enclosing_counters():
+    """Word's "Restart at 1" overrides the start of every level."""
+    overrides = "".join(
+        f'<w:lvlOverride w:ilvl="{level}"><w:startOverride w:val="1"/></w:lvlOverride>' for level in (0, 1)
+    )
+    paragraphs = [format_number(*position) for position in [(0, 1), (0, 1), (1, 1), (1, 2), (1, 2), (0, 2), (0, 1)]]
+    labels = read_labels(paragraphs, [("decimal", "%1."), ("lowerLetter", "%1(%2)")], overrides)
+    assert labels == ["1.", "2.", "2(a)", "2(a)", "2(b)", "3.", "4."]
+
+
+def test_list_level_comes_from_a_style():
+    styles = f'<w:style w:styleId="Base"><w:pPr>{format_number(1)}</w:pPr></w:style>'
+    styles += '<w:style w:styleId="Subclause"><w:basedOn w:val="Base"/></w:style>'
+    paragraphs = [format_number(0), '<w:pStyle w:val="Subclause"/>', format_number(0, list_id=3)]
+    levels = [("upperRoman", "%1"), ("decimalZero", "%1.%2", "<w:isLgl/>")]
+    labels = read_labels(paragraphs, levels, styles=styles, definition='<w:numStyleLink w:val="List"/>')
+    assert labels == ["I", "1.01", "I"]
+
+
+def test_level_without_restart_counts_across_clauses():
+    levels = [("upperLetter", "%1"), ("decimal", "%2", '<w:lvlRestart w:val="0"/>')]
+    assert read_labels(map(format_number, [0, 1, 0, 1]), levels) == ["A", "1", "B", "2"]
+
+
+@pytest.mark.parametrize(
+    ("number_format", "expected"), [("chineseCounting", "十二"), ("ordinalText", "Twelfth"), ("russianLower", "м")]
+)
+def test_other_number_formats_are_rendered(number_format, expected):
+    assert read_labels([format_number(0)] * 12, [(number_format, "%1")])[-1] == expected
+
+
+def test_field_instructions_and_merged_cells_are_skipped():
+    begin, separate, end = (f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end"))
+    field = format_paragraph(begin, begin, separate, "secret", end, separate, "Rent", end, " is due.")
+    rows = "".join(
+        f"<w:tr><w:tc><w:tcPr><w:vMerge {merge}/></w:tcPr>{content}</w:tc></w:tr>"
+        for merge, content in [('w:val="restart"', field), ("", format_paragraph("secret"))]
+    )
+    assert extract_office_text(create_word_file(f"<w:tbl>{rows}</w:tbl>")).text == "Rent is due."
+
+
 @pytest.mark.parametrize("is_strict", [False, True])
 def test_word_text_that_is_not_displayed_is_skipped(is_strict):
     styles = (
@@ -90,13 +146,16 @@ def test_illegible_text_is_skipped():
 def test_text_near_the_color_of_its_cell_is_skipped():
     def format_cell(text, color, fill):
         paragraph = format_paragraph((text, f'<w:color w:val="{color}"/>'))
-        return f'<w:tc><w:tcPr><w:shd w:fill="{fill}"/></w:tcPr>{paragraph}</w:tc>'
+        shading = fill and f'<w:shd w:val="clear" w:fill="{fill}"/>'
+        return f"<w:tc><w:tcPr>{shading}</w:tcPr>{paragraph}</w:tc>"
 
-    styles = '<w:style w:styleId="T"><w:tblStylePr w:type="firstRow">'
+    styles = '<w:style w:type="table" w:styleId="T"><w:name w:val="T"/><w:tblStylePr w:type="firstRow">'
     styles += '<w:tcPr><w:shd w:fill="000080"/></w:tcPr></w:tblStylePr></w:style>'
-    first_row = format_cell("Rent", "FFFFFF", "auto") + format_cell("secret", "D0D0D0", "D9D9D9")
+    first_row = format_cell("Rent", "FFFFFF", "") + format_cell("secret", "D0D0D0", "D9D9D9")
     rows = f"<w:tr>{first_row}</w:tr><w:tr>{format_cell('secret', 'FAFAFA', 'auto')}</w:tr>"
-    word = create_word_file(f'<w:tbl><w:tblPr><w:tblStyle w:val="T"/></w:tblPr>{rows}</w:tbl>', styles=styles)
+    table = '<w:tblPr><w:tblStyle w:val="T"/><w:tblLook w:val="0020"/></w:tblPr>'
+    table += '<w:tblGrid><w:gridCol w:w="2000"/><w:gridCol w:w="2000"/></w:tblGrid>'
+    word = create_word_file(f"<w:tbl>{table}{rows}</w:tbl><w:p/>", styles=styles)
     rtf = rb"{\rtf1{\colortbl;\red250\green250\blue250;\red0\green0\blue128;}\trowd\clcbpat2\cellx900\cellx1800"
     rtf += rb"\pard\intbl\cf1 Rent\cell secret\cell\row}"
     assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
@@ -113,7 +172,7 @@ def test_symbol_fonts_are_decoded():
 def test_rtf_numbers_are_the_saved_labels():
     content = rb"{\rtf1{\listtext 1.3\tab}\pard\ls1 Rent\par"
     content += rb"\trowd\cellx900{\listtext (a)\tab}\pard\intbl\ls1 Tax\cell\row}"
-    assert extract_office_text(content).text == "1.3 Rent\n(a) Tax"
+    assert extract_office_text(content).text == "1.3\tRent\n(a)\tTax"
 
 
 def test_legibility_follows_styles():
@@ -172,13 +231,15 @@ def test_rtf_text_that_is_not_displayed_is_skipped():
 
 
 def test_binary_word_file_has_the_displayed_text():
-    """LibreOffice saved the file. It hides the word SECRET in 15 places, and has symbols and a number in a table."""
-    extraction = extract_office_text(gzip.decompress(Path(__file__).with_name("hidden_text.doc.gz").read_bytes()))
+    """LibreOffice saved the file. It hides or deletes SECRET 15 times, and has symbols and a number in a table."""
+    extraction = extract_office_text(
+        gzip.decompress(Path(__file__).parent.joinpath("testdata/hidden_text.doc.gz").read_bytes())
+    )
     assert extraction.text.replace("Pay within thirty days.\n", "").splitlines() == [
-        *("Pay.", "Head", "Pay.", "Fee ≥ 5 ☑ Müller €", "1. One", "2. Two", "x", "3. Three", "- Dot", "See Acme"),
+        *("Pay.", "Head", "Pay.", "Fee ≥ 5 ☑ Müller €", "1. One", "2. Two\tx", "3. Three", "- Dot", "See Acme"),
         *("Pay.", "Pay within thirty days."),
     ]
-    assert extraction.omissions["partly hidden"].startswith("90 characters")
+    assert extraction.omissions["partly hidden"].startswith("84 characters")
 
 
 def test_html_text_that_is_not_displayed_is_skipped():

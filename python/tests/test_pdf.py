@@ -173,6 +173,38 @@ def test_form_field_is_read_at_its_position():
     assert lines == ["Tenant: Ann Lee of York", "Signed"]
 
 
+@pytest.mark.parametrize(
+    ("entries", "other_annotation"),
+    [
+        *((entries, "") for entries in ["/F 2", "/F 32", "/Ff 8192", "/DA(/Helv 10 Tf 1 g)", "/DA(/Helv 1 Tf)"]),
+        *((entries, "") for entries in ["/Rect[700 736 900 750]", "/Rect[9 9 9 9]", "/OC<</Type/OCG>>"]),
+        ("", "<</Subtype/Redact/Rect[100 730 250 760]>>"),
+    ],
+)
+def test_undisplayed_form_value_is_skipped(entries, other_annotation):
+    lines = read_lines(
+        draw_lines("Tenant:"),
+        page_entries=f"/Annots[3 0 R {other_annotation}]",
+        catalog_entries="/AcroForm<</Fields[3 0 R]>>",
+        extra_object=f"<</Subtype/Widget/FT/Tx/T(name)/V(secret)/DA(/Helv 10 Tf)/Rect[110 736 240 750]{entries}>>",
+    )
+    assert [line.rstrip("* ") for line in lines] == ["Tenant:"]
+
+
+@pytest.mark.parametrize(
+    ("glyphs", "actual_text", "expected"),
+    [("XXX", "(410)", "XXX"), ("fi", "<FEFFFB01>", "fi"), ("e", "<FEFF00E9>", "é")],
+)
+def test_actual_text_adds_no_undisplayed_letters(glyphs, actual_text, expected):
+    page = f"BT /C 10 Tf 60 700 Td (Pay ) Tj /Span<</ActualText{actual_text}>> BDC ({glyphs}) Tj EMC ( now) Tj ET"
+    assert read_lines(page) == [f"Pay {expected} now"]
+
+
+def test_short_page_on_a_letterhead_image_is_read():
+    lines = [f"{letter * 20} clause" for letter in "abcdefghijklmnopqrstuvwxyz"]
+    assert read_lines(PAGE_IMAGE + draw_lines(*lines), PAGE_IMAGE + draw_lines("Signed")) == [*lines, "Signed"]
+
+
 def test_stamped_scan_is_reported_unless_it_has_ocr_text():
     stamped = PAGE_IMAGE + draw_lines("Digitally signed by Ann Lee", top=820)
     extraction = extract_pdf_text(create_pdf(stamped, PAGE_IMAGE + "3 Tr " + PRICE_LINE))

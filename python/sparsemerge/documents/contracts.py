@@ -42,12 +42,12 @@ def _extract_markdown(content: bytes) -> Extraction:
     return Extraction(visible_text, describe_hidden_text(len(text) - len(visible_text)))
 
 
-OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".odt", ".ott", ".rtf"]
+OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
 EXTRACTORS: dict[str, Callable[[bytes, Path], Extraction]] = {
     ".txt": lambda content, _: Extraction(decode_text(content)),
     ".md": lambda content, _: _extract_markdown(content),
     **dict.fromkeys([".html", ".htm", ".xhtml"], lambda content, path: extract_html_text(decode_text(content), path)),
-    **dict.fromkeys(OFFICE_SUFFIXES, lambda content, _: extract_office_text(content)),
+    **dict.fromkeys(OFFICE_SUFFIXES, extract_office_text),
     ".pdf": lambda content, _: extract_pdf_text(content),
 }
 

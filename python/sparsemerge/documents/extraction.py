@@ -1,13 +1,10 @@
 """What the readers of all formats share."""
 
 import dataclasses
-import functools
-import re
 from collections.abc import Callable
 
 import chardet
 from lxml import etree
-from tinycss2.color3 import RGBA, parse_color
 
 # DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
 TEXT_ENCODINGS = ["ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"]
@@ -49,35 +46,6 @@ def describe_hidden_text(character_count: int) -> dict[str, str]:
     return {"partly hidden": detail} if character_count else {}
 
 
-@functools.lru_cache(maxsize=1024)
-def is_illegible(color: str | None, highlight: str | None, shading: str | None, size_points: float | None) -> bool:
-    """Reports whether a word processor's text is tiny or lacks contrast. A color is hexadecimal, a name, or automatic.
-
-    The automatic text color is white in a dark paragraph or cell, but black under a highlight or character shading.
-    """
-    text, marker, fill = (_parse_office_color(value or "") for value in (color, highlight, shading))
-    background = marker or (text and fill) or (1, 1, 1)
-    contrast = max(abs(first - second) for first, second in zip(text or (0, 0, 0), background, strict=True))
-    return 255 * contrast < MINIMUM_CONTRAST or (size_points is not None and size_points <= MAXIMUM_TINY_POINTS)
-
-
-def _parse_office_color(value: str) -> tuple[float, ...] | None:
-    color = parse_color(f"#{value}") or parse_color(value.replace("darkYellow", "olive"))
-    return color[:3] if isinstance(color, RGBA) and color.alpha else None
-
-
-def get_attribute(element: etree._Element | None, name: str, default: str | None = None) -> str | None:
-    """Ignores the namespace, which differs between Strict and Transitional Open XML."""
-    items = () if element is None else element.items()
-    return next((value for key, value in items if key.rpartition("}")[2] == name), default)
-
-
-def parse_length(value: str | None, default_unit_points: float = 0.75) -> float:
-    """Converts a length such as "2cm" to points."""
-    match = re.fullmatch(r"(-?\d*\.?\d+)([a-z]+)?", value or "")
-    return float(match[1]) * POINTS_PER_UNIT.get(match[2], default_unit_points) if match else 0
-
-
 def replace_own_text(element: etree._Element, convert: Callable[[str], str] = lambda _: "") -> int:
     """Converts, or by default removes, the text that is not in a child of `element`. Returns its previous length."""
     character_count = 0
@@ -100,12 +68,10 @@ def decode_text(content: bytes) -> str:
     return content.decode(detect_encoding(content))
 
 
-def format_list_label(marker: str, number: int) -> str:
-    """Returns a label such as "iv.". `marker` is bullet, decimal, or lower_ or upper_ followed by alpha or roman."""
-    if marker == "bullet":
-        return "-"
+def format_list_number(marker: str, number: int) -> str:
+    """Returns a number such as "iv". `marker` is a list style of CSS or Word, such as lower-roman or upperletter."""
     label = str(number)
-    if marker.endswith("alpha") and 0 < number < 4000:
+    if marker.endswith(("alpha", "latin", "letter")) and 0 < number < 4000:
         repetitions, index = divmod(number - 1, 26)
         label = chr(ord("a") + index) * (repetitions + 1)
     elif marker.endswith("roman") and 0 < number < 4000:
@@ -113,4 +79,4 @@ def format_list_label(marker: str, number: int) -> str:
         for value, numeral in ROMAN_NUMERALS.items():
             repetitions, number = divmod(number, value)
             label += numeral * repetitions
-    return f"{label.upper() if marker.startswith('upper') else label}."
+    return label.upper() if marker.startswith("upper") else label

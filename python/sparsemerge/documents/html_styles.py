@@ -18,6 +18,8 @@ FALSE_CONDITION = re.compile(r"\b(print|speech|aural|braille|handheld|dark|portr
 IMPORT = re.compile(r"""(?i:url\(\s*)?(?:["']([^"']+)|([^\s)]+))""")
 SELECTOR_SEPARATOR = re.compile(r",(?![^(]*\)|[^[]*\])")
 VARIABLE = re.compile(r"var\(\s*(--[^\s,()]+)\s*(?:,((?:[^()]|(?<!var)\([^()]*\))*))?\)")
+# With these, a pseudo-element such as ::after adds words or numbers, or may cover text.
+GENERATED = re.compile(r"content:(?!none|normal).*[^\W_]|position:(absolute|fixed)")
 MAXIMUM_VARIABLE_DEPTH, MAXIMUM_VALUE_LENGTH = 8, 1000
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
@@ -66,11 +68,15 @@ def compute_styles(root: HtmlElement, read_resource: Callable[[str], str]) -> St
     variables: Styles = collections.defaultdict(dict)
     for wrapper in cssselect2.ElementWrapper.from_html_root(root).iter_subtree():
         element = wrapper.etree_element
-        matches = [payload for _, _, pseudo_element, payload in matcher.match(wrapper) if not pseudo_element]
+        selected = matcher.match(wrapper)
+        matches = [payload for _, _, pseudo_element, payload in selected if not pseudo_element]
         matches.sort(key=lambda match: match[0] or len(layers))
         declarations = [item for _, block in matches for item in block] + _parse_attribute(element.get("style", ""))
         values = {name: _add_number_sign(text) for key, name in STYLE_ATTRIBUTES.items() if (text := element.get(key))}
         values |= {name: value for _, name, value in sorted(declarations, key=lambda item: item[0])}
+        generated = (item for _, _, pseudo_element, (_, block) in selected if pseudo_element for item in block)
+        if any(GENERATED.match(f"{name}:{value}") for _, name, value in generated):
+            values["generated-content"] = ""
         own, inherited = {name: values[name] for name in values if name[:2] == "--"}, variables[element.getparent()]
         scope = variables[element] = inherited | own if own else inherited
         styles[element] = {name: _substitute_variables(values[name], scope) for name in values if name not in own}

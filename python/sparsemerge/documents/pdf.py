@@ -14,8 +14,10 @@ from pypdfium2 import raw
 from sparsemerge.documents.extraction import Extraction
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
+from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
+from sparsemerge.documents.pdf_forms import FlattenedForm, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each
-from sparsemerge.documents.redaction import find_concealed_characters, read_form_fields
+from sparsemerge.documents.redaction import find_concealed_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
@@ -24,36 +26,63 @@ HYPHEN_MARKS = str.maketrans("\ufffe\x02", "--")
 # In units of the font size. Spaces in justified text are narrower, and gaps between columns are wider.
 MINIMUM_FRAGMENT_GAP = 0.9
 MAXIMUM_SKEW_RADIANS = math.radians(15)
-# A page image with at most this much visible text is a scan with a signature stamp, fax header or Bates number.
+# In characters. The text on a scan is a signature stamp, fax header or Bates number.
 MAXIMUM_STAMP_LENGTH = 400
 
 
 def extract_pdf_text(content: bytes) -> Extraction:
     """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
-    pages, scanned_count, concealed_count = [], 0, 0
+    pages, scanned_indices, words_on_images, concealed_count = [], set(), set(), 0
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
             document.init_forms()
+            raw.FPDF_RemoveFormFieldHighlight(document.formenv)
         for index in range(len(document)):
             with contextlib.closing(document[index]) as pdf_page:
-                text_page, direction = _load_upright_text(pdf_page)
-                text, objects = PageText(text_page, _get_characters(text_page)), PageObjects(pdf_page)
-                if _is_scanned(pdf_page, objects, text.text):
-                    scanned_count += 1
+                objects, text, direction = _load_page(pdf_page)
+                if _is_image_without_ocr(pdf_page, objects, text.text):
+                    words_on_images.update(re.findall(r"[^\W\d]+", text.text))
+                    if len(text.text) <= MAXIMUM_STAMP_LENGTH:
+                        scanned_indices.add(index)
+                concealed = find_concealed_characters(pdf_page, objects, text)
+                concealed_count += len(concealed)
+                pages.append(_read_page(pdf_page, text, direction, concealed))
+                if not (fields := list_text_fields(pdf_page)):
                     continue
-                if concealed := find_concealed_characters(pdf_page, objects, text):
-                    concealed_count += len(concealed)
-                    characters = (" " if offset in concealed else item for offset, item in enumerate(text.text))
-                    text = PageText(text_page, "".join(characters))
-                pages.append(_read_page(pdf_page, text, direction))
+                form = FlattenedForm(pdf_page, fields)
+            with contextlib.closing(document[index]) as pdf_page:
+                objects, text, _ = _load_page(pdf_page)
+                own, concealed = form.classify_characters(pdf_page, objects, text)
+                concealed_count += len(concealed - own)
+                for fragment in _read_page(pdf_page, text, direction, own | concealed).fragments:
+                    pages[-1].insert_fragment(fragment)
     omissions = {}
-    if scanned_count:
-        omissions["scanned"] = f"{scanned_count} of {scanned_count + len(pages)} pages are images; run OCR on it"
+    if scanned_indices:
+        omissions["scanned"] = f"{len(scanned_indices)} of {len(pages)} pages are images; run OCR on it"
     if concealed_count:
         omissions["partly redacted"] = f"{concealed_count} redacted, covered or struck-through characters are skipped"
+    # Stamps repeat their words on every page. With more distinct words, the images are a letterhead or a background.
+    if sum(map(len, words_on_images)) <= MAXIMUM_STAMP_LENGTH:
+        pages = [page for index, page in enumerate(pages) if index not in scanned_indices]
     remove_running_lines(pages)
     body = "\n".join(line for page in pages for line in order_lines(page))
     return Extraction(join_hyphenated_words(body), omissions)
+
+
+def iterate_page_characters(content: bytes) -> Iterator[tuple[str, set[int]]]:
+    """Yields all characters of each page in drawing order, and the indices of those that a reader cannot see."""
+    with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
+        for page in document:
+            with contextlib.closing(page):
+                objects, text, _ = _load_page(page)
+                yield text.text, find_concealed_characters(page, objects, text)
+
+
+def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText, complex]:
+    """Returns the objects, the text and the direction of the text."""
+    remove_undisplayed_actual_text(page, objects := PageObjects(page))
+    text_page, direction = _load_upright_text(page)
+    return objects, PageText(text_page, _get_characters(text_page)), direction
 
 
 def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> numpy.ndarray:
@@ -91,8 +120,8 @@ def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
     return SYMBOL_CODE.sub(decode_character, text)
 
 
-def _is_scanned(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
-    if len(text) > MAXIMUM_STAMP_LENGTH or (text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes):
+def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
+    if text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes:
         return False  # That mode marks the result of OCR.
     boxes = objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
     return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (math.prod(page.get_size()) / 2 if text.strip() else 0)
@@ -103,13 +132,13 @@ def _rotate_boxes(boxes: numpy.ndarray, direction: complex) -> numpy.ndarray:
     return boxes if direction == 1 else _rotate_boxes(boxes[..., [1, 2, 3, 0]] * [1, -1, 1, -1], direction / 1j)
 
 
-def _read_page(page: pypdfium2.PdfPage, text: PageText, direction: complex) -> Page:
+def _read_page(page: pypdfium2.PdfPage, text: PageText, direction: complex, skipped_indices: set[int]) -> Page:
+    if skipped_indices:
+        characters = (" " if index in skipped_indices else item for index, item in enumerate(text.text))
+        text = PageText(text.text_page, "".join(characters))
     bounds = Fragment("", *_rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
     fragments = _split_fragments(text, direction) if len(text.starts) else ()
-    result = Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
-    for value, *box in read_form_fields(page) if page.formenv else ():
-        result.insert_fragment(Fragment(value, *_rotate_boxes(numpy.array(box), direction).tolist()))
-    return result
+    return Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
 
 
 def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:

@@ -131,6 +131,20 @@ class PageObjects:
             boxes[span] = numpy.hstack([corners.min(axis=1), corners.max(axis=1)])
         return boxes
 
+    @functools.cached_property
+    def marks(self) -> tuple[list[int], list[int]]:
+        """The index of the object, and the address of the mark, for each content mark of each object."""
+        counts = call_for_each(raw.FPDFPageObj_CountMarks, self.handles)
+        owners = numpy.arange(len(counts)).repeat(counts).tolist()
+        indices = itertools.chain.from_iterable(map(range, filter(None, counts)))
+        return owners, call_for_each(raw.FPDFPageObj_GetMark, map(self.handles.__getitem__, owners), indices)
+
+    def find_owners(self, text: PageText) -> ndarray:
+        """Returns the index of the object that draws each of `text.glyph_indices`, or -1."""
+        indices = dict(zip(self.addresses, itertools.count()))
+        addresses = call_for_each(raw.FPDFText_GetTextObject, *text.create_arguments(text.glyph_indices))
+        return numpy.array([indices.get(address, -1) for address in addresses])
+
     def read_boxes(self, mask: ndarray) -> ndarray:
         """Returns `boxes[mask]`, if possible without reading the others."""
         if self.is_in_form[mask].any():

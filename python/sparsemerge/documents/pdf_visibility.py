@@ -2,7 +2,6 @@
 
 import collections
 import ctypes
-import itertools
 import math
 
 import numpy
@@ -34,9 +33,7 @@ def select_invisible_glyphs(
     is_cover = _select_covers(objects)
     if not len(is_invisible) or not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
         return is_invisible
-    indices = dict(zip(objects.addresses, itertools.count()))
-    addresses = call_for_each(raw.FPDFText_GetTextObject, *text.create_arguments(text.glyph_indices))
-    owners = numpy.array([indices.get(address, -1) for address in addresses])
+    owners = objects.find_owners(text)
     is_tested = (owners >= 0) & is_candidate[owners]
 
     # The result of OCR is not drawn, or is drawn before the page's image. The image then shows whether it is legible.
@@ -49,7 +46,7 @@ def select_invisible_glyphs(
 
     def render_glyphs(is_drawn: ndarray, glyph_mask: ndarray) -> ndarray:
         call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
-        return _sample_pixels(page, text.glyph_boxes[glyph_mask])
+        return sample_pixels(page, render_page(page), text.glyph_boxes[glyph_mask])
 
     def average_over_word(values: ndarray) -> ndarray:
         words = text.is_boundary[:-1].cumsum()
@@ -101,8 +98,7 @@ def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes
     is_candidate |= objects.is_in_form | objects.select_clipped()
     modes = objects.render_modes
     is_candidate |= (modes != raw.FPDF_TEXTRENDERMODE_FILL) & (modes != raw.FPDF_TEXTRENDERMODE_FILL_STROKE)
-    if any(mark_counts := call_for_each(raw.FPDFPageObj_CountMarks, objects.handles)):
-        is_candidate |= list(map(_is_in_layer, objects.addresses, mark_counts))
+    is_candidate[[owner for owner, mark in zip(*objects.marks, strict=True) if _is_layer(mark)]] = True
     fill_modes = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, objects.select_handles(is_cover))[:, 0]
     for index, is_filled in zip(is_cover.nonzero()[0], fill_modes, strict=True):
         is_affected = objects.is_text.copy()
@@ -115,13 +111,10 @@ def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes
     return is_candidate & objects.is_text
 
 
-def _is_in_layer(address: int, mark_count: int) -> bool:
-    item, name = ctypes.cast(address, raw.FPDF_PAGEOBJECT), (ctypes.c_ushort * 3)()
-    for index in range(mark_count):
-        raw.FPDFPageObjMark_GetName(raw.FPDFPageObj_GetMark(item, index), name, ctypes.sizeof(name), ctypes.c_ulong())
-        if bytes(name) == b"O\0C\0\0\0":
-            return True
-    return False
+def _is_layer(mark_address: int) -> bool:
+    mark, name = ctypes.cast(mark_address, raw.FPDF_PAGEOBJECTMARK), (ctypes.c_ushort * 3)()
+    raw.FPDFPageObjMark_GetName(mark, name, ctypes.sizeof(name), ctypes.c_ulong())
+    return bytes(name) == b"O\0C\0\0\0"
 
 
 def _separate_overlapping_objects(boxes: ndarray, owners: ndarray, object_count: int) -> ndarray:
@@ -139,10 +132,15 @@ def _separate_overlapping_objects(boxes: ndarray, owners: ndarray, object_count:
     return groups
 
 
-def _sample_pixels(page: pypdfium2.PdfPage, boxes: ndarray) -> ndarray:
-    """Renders the page, and returns the levels [channel, box, row, column] of a grid in each box."""
+def render_page(page: pypdfium2.PdfPage) -> ndarray:
+    """Returns the levels [row, column, channel] of the unrotated page with its annotations, from the bottom row."""
     bitmap = page.render(scale=RENDERED_SIZE_PIXELS / max(page.get_size()))
-    pixels, page_box = numpy.rot90(bitmap.to_numpy(), page.get_rotation() // 90)[::-1], numpy.array(page.get_bbox())
+    return numpy.rot90(bitmap.to_numpy(), page.get_rotation() // 90)[::-1]
+
+
+def sample_pixels(page: pypdfium2.PdfPage, pixels: ndarray, boxes: ndarray) -> ndarray:
+    """Returns the levels [channel, box, row, column] of a grid in each box. `pixels` is a result of render_page."""
+    page_box = numpy.array(page.get_bbox())
     size = numpy.array(pixels.shape[1::-1])
     points = boxes[:, None, :2] + (boxes[:, None, 2:] - boxes[:, None, :2]) * SAMPLE_POSITIONS[:, None]
     points = ((points - page_box[:2]) / (page_box[2:] - page_box[:2]) * size).clip(0, size - 1).astype(int)

@@ -1,4 +1,4 @@
-"""Finds the characters of a PDF page that are redacted, struck through, or invisible; and reads its form."""
+"""Finds the characters of a PDF page that are redacted, struck through, or invisible."""
 
 import ctypes
 from collections.abc import Iterator
@@ -18,7 +18,7 @@ MAXIMUM_TINY_LINE_HEIGHT = 1.25 * MAXIMUM_TINY_POINTS
 MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.12, 0.5
 
 
-def _iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, int, Fragment]]:
+def iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, int, Fragment]]:
     """Yields a handle that is valid until the next iteration, the subtype and the enclosing rectangle."""
     for index in range(raw.FPDFPage_GetAnnotCount(page)):
         annotation = raw.FPDFPage_GetAnnot(page, index)
@@ -32,9 +32,9 @@ def _iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, i
 
 def find_concealed_characters(page: PdfPage, objects: PageObjects, text: PageText) -> set[int]:
     """Returns indices into `text.text`."""
-    areas = [*_find_marked_areas(page), *_find_struck_areas(objects, text.text_page)]
+    areas = [*find_marked_areas(page), *_find_struck_areas(objects, text.text_page)]
     undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
-    annotations = [box[1:] for _, subtype, box in _iterate_annotations(page) if subtype not in undrawn_subtypes]
+    annotations = [box[1:] for _, subtype, box in iterate_annotations(page) if subtype not in undrawn_subtypes]
     is_concealed = text.select_glyphs(area[1:] for area in areas)
     is_concealed |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
     if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
@@ -47,9 +47,9 @@ def _is_tiny(boxes: numpy.ndarray) -> numpy.ndarray:
     return (sizes > 0) & (sizes <= MAXIMUM_TINY_LINE_HEIGHT)
 
 
-def _find_marked_areas(page: PdfPage) -> Iterator[Fragment]:
+def find_marked_areas(page: PdfPage) -> Iterator[Fragment]:
     """Yields the areas of strike-out and redaction annotations. PDFium exposes no QuadPoints of the latter."""
-    for annotation, subtype, box in _iterate_annotations(page):
+    for annotation, subtype, box in iterate_annotations(page):
         if subtype in (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT):
             for index in range(count := raw.FPDFAnnot_CountAttachmentPoints(annotation)):
                 raw.FPDFAnnot_GetAttachmentPoints(annotation, index, points := raw.FS_QUADPOINTSF())
@@ -75,19 +75,3 @@ def _find_struck_areas(objects: PageObjects, text_page: PdfTextPage) -> Iterator
                 break
         else:
             yield line._replace(left=left, right=right)
-
-
-def read_form_fields(page: PdfPage) -> Iterator[Fragment]:
-    """Yields the value and the box of each displayed text field, which are not part of the page's text."""
-    redacted_areas = list(_find_marked_areas(page))
-    for annotation, _, box in _iterate_annotations(page):
-        kind = raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation)
-        is_hidden = raw.FPDFAnnot_GetFlags(annotation) & (raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW)
-        if kind not in (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX) or is_hidden:
-            continue
-        size = raw.FPDFAnnot_GetFormFieldValue(page.formenv, annotation, None, 0)
-        buffer = (ctypes.c_ushort * (size // 2))()
-        raw.FPDFAnnot_GetFormFieldValue(page.formenv, annotation, buffer, size)
-        is_redacted = any(box.shares_column(area) and box.shares_row(area) for area in redacted_areas)
-        if (value := " ".join(bytes(buffer)[:-2].decode("utf-16-le", "ignore").split())) and not is_redacted:
-            yield box._replace(text=value)

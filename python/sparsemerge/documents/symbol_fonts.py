@@ -1,9 +1,5 @@
 """Decodes the characters of the fonts whose codes are not Unicode."""
 
-from lxml import etree
-
-from sparsemerge.documents.extraction import replace_own_text
-
 SYMBOL = {
     **dict(enumerate(" !∀#∃%&∋()∗+,−./0123456789:;<=>?≅ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ[∴]⊥_", 0x20)),  # noqa: RUF001
     **dict(enumerate("‾αβχδεφγηιϕκλμνοπθρστυϖωξψζ{|}~", 0x60)),
@@ -23,8 +19,8 @@ def decode_symbol(font: str, code: int, default: str = "\N{REPLACEMENT CHARACTER
     return SYMBOL_FONTS.get(font.lower(), {}).get(code - 0xF000 if code >= 0xF000 else code, default)
 
 
-def decode_own_text(element: etree._Element, font: str) -> None:
-    """Converts the text that is not in a child of `element`, if `font` is a symbol font."""
-    if table := SYMBOL_FONTS.get(font.lower()):
-        table = table | {0xF000 + code: symbol for code, symbol in table.items()} | {0xA0: " "}
-        replace_own_text(element, lambda text: text.translate(table))
+def decode_symbols(font: str, text: str) -> str:
+    """Returns `text` as `font` displays it."""
+    if font.lower() not in SYMBOL_FONTS:
+        return text
+    return "".join(item if item.isspace() else decode_symbol(font, ord(item), item) for item in text)

@@ -1,0 +1,29 @@
+// Makes Chromium print a page as it appears on a screen, including the text that a reader reaches by scrolling.
+
+// Replaces each media query by its result on the screen.
+function freezeMediaQueries(rule) {
+  if (rule.media) rule.media.mediaText = matchMedia(rule.media.mediaText).matches ? "all" : "not all";
+  try {
+    for (const child of (rule.styleSheet ?? rule).cssRules ?? []) freezeMediaQueries(child);
+  } catch {
+    // The rules of a blocked style sheet cannot be read.
+  }
+}
+
+addEventListener("load", () => {
+  for (const sheet of document.styleSheets) freezeMediaQueries(sheet);
+  const changes = [];
+  for (const element of document.querySelectorAll("*")) {
+    const style = getComputedStyle(element);
+    // A fixed element would be printed over the text of every page.
+    if (style.position === "fixed") changes.push([element, { position: "relative" }]);
+    if (/auto|scroll/.test(style.overflow) && element.clientHeight && element.scrollHeight > element.clientHeight) {
+      for (let box = element; box; box = box.parentElement) {
+        changes.push([box, { overflow: "visible", height: "auto", "max-height": "none" }]);
+      }
+    }
+  }
+  for (const [element, values] of changes) {
+    for (const name in values) element.style.setProperty(name, values[name], "important");
+  }
+});

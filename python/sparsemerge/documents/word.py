@@ -1,0 +1,220 @@
+"""Reads a .docx file. Its markup says what is hidden or deleted, and LibreOffice shows what a drawing covers."""
+
+import functools
+import re
+from collections.abc import Iterable
+
+from lxml import etree
+from tinycss2.color3 import RGBA, parse_color
+
+from sparsemerge.documents.alignment import remove_concealed_words
+from sparsemerge.documents.extraction import (
+    MAXIMUM_TINY_POINTS,
+    MINIMUM_CONTRAST,
+    POINTS_PER_UNIT,
+    Extraction,
+    describe_hidden_text,
+)
+from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, get_value
+from sparsemerge.documents.renderers import convert_with_libreoffice
+from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
+from sparsemerge.documents.word_numbering import Numbering
+
+MAXIMUM_STYLE_DEPTH = 32
+FALSE_VALUES = ("0", "false", "off")
+PROPERTY_TAGS = (f"{W}tblPr", f"{W}tcPr", f"{W}pPr", f"{W}rPr")
+SKIPPED_TAGS = {*PROPERTY_TAGS, f"{W}del", f"{W}moveFrom", f"{W}sdtPr", f"{W}rt"}
+CHARACTERS = {"tab": "\t", "ptab": "\t", "br": "\n", "cr": "\n", "noBreakHyphen": "-"}
+# DrawingML and VML objects that lie in front of the text instead of displacing it, except straight lines.
+FRONT_DRAWING = etree.XPath(
+    "*[@behindDoc = '0' or @behindDoc = 'false'][*[local-name() = 'wrapNone']]"
+    "[not(*/*/*/*/*[@prst = 'line' or @prst = 'straightConnector1'])]"
+    " | v:*[contains(@style, 'absolute')][not(contains(@style, 'z-index:-') or self::v:line)]"
+    "[not(*[local-name() = 'wrap'][@type != 'none'])]",
+    namespaces={"v": "urn:schemas-microsoft-com:vml"},
+)
+HAS_FLOATING_DRAWING = etree.XPath(
+    "boolean(//w:drawing/*[@behindDoc] | //w:pict/*[contains(@style, 'absolute')])", namespaces={"w": WORD_NAMESPACE}
+)
+DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
+
+# Maps the name of a property element, such as "color", to its value.
+Properties = dict[str, str]
+
+
+def extract_word_text(package: Package, hidden_count: int = 0) -> Extraction:
+    """Returns the visible body, followed by its notes. `hidden_count` characters were removed before."""
+    reader = _WordReader(package)
+    text = reader.read_document()
+    if reader.needs_layout and text.strip():
+        pdf = convert_with_libreoffice(package.content, "pdf", "check whether its drawings or colors hide text")
+        text, covered_count = remove_concealed_words(text, pdf)
+        hidden_count += covered_count
+    omissions = describe_hidden_text(hidden_count + reader.hidden_count)
+    if not text.strip() and not omissions and reader.has_drawings:
+        omissions = {"scanned": "it has images but no text; run OCR on it"}
+    return Extraction("\n".join(filter(None, map(str.strip, text.split("\n")))), omissions)
+
+
+class _WordReader:
+    """Converts the elements of one document to text, in document order."""
+
+    def __init__(self, package: Package) -> None:
+        self.hidden_count, self.needs_layout, self.has_drawings = 0, False, False
+        self._package = package
+        documents = package.parse_related_parts("", "officeDocument")
+        if [root.tag for root in documents.values()] != [f"{W}document"]:
+            raise ValueError("it is a ZIP archive without a Word or OpenDocument text")
+        ((self._name, self._root),) = documents.items()
+        self._numbering, styles = Numbering(self._parse_part("numbering")), self._parse_part("styles")
+        self._styles = {style.get(f"{W}styleId"): style for style in styles.iter(f"{W}style")}
+        self._styles[""] = styles.find(f"{W}style[@{W}type='paragraph'][@{W}default='1']")
+        self._defaults = next(map(_read_properties, styles.iter(f"{W}rPrDefault")), {})
+        for background in self._root.iterfind(f"{W}background"):
+            self._defaults["shading"] = background.get(f"{W}color", "")
+        self._resolved_styles: dict[str | None, Properties] = {}
+        self._note_references: set[tuple[str, str]] = set()
+        # For each open field, whether the position is in its instruction and not yet in its displayed result.
+        self._fields: list[bool] = []
+
+    def read_document(self) -> str:
+        text = self._read_elements(self._root, self._defaults)
+        for kind in ("footnote", "endnote"):
+            notes = {(kind, note.get(f"{W}id")): note for note in self._parse_part(f"{kind}s")}
+            text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
+        return text
+
+    def _parse_part(self, kind: str) -> etree._Element:
+        return next(iter(self._package.parse_related_parts(self._name, kind).values()), etree.Element(kind))
+
+    @functools.cached_property
+    def _has_floating_drawings(self) -> bool:
+        headers = self._package.parse_related_parts(self._name, "header")
+        return any(map(HAS_FLOATING_DRAWING, [self._root, *headers.values()]))
+
+    def _resolve_style(self, style_id: str | None, depth: int = 0) -> Properties:
+        if style_id is None or (style := self._styles.get(style_id)) is None or depth > MAXIMUM_STYLE_DEPTH:
+            return {}
+        if style_id not in self._resolved_styles:
+            inherited = self._resolve_style(get_value(style, "w:basedOn") or None, depth + 1)
+            self._resolved_styles[style_id] = inherited | _read_properties(style)
+        return self._resolved_styles[style_id]
+
+    def _resolve_properties(self, element: etree._Element, inherited: Properties) -> Properties:
+        own = _read_properties(element)
+        style_id = own.get("pStyle", "") if element.tag == f"{W}p" else own.get("rStyle") or own.get("tblStyle")
+        return inherited | self._resolve_style(style_id) | own
+
+    def _read_elements(self, elements: Iterable[etree._Element], properties: Properties) -> str:
+        return "".join([self._read_element(item, properties) for item in elements if item.tag not in SKIPPED_TAGS])
+
+    def _read_element(self, element: etree._Element, properties: Properties) -> str:
+        match name := element.tag.rpartition("}")[2]:
+            case "r" | "tbl":
+                return self._read_elements(element, self._resolve_properties(element, properties))
+            case "t":
+                return self._filter_text(decode_symbols(properties.get("rFonts", ""), element.text or ""), properties)
+            case "p":
+                return self._read_paragraph(element, self._resolve_properties(element, properties))
+            case "tr":
+                if element.find(f"{W}trPr/{W}del") is not None:
+                    return ""
+                return f"\n{self._read_elements(element, properties)}\n"
+            case "tc":
+                if (merge := element.find(f"{W}tcPr/{W}vMerge")) is not None and merge.get(f"{W}val") != "restart":
+                    return ""  # The cell above is displayed instead.
+                text = self._read_elements(element, self._resolve_properties(element, properties)).strip()
+                return text and f"{text}\t"
+            case "sym":
+                symbol = decode_symbol(element.get(f"{W}font", ""), int(element.get(f"{W}char", "0"), 16))
+                return self._filter_text(symbol, properties)
+            case "fldChar":
+                kind = element.get(f"{W}fldCharType")
+                self._fields = [*self._fields, True] if kind == "begin" else self._fields[:-1]
+                self._fields += [False] * (kind == "separate")
+            case "AlternateContent":  # The alternatives have the same text.
+                alternatives = [item for item in element if item.find(f".//{W}*") is not None]
+                return self._read_elements(alternatives[:1], properties)
+            case "altChunk":
+                raise ValueError("it embeds another document; open it in Word and save it again")
+            case _ if element.getparent().tag == f"{W}r" and _is_marked_hidden(properties):
+                self.hidden_count += sum(map(len, element.itertext(f"{W}t")))
+                return ""
+            case "footnoteReference" | "endnoteReference":
+                self._note_references.add((name.removesuffix("Reference"), element.get(f"{W}id")))
+            case "relIds":  # SmartArt has its text in another part.
+                parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
+                return self._read_elements(parts.values(), properties)
+            case "drawing" | "pict" | "object":
+                self.has_drawings = True
+                self.needs_layout |= bool(FRONT_DRAWING(element))
+                return self._read_elements(element, self._defaults | {"drawing": name})
+        return CHARACTERS.get(name) or self._read_elements(element, properties)
+
+    def _read_paragraph(self, paragraph: etree._Element, properties: Properties) -> str:
+        # An empty paragraph takes no number if its mark is deleted or is a section break.
+        is_counted = next(paragraph.iter(f"{W}t"), None) is not None
+        is_counted = is_counted or next(paragraph.iter(f"{W}sectPr"), paragraph.find(f"{W}pPr/{W}rPr/{W}del")) is None
+        is_counted = is_counted and paragraph.find(f"{W}pPr/{W}rPr/{W}moveFrom") is None
+        label = self._numbering.count_paragraph(properties) if is_counted else ""
+        text = self._read_elements(paragraph, properties).strip()
+        self._fields = []  # Some writers omit the end of a field.
+        return text and f"\n{label} {text}\n"
+
+    def _filter_text(self, text: str, properties: Properties) -> str:
+        """Returns "" if the markup shows that a reader cannot see `text`."""
+        if any(self._fields):
+            return ""
+        is_hidden = _is_marked_hidden(properties)
+        if not is_hidden and text.strip():
+            is_hidden = _is_tiny(properties.get("sz", "24"), properties.get("w", "100"))
+            if _lacks_contrast(*map(properties.get, ("color", "highlight", "character_shading", "shading"))):
+                # A table style or a drawing can paint another background.
+                is_decided = properties.keys().isdisjoint(("tblStyle", "drawing")) and not self._has_floating_drawings
+                is_hidden |= is_decided
+                self.needs_layout |= not is_hidden
+        self.hidden_count += len(text) * is_hidden
+        return "" if is_hidden else text
+
+
+def _read_properties(owner: etree._Element) -> Properties:
+    """Returns what a table, cell, paragraph, run or style sets. A paragraph's w:rPr applies only to its mark."""
+    result: Properties = {}
+    for group in owner.iterchildren(*PROPERTY_TAGS):
+        for item in group:
+            name, value = item.tag.rpartition("}")[2], item.get(f"{W}val")
+            if name == "numPr":
+                result |= {key: number for key in ("numId", "ilvl") if (number := get_value(item, f"w:{key}"))}
+            elif name == "shd":
+                fill = item.get(f"{W}color" if value == "solid" else f"{W}fill", "auto")
+                if value != "nil" and fill != "auto":
+                    result["character_shading" if group.tag == f"{W}rPr" else "shading"] = fill
+            elif value := item.get(f"{W}ascii") if name == "rFonts" else value or "1" * (name != "lang"):
+                result[name] = value
+    return result
+
+
+def _is_marked_hidden(properties: Properties) -> bool:
+    return any(properties.get(name, "0") not in FALSE_VALUES for name in ("vanish", "strike", "dstrike"))
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_tiny(size: str, width_percent: str) -> bool:
+    """`size` is in half-points, unless it has a unit."""
+    number, unit = re.findall(r"([\d.]*)(\D*)$", size)[0]
+    size_points = float(number or 24) * (POINTS_PER_UNIT.get(unit, 1) if unit else 0.5)
+    return size_points * (float(width_percent.rstrip("%")) / 100 or 1) <= MAXIMUM_TINY_POINTS
+
+
+@functools.lru_cache(maxsize=1024)
+def _lacks_contrast(*colors: str | None) -> bool:
+    """The automatic text color is white in a dark paragraph or cell, but stays black under a highlight."""
+    text, highlight, character_shading, shading = map(_parse_color, colors)
+    background = highlight or character_shading or (text and shading) or (1, 1, 1)
+    contrast = max(abs(first - second) for first, second in zip(text or (0, 0, 0), background, strict=True))
+    return 255 * contrast < MINIMUM_CONTRAST
+
+
+def _parse_color(value: str | None) -> tuple[float, ...] | None:
+    color = parse_color(f"#{value}") or parse_color((value or "").replace("darkYellow", "olive"))
+    return color[:3] if isinstance(color, RGBA) and color.alpha else None
