@@ -27,14 +27,22 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-// addSettingsFlags adds --rounds, --settings and --set, and returns the function that applies them.
+// addSettingsFlags adds --rounds, --duration, --settings and --set, and returns the function that applies them.
 func addSettingsFlags(command *cobra.Command, defaultRounds int) func(protocol.RunSettings) (protocol.RunSettings, error) {
 	rounds := command.Flags().Int("rounds", defaultRounds, "total number of rounds after which the run finishes")
+	duration := command.Flags().Duration("duration", 0, "total training time, such as 8h, after which the run finishes; replaces --rounds")
+	command.MarkFlagsMutuallyExclusive("rounds", "duration")
 	path := command.Flags().String("settings", "", "TOML `file` with run settings; see \"sparsemerge run defaults\"")
 	assignments := command.Flags().StringArray("set", nil, "one setting as `KEY=VALUE`; may be repeated")
 	return func(settings protocol.RunSettings) (protocol.RunSettings, error) {
 		if command.Flags().Changed("rounds") {
-			*assignments = append(*assignments, fmt.Sprintf("rounds=%d", *rounds))
+			*assignments = append(*assignments, fmt.Sprintf("rounds=%d", *rounds), "duration_seconds=0")
+		}
+		if command.Flags().Changed("duration") {
+			if *duration <= 0 {
+				return settings, fmt.Errorf("--duration is %s, expected a positive time such as 8h", *duration)
+			}
+			*assignments = append(*assignments, fmt.Sprintf("duration_seconds=%g", duration.Seconds()))
 		}
 		return operator.OverrideRunSettings(settings, *path, *assignments)
 	}
@@ -45,8 +53,8 @@ func newRunCreateCommand() *cobra.Command {
 		Use:   "create --adapter DIRECTORY",
 		Short: "Start a run from a PEFT adapter directory",
 		Long: "Start a run with every active member. Only one run is active at a time.\n" +
-			"Settings come from the defaults, then --settings, then --set and --rounds.",
-		Example: "  sparsemerge run create --adapter initial-adapter --rounds 100 --set minimum_members=20",
+			"Settings come from the defaults, then --settings, then --set, then --rounds or --duration.",
+		Example: "  sparsemerge run create --adapter initial-adapter --duration 8h --set minimum_members=20",
 		Args:    cobra.NoArgs,
 	}
 	directory := command.Flags().String("adapter", "", "`directory` with adapter_config.json and adapter_model.safetensors")
@@ -136,28 +144,26 @@ func newRunUpdateCommand() *cobra.Command {
 		Use:   "update",
 		Short: "Change the settings of the newest run, or extend it",
 		Long: "Change settings from the next round on; the audit log records the change, and members need no restart.\n" +
-			"A higher --rounds also continues a run that has reached its round count. Privacy cannot be changed.",
+			"A higher --rounds or --duration also continues a complete run. Privacy cannot be changed.",
 		Example: "  sparsemerge run update --rounds 120 --set training_seconds=90",
 		Args:    cobra.NoArgs,
 	}
 	overrideSettings := addSettingsFlags(command, 0)
-	command.MarkFlagsOneRequired("rounds", "settings", "set")
+	command.MarkFlagsOneRequired("rounds", "duration", "settings", "set")
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		run, err := cluster.FindRun(ctx, "")
 		if err != nil {
 			return err
 		}
-		current := run.Settings
-		current.MinimumUpdates = max(1, current.MinimumUpdates) // It is 0 during a rolling upgrade, which the cluster's refusal explains.
-		settings, err := overrideSettings(current)
+		settings, err := overrideSettings(run.Settings)
 		if err != nil {
 			return err
 		}
 		if run, err = cluster.UpdateRun(ctx, run, settings); err != nil {
 			return err
 		}
-		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %d of %d rounds trained.\nThe run is %s.",
-			run.Name, run.State, run.TrainedRoundCount, run.Settings.Rounds, describePrivacy(run.Settings))
+		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %s trained.\nThe run is %s.",
+			run.Name, run.State, describeProgress(run), describePrivacy(run.Settings))
 	})
 	return command
 }
@@ -182,10 +188,10 @@ func newRunListCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, append([]protocol.RunStatus{}, status.Runs...), func(output io.Writer) {
-			fmt.Fprintln(output, "ID\tNAME\tSTATE\tVERSION\tROUNDS\tPARAMETERS")
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tVERSION\tTRAINED\tPARAMETERS")
 			for _, run := range status.Runs {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d of %d\t%s\n",
-					run.ID, run.Name, run.State, run.Version, run.TrainedRoundCount, run.Settings.Rounds, formatCount(run.ParameterCount))
+				fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n",
+					run.ID, run.Name, run.State, run.Version, describeProgress(run), formatCount(run.ParameterCount))
 			}
 		})
 	})

@@ -81,16 +81,19 @@ func printReport(output io.Writer, report *health.Report) {
 func printRun(output io.Writer, run protocol.RunStatus) {
 	fmt.Fprintf(output, "Run\t%s (%s), %s\n", run.Name, run.ID, run.State)
 	fmt.Fprintf(output, "Privacy\t%s\n", describePrivacy(run.Settings))
-	fmt.Fprintf(output, "Version\t%d; %d of %d rounds trained\n", run.Version, run.TrainedRoundCount, run.Settings.Rounds)
+	fmt.Fprintf(output, "Version\t%d; %s trained\n", run.Version, describeProgress(run))
 	if round := run.Round; round != nil {
 		progress := "closed, merging"
 		if round.AwaitsTrainers {
 			progress = "waiting for the first trainer"
 		} else if round.Open {
 			progress = formatSeconds(max(0, round.Descriptor.DeadlineSeconds-round.ElapsedSeconds)) + " to the deadline"
+			if planned := round.Descriptor.RoundSeconds; planned > 0 {
+				progress = fmt.Sprintf("planned for %.1f s, %s", planned, progress)
+			}
 		}
 		if round.Open && round.PendingCount > 0 {
-			progress += fmt.Sprintf("; %d pending until minimum_updates (%d) are in", round.PendingCount, run.Settings.MinimumUpdates)
+			progress += fmt.Sprintf("; %d pending until minimum_updates (%d) are in", round.PendingCount, round.Descriptor.MinimumUpdates)
 		}
 		fmt.Fprintf(output, "Round\t%d: %d saved, quorum %d of %d, %s\n",
 			round.Descriptor.Round, round.SavedCount, round.Descriptor.QuorumCount, round.Descriptor.RosterCount, progress)
@@ -137,14 +140,21 @@ func describeLoss(point protocol.LossPoint) string {
 	return fmt.Sprintf("%.4f at version %d (%d reported%s)", point.Loss, point.Version, point.ReportCount, qualifier)
 }
 
+func describeProgress(run protocol.RunStatus) string {
+	if duration := run.Settings.DurationSeconds; duration > 0 {
+		return fmt.Sprintf("%d rounds, %s of %s", run.TrainedRoundCount, formatSeconds(run.TrainedSeconds), formatSeconds(duration))
+	}
+	return fmt.Sprintf("%d of %d rounds", run.TrainedRoundCount, run.Settings.Rounds)
+}
+
 // describePrivacy completes the sentence "the run is".
 func describePrivacy(settings protocol.RunSettings) string {
 	description := "not private: it does not require differential privacy (privacy.epsilon)"
 	if privacy := settings.Privacy; privacy.IsRequired() {
 		description = fmt.Sprintf("private: differential privacy per contract, with epsilon %g and delta %g", privacy.Epsilon, privacy.Delta)
 	}
-	if settings.MinimumUpdates < protocol.GetDefaultRunSettings().MinimumUpdates {
-		description += fmt.Sprintf("; minimum_updates is %d, and %s", max(1, settings.MinimumUpdates), health.DescribeDisclosure(settings.MinimumUpdates))
+	if settings.GetLeastUpdateCount() < protocol.LeastDerivedMinimum {
+		description += fmt.Sprintf("; minimum_updates is %d, and %s", settings.MinimumUpdates, health.DescribeDisclosure(settings.MinimumUpdates))
 	}
 	return description
 }

@@ -77,6 +77,7 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 		Update: round.SavedUpdate{Digest: digest.ComputeSHA256(a.content), Size: len(a.content)},
 		Statistics: round.Statistics{
 			Magnitude: a.header.Magnitude, Norm: a.header.Norm, CycleSeconds: a.header.CycleSeconds, VersionDivergence: a.header.VersionDivergence,
+			StepSeconds: a.header.StepSeconds,
 		},
 	}
 	receipt = protocol.Receipt{Run: a.run, Member: save.Member, Round: save.Round, Update: save.Update.Digest}

@@ -120,7 +120,7 @@ type contactRecorder struct {
 func (r *contactRecorder) recordContacts(ctx context.Context) error {
 	var command round.RecordContacts
 	r.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Ending == "" && state.IsUpgraded() {
+		if run := state.GetLastRun(); run != nil && run.Ending == "" && state.HasFormat(round.ReservationFormatVersion) {
 			command.Run = run.ID
 		}
 	})

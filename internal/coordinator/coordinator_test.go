@@ -83,6 +83,7 @@ func startRun(t *testing.T, memberCount int, adjust func(*protocol.RunSettings))
 	}
 	settings := protocol.GetDefaultRunSettings()
 	settings.Screening, settings.MinimumMembers, settings.MinimumUpdates = false, 1, 1
+	settings.TrainingSeconds = 60
 	adjust(&settings)
 	specification := protocol.Specification{
 		FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: parameterCount,

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -96,7 +97,7 @@ func (m *machine) observeChange(membersChanged bool) {
 	m.clock.observeRound(run, time.Now())
 	key := progressKey{viewTag: m.state.ComputeViewTag()}
 	if run != nil && run.Round != nil {
-		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, run.Round.GetNextExpiry()
+		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, policy.GetNextEvent(m.state, run)
 	}
 	if membersChanged || key != m.progressKey {
 		m.progressKey = key

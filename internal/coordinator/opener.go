@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
@@ -22,22 +23,30 @@ type roundOpener struct {
 	quorumReadyTime time.Time
 }
 
-// computeNextPlan returns nil if no round may open.
-func computeNextPlan(state *round.State, run *round.Run) *recipe.Plan {
-	input, mayOpen := state.GetNextRoundInput(run)
-	if !mayOpen {
-		return nil
+// planOpening opens no round in a state of round.BaseFormatVersion, whose replicas would drop the plan's bounds.
+func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) round.Opening {
+	if !state.HasFormat(round.ReservationFormatVersion) {
+		return round.Opening{}
 	}
-	return new(recipe.PlanRound(run.Settings.Learning, run.Recipe, input))
+	return round.Opening{Next: policy.PlanRound(state, run, sinceClose, recipe.PlanRound), SettingsRevision: run.SettingsRevision}
 }
 
 // addNextRound makes command open the round that follows its version.
 func (c *coordinator) addNextRound(command *round.Publish) {
 	c.machine.readWithClock(func(state *round.State, sinceClose time.Duration) {
 		run := state.GetLastRun()
-		command.NextPlan, command.SettingsRevision, command.SinceClose = computeNextPlan(state, run), run.SettingsRevision, sinceClose
-		if !state.IsUpgraded() {
-			command.Recipe = run.Recipe
+		if run.ID != command.Run || run.GetVersion() >= command.Round {
+			return // Another leader has published the version.
+		}
+		hasPolicyFormat := state.HasFormat(round.PolicyFormatVersion)
+		if hasPolicyFormat {
+			command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
+		} else {
+			command.LegacyRecipe = run.Recipe
+		}
+		command.Opening, command.SinceClose = planOpening(state, run.PreviewVersion(command), sinceClose), sinceClose
+		if command.Next != nil && !hasPolicyFormat {
+			command.LegacyPlan, command.Next = &command.Next.Descriptor.Plan, nil
 		}
 	})
 }
@@ -51,10 +60,11 @@ func (o *roundOpener) getInterval() time.Duration {
 
 func (o *roundOpener) openRound(ctx context.Context) error {
 	var opening *round.OpenRound
+	var hasPolicyFormat bool
 	o.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round == nil {
-			if plan := computeNextPlan(state, run); plan != nil {
-				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Plan: *plan, SettingsRevision: run.SettingsRevision}
+			if planned := planOpening(state, run, 0); planned.Next != nil {
+				opening, hasPolicyFormat = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Opening: planned}, state.HasFormat(round.PolicyFormatVersion)
 			}
 		}
 	})
@@ -62,37 +72,43 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 		if o.preparingRun != opening.Run {
 			o.preparingRun, o.preparationStart, o.quorumReadyTime = opening.Run, time.Now(), time.Time{}
 		}
-		if o.shouldAwaitPreparation(ctx, opening) {
+		if o.shouldAwaitPreparation(ctx, opening.Next) {
 			return nil
 		}
 	}
 	if o.preparingRun = (protocol.RunID{}); opening == nil {
 		return nil
 	}
+	if !hasPolicyFormat {
+		opening.LegacyPlan, opening.LegacyAwaitsTrainers, opening.Next = opening.Next.Descriptor.Plan, opening.Next.AwaitsTrainers, nil
+	}
 	_, err := o.executeCommand(ctx, &round.Command{OpenRound: opening})
 	return err
 }
 
 // shouldAwaitPreparation reports whether round 1 waits for the members that are preparing now.
-// It sets opening.AwaitsTrainers.
-func (o *roundOpener) shouldAwaitPreparation(ctx context.Context, opening *round.OpenRound) (shouldWait bool) {
+// It sets first.AwaitsTrainers.
+func (o *roundOpener) shouldAwaitPreparation(ctx context.Context, first *round.Round) (shouldWait bool) {
 	readiness := o.collectReadiness(ctx)
 	o.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
-		roster, counts := state.GetNextRoster(run), map[protocol.Readiness]int{}
+		roster, counts := first.Roster, map[protocol.Readiness]int{}
 		for member := range roster {
 			counts[readiness[member]]++
 		}
-		opening.AwaitsTrainers = counts[protocol.ReadinessReady] == 0 && state.HasCurrentFormat()
-		switch quorumCount, preparingCount := run.ComputeQuorumCount(len(roster)), counts[protocol.ReadinessPreparing]; {
+		if counts[protocol.ReadinessReady] == 0 && state.HasFormat(round.StateMarkFormatVersion) {
+			// The trainers will start at different times, and a common target would shorten the later ones' training.
+			first.AwaitsTrainers, first.Target = true, 0
+		}
+		switch quorumCount, preparingCount := first.Descriptor.QuorumCount, counts[protocol.ReadinessPreparing]; {
 		case preparingCount == 0:
 		case counts[protocol.ReadinessReady] >= quorumCount:
 			o.quorumReadyTime = cmp.Or(o.quorumReadyTime, time.Now())
-			shouldWait = time.Since(o.quorumReadyTime) < protocol.ConvertSeconds(run.Settings.TrainingSeconds)
+			shouldWait = time.Since(o.quorumReadyTime) < protocol.ConvertSeconds(first.Descriptor.TrainingSeconds)
 		case len(roster)-preparingCount >= quorumCount:
-			shouldWait = time.Since(o.preparationStart) < run.GetPreparationTimeout()
+			shouldWait = time.Since(o.preparationStart) < policy.GetPreparationTimeout(run, first)
 		default: // An open round could not reach its quorum either.
-			shouldWait = time.Since(o.preparationStart) < max(run.GetPreparationTimeout(), run.GetDeadline())
+			shouldWait = time.Since(o.preparationStart) < max(policy.GetPreparationTimeout(run, first), run.GetDeadline())
 		}
 	})
 	return shouldWait

@@ -58,10 +58,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 		current.job.Checksum += saved.Checksum
 		current.uploadBytes = max(current.uploadBytes, saved.Size)
 	}
-	current.outcome.SavedWeight = current.manifest.GetSavedWeight()
-	for _, weight := range run.Round.Roster {
-		current.outcome.RosterWeight += uint64(weight)
-	}
+	current.outcome.SavedWeight, current.outcome.RosterWeight = current.manifest.GetSavedWeight(), run.Round.GetRosterWeight()
 	return current
 }
 

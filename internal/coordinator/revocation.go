@@ -40,7 +40,7 @@ func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 	due, retiredIDs := protocol.Revocations{}, c.node.GetStatus().RetiredIDs
 	c.machine.readState(func(state *round.State) {
 		for _, id := range retiredIDs {
-			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.IsUpgraded() && state.Revocations[name].Before(identity.PermanentCutoff) {
+			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.HasFormat(round.ReservationFormatVersion) && state.Revocations[name].Before(identity.PermanentCutoff) {
 				due[name] = identity.PermanentCutoff
 			}
 		}

@@ -12,6 +12,8 @@ import (
 type roundClock struct {
 	phase roundPhase
 	start time.Time
+	// closeTime is the elapsed time at which the closed round closed.
+	closeTime time.Duration
 }
 
 type roundPhase struct {
@@ -37,6 +39,10 @@ func (c *roundClock) observeRound(run *round.Run, now time.Time) {
 	start := now
 	if !phase.isClosed {
 		start = now.Add(-run.Round.Elapsed)
+	} else if phase != c.phase {
+		if c.closeTime = run.Round.Elapsed; c.phase == (roundPhase{run: phase.run, round: phase.round}) {
+			c.closeTime = max(c.closeTime, now.Sub(c.start))
+		}
 	}
 	if phase != c.phase || start.Before(c.start) {
 		c.phase, c.start = phase, start

@@ -16,7 +16,7 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 	var updates []screening.Update
 	c.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
-		if run == nil || !state.IsUpgraded() || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
+		if run == nil || !state.HasFormat(round.PolicyFormatVersion) || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
 			return
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
@@ -44,7 +44,8 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
-	c.machine.readState(func(state *round.State) { command.AddScores(state, scores) })
+	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
+	command.SuspensionEnd = command.Version + screening.SuspensionLength
 	_, err = c.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

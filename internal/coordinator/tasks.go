@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 )
 
@@ -107,8 +108,8 @@ func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
 	delay = tickInterval
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil && !run.Round.Closed {
-			tick = &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed}
-			delay = min(run.Round.Elapsed+tickInterval, run.Round.GetNextExpiry()) - elapsed
+			tick = policy.PlanTick(run, elapsed)
+			delay = min(run.Round.Elapsed+tickInterval, policy.GetNextEvent(state, run)) - elapsed
 		}
 	})
 	if !c.node.IsLeader() {

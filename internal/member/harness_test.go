@@ -82,7 +82,7 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.QuorumPercent, settings.PayloadRetention, settings.Screening = 10_000, 100, 10_000, false
 	settings.Learning.Compression = 20 // From the second round on, updates are well above the proxy's uploadThreshold.
-	settings.MinimumMembers, settings.MinimumUpdates = 1, 1
+	settings.MinimumMembers, settings.MinimumUpdates, settings.TrainingSeconds, settings.Overlap = 1, 1, 60, false
 	if adjust != nil {
 		adjust(&settings)
 	}

@@ -7,7 +7,6 @@ import (
 	"flag"
 	"runtime"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +36,7 @@ func TestMain(m *testing.M) {
 // getOptions returns a small workload in lockstep whose rounds never reach their deadline.
 func getOptions(memberCount int) bench.Options {
 	return bench.Options{
-		Config:           loadgen.Config{MemberCount: memberCount, ParameterCount: 50_000, Seed: 1, DeadlineSeconds: 600, Compression: 100, ProbeReplicas: true},
+		Config:           loadgen.Config{MemberCount: memberCount, ParameterCount: 50_000, Seed: 1, DeadlineSeconds: 600, Compression: 100, MinimumUpdates: 3, ProbeReplicas: true},
 		CoordinatorCount: 3, AggregatorCount: 2,
 	}
 }
@@ -142,28 +141,16 @@ type gatedRound struct {
 	wait    func()
 }
 
-// startGatedRound returns once the members have their updates ready and their connections open. The first permits
-// go to minimum_updates members whose weight counts towards that minimum.
+// startGatedRound returns once the members have their updates ready and their connections open.
 func (f fixture) startGatedRound() gatedRound {
 	round := gatedRound{fixture: f, permits: make(chan struct{}, protocol.MaximumMemberCount), start: f.Workload.GetProgress()}
 	readyContext, reportReady := context.WithCancel(f.t.Context())
-	const halfMedianContractCount = 160_000
-	var releasedCount atomic.Int64
-	minimumReleased := make(chan struct{})
 	round.wait = f.runInBackground(func() error {
 		defer reportReady()
-		return f.Workload.RunRound(f.t.Context(), func(ctx context.Context, index int) bool {
-			if reportReady(); f.Workload.GetContractCount(index) < halfMedianContractCount {
-				select {
-				case <-minimumReleased:
-				case <-ctx.Done():
-				}
-			}
+		return f.Workload.RunRound(f.t.Context(), func(ctx context.Context, _ int) bool {
+			reportReady()
 			select {
 			case <-round.permits:
-				if int(releasedCount.Add(1)) == protocol.GetDefaultRunSettings().MinimumUpdates {
-					close(minimumReleased)
-				}
 			case <-ctx.Done():
 			}
 			return true

@@ -134,7 +134,7 @@ func TestLeaderAndAggregatorDieInMidRound(t *testing.T) {
 	f.requireNoViolation()
 }
 
-// With the default minimum_updates of 3, neither the old nor the new leader may acknowledge the first two updates alone.
+// With a minimum_updates of 3, neither the old nor the new leader may acknowledge the first two updates alone.
 func TestLeaderDiesWithPendingUpdates(t *testing.T) {
 	f := startFixture(t, getOptions(fullMemberCount))
 	leader := f.findLeader()

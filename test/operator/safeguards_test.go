@@ -69,7 +69,7 @@ func (c *consortium) trainWithCommonDirection(firms []*firm, flipper *firm) prot
 }
 
 // Inclusion holds even for a member that screening suspends: it is saved once in any 10 rounds.
-func TestScreeningSuspendsASignFlipperForAProbation(t *testing.T) {
+func TestScreeningSuspendsASignFlipperTemporarily(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(6)
@@ -94,14 +94,14 @@ func TestScreeningSuspendsASignFlipperForAProbation(t *testing.T) {
 	})
 
 	for run.Round.Descriptor.RosterCount < len(firms) {
-		require.Less(t, run.Version+1, suspended.LastSavedRound+10, "the probation has not ended")
+		require.Less(t, run.Version+1, suspended.LastSavedRound+10, "the suspension has not ended")
 		run = c.trainWithCommonDirection(firms[1:], nil)
 	}
 	for range 3 {
 		c.trainWithCommonDirection(firms, nil)
 	}
 	require.Regexp(t, `^s+-+sss$`, getFlipper().RecentRounds)
-	require.Equal(t, 1, strings.Count(c.runCommand("audit"), protocol.EventProbationEnded))
+	require.Equal(t, 1, strings.Count(c.runCommand("audit"), protocol.EventSuspensionEnded))
 	c.runCommand("status", "--strict")
 }
 

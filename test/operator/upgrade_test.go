@@ -49,7 +49,7 @@ func checkRollingUpgrade(t *testing.T, commit string) {
 	c.writeAdapter("initial")
 	previous.runCommand("run", "create", "--adapter", "initial", "--set", "quorum_percent=100")
 
-	// Release 0.1.0 suspends the sign flipper without a probation.
+	// Release 0.1.0 suspends the sign flipper permanently.
 	run := c.getRun()
 	for run.Round.Descriptor.RosterCount == len(firms) {
 		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")

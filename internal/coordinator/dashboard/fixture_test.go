@@ -81,7 +81,7 @@ func generateStatus() protocol.Status {
 		case 40, 213:
 			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak, member.LastContactSeconds = 9, 16, 21, new(2400.0)
 		case 77:
-			member.State, member.StateReason, member.ProbationEnd = protocol.MemberSuspended, suspensionReason, version+4
+			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberSuspended, suspensionReason, version+4
 			member.SavedCount, member.EligibleCount, member.LastSavedRound, member.SuspensionCount = 15, 35, version-3, 1
 		case 120:
 			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak = 6, 11, 26

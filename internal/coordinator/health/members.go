@@ -69,8 +69,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	if member.StateLossCount > 0 {
 		notes = append(notes, fmt.Sprintf("reported a lost disk (%d)", member.StateLossCount))
 	}
-	if member.ProbationEnd > 0 {
-		notes = append(notes, fmt.Sprintf("probation until version %d or the next run", member.ProbationEnd))
+	if member.SuspensionEnd > 0 {
+		notes = append(notes, fmt.Sprintf("suspended until version %d or the next run", member.SuspensionEnd))
 	} else if member.SuspensionCount > 0 {
 		notes = append(notes, fmt.Sprintf("was suspended by screening (%d)", member.SuspensionCount))
 	}
@@ -89,7 +89,7 @@ func (r *Report) checkMembers() {
 		switch {
 		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):
 			expired = append(expired, member.Name)
-		case member.ProbationEnd > 0:
+		case member.SuspensionEnd > 0:
 			screened = append(screened, member.Name)
 		case member.State == protocol.MemberSuspended:
 			suspended = append(suspended, member.Name)
@@ -102,7 +102,7 @@ func (r *Report) checkMembers() {
 			"to include a slow member, lower slowest_link_mbit or raise training_seconds with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold)
 	}
 	if len(screened) > 0 {
-		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s until the end of a probation; "+
+		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s for a few rounds; "+
 			"`sparsemerge member list` has the reasons, and `sparsemerge member suspend NAME` keeps a member out", formatNames(screened))
 	}
 	if len(suspended) > 0 {

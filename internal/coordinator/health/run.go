@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,15 +30,22 @@ func (r *Report) checkRun() {
 	}
 	// `run stop` publishes the open round even if it is empty.
 	if last := run.LastPublication; last != nil && last.SavedCount == 0 && run.State != protocol.RunFinished && run.State != protocol.RunRestored {
-		r.addWarning("empty_rounds", SeverityWarning, "round %d closed empty (%d of %d rounds have): fewer than minimum_updates (%d) arrived before the deadline; "+
-			"`sparsemerge member list` shows who is out of contact or refused",
-			run.Version, int(run.Version)-run.TrainedRoundCount, run.Version, max(1, run.Settings.MinimumUpdates))
+		r.addWarning("empty_rounds", SeverityWarning, "round %d closed empty (%d of %d rounds have): fewer than minimum_updates (%d) counted. An update does not count if it is "+
+			"nearly empty or its member's weight is limited; `sparsemerge member list` shows who is out of contact, refused or limited",
+			run.Version, int(run.Version)-run.TrainedRoundCount, run.Version, getMinimumUpdates(run))
 	}
 	if message := DescribeMissingMembers(r.Status); message != "" {
 		r.addWarning("run_waiting", SeverityWarning, "%s", message)
 	} else {
 		r.checkTrainers(run)
 	}
+}
+
+func getMinimumUpdates(run protocol.RunStatus) int {
+	if run.Round == nil {
+		return run.Settings.GetLeastUpdateCount()
+	}
+	return max(1, run.Round.Descriptor.MinimumUpdates)
 }
 
 // checkTrainers warns if too few members have a running trainer for the open round to reach its quorum.
@@ -64,8 +72,8 @@ func (r *Report) checkTrainers(run protocol.RunStatus) {
 		return
 	}
 	severity, consequence := SeverityWarning, fmt.Sprintf("the quorum (%d), so each round lasts until its deadline", quorumCount)
-	if trainerCount < run.Settings.MinimumUpdates {
-		severity, consequence = SeverityCritical, fmt.Sprintf("minimum_updates (%d), so no round can be saved", run.Settings.MinimumUpdates)
+	if trainerCount < getMinimumUpdates(run) {
+		severity, consequence = SeverityCritical, fmt.Sprintf("minimum_updates (%d), so no round can be saved", getMinimumUpdates(run))
 	}
 	r.addWarning("too_few_trainers", severity, "%d of %d members are training, fewer than %s; ask %s to start or check `sparsemerge-train`",
 		trainerCount, round.Descriptor.RosterCount, consequence, formatNames(idle))
@@ -83,10 +91,7 @@ func DescribeMissingMembers(status protocol.Status) string {
 		return ""
 	}
 	run := status.Runs[len(status.Runs)-1]
-	requiredCount, activeCount := max(1, run.Settings.MinimumUpdates), 0
-	if run.State == protocol.RunWaiting && run.Version == 0 {
-		requiredCount = max(requiredCount, run.Settings.MinimumMembers)
-	}
+	requiredCount, activeCount := run.Settings.CountRequiredMembers(run.State == protocol.RunWaiting && run.Version == 0), 0
 	for _, member := range status.Members {
 		if member.State == protocol.MemberActive && !member.Withdrawn {
 			activeCount++
@@ -100,9 +105,10 @@ func DescribeMissingMembers(status protocol.Status) string {
 		return "every active member has withdrawn; end the run with `sparsemerge run stop`, or invite other members"
 	}
 	// The cluster refuses to lower minimum_updates once members have relied on it.
-	if count := max(1, activeCount); count < run.Settings.MinimumUpdates && run.TrainedRoundCount == 0 {
-		message += fmt.Sprintf(". To train with only %d, run `sparsemerge run update --set minimum_members=%[1]d --set minimum_updates=%[1]d`; %s",
-			count, DescribeDisclosure(count))
+	if count := max(1, activeCount); run.TrainedRoundCount == 0 && (count < run.Settings.MinimumUpdates || (run.Settings.MinimumUpdates == 0 && count < protocol.LeastDerivedRoster)) {
+		minimum := min(count, cmp.Or(run.Settings.MinimumUpdates, protocol.LeastDerivedMinimum-1))
+		message += fmt.Sprintf(". To train with only %d, run `sparsemerge run update --set minimum_members=%[1]d --set minimum_updates=%d`; %s",
+			count, minimum, DescribeDisclosure(minimum))
 	}
 	return message
 }
@@ -114,6 +120,8 @@ func DescribeDisclosure(minimumUpdates int) string {
 		return "a version can then reveal one member's update to every other member"
 	case minimumUpdates == 2:
 		return "a version can then reveal each of two members' updates to the other"
+	case minimumUpdates < protocol.LeastDerivedMinimum:
+		return "a member can then read most entries of two others' updates from a version, though not whose they are"
 	}
 	return fmt.Sprintf("a version then reveals a member's update only if %d others collude", minimumUpdates-1)
 }

@@ -2,6 +2,7 @@ package round
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -18,18 +19,18 @@ type Activity struct {
 	Members         map[uint32]protocol.MemberActivity `json:"members,omitempty"`
 }
 
-// observeRunCreation starts the history of a new run, and ends the probations of the previous one.
+// observeRunCreation starts the history of a new run, and ends the automatic suspensions of the previous one.
 func (s *State) observeRunCreation(log auditor) {
-	if s.IsUpgraded() {
+	if s.HasFormat(ReservationFormatVersion) {
 		s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
-		s.endProbations(log, func(uint32) bool { return true })
+		s.endSuspensions(log, math.MaxUint32)
 	}
 }
 
-// observePublication records the published round, and ends the probations that are due before the next roster forms.
+// observePublication records the published round, and ends the automatic suspensions that are due before the next roster forms.
 func (s *State) observePublication(run *Run, round *Round, log auditor) {
 	s.advanceLosses(run, len(round.Roster))
-	if !s.IsUpgraded() {
+	if !s.HasFormat(ReservationFormatVersion) {
 		return
 	}
 	if len(round.Saved) > 0 {
@@ -49,11 +50,11 @@ func (s *State) observePublication(run *Run, round *Round, log auditor) {
 			activity.RecentRounds = outcomes[max(0, len(outcomes)-recentRoundLimit):]
 		})
 	}
-	s.endProbations(log, func(end uint32) bool { return end <= run.GetVersion() })
+	s.endSuspensions(log, run.GetVersion())
 }
 
 func (s *State) updateActivity(member uint32, update func(*protocol.MemberActivity)) {
-	if !s.IsUpgraded() {
+	if !s.HasFormat(ReservationFormatVersion) {
 		return
 	}
 	if s.Audit.Activity.Members == nil {

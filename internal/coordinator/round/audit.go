@@ -118,7 +118,7 @@ func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
 	member, participant := s.GetMember(c.Member), run.Participants[c.Member]
 	loss := c.Loss
 	detail := fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", loss.LocalSavedRound, loss.ClusterSavedRound)
-	if !s.HasCurrentFormat() {
+	if !s.HasFormat(StateMarkFormatVersion) {
 		loss.Generation = 0
 	} else if loss.Generation > 0 {
 		detail += fmt.Sprintf("; its unsent deltas before generation %d are lost", loss.Generation)

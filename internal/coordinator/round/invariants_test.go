@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // behaviour is what a member does in one round of a simulation.
@@ -26,8 +26,6 @@ const (
 	behaviourSilent // stays in contact and never uploads
 	behaviourRandom // draws one of the three hostile behaviours in each round
 )
-
-var simulatedPlan = recipe.Plan{EntryLimit: 1000, ByteLimit: 1_250_000}
 
 const simulatedCycle = 62 * time.Second
 
@@ -53,17 +51,24 @@ func newSimulation(seed uint64) *simulation {
 		s.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
 	}
 	settings := protocol.GetDefaultRunSettings()
+	settings.TrainingSeconds, settings.Overlap = 60, false
 	settings.Rounds, settings.MinimumUpdates, settings.QuorumPercent = 1000, 3, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
 	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
-	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Plan: simulatedPlan}})
+	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.Opening{Next: planRound(s.state, s.state.GetLastRun(), 0)}}})
 	s.run = s.state.GetLastRun()
 	return s
+}
+
+func (s *simulation) publishRound() {
+	command := &round.Publish{Round: s.run.Round.Descriptor.Round}
+	command.Next = planRound(s.state, s.run.PreviewVersion(command), 0)
+	s.state.ApplyCommand(&round.Command{Publish: command})
 }
 
 // submitAt advances the open round to the elapsed time and submits the members' updates.
 func (s *simulation) submitAt(elapsed time.Duration, members []uint32, entryCounts map[uint32]int) {
 	number := s.run.Round.Descriptor.Round
-	s.state.ApplyCommand(&round.Command{Tick: &round.Tick{Round: number, Elapsed: elapsed}})
+	s.state.ApplyCommand(&round.Command{Tick: policy.PlanTick(s.run, elapsed)})
 	for _, member := range members {
 		command := &round.Command{Save: &round.Save{
 			Round: number, Member: member, Weight: s.run.Round.Roster[member], PreviousRound: s.run.Participants[member].LastSavedRound,
@@ -85,7 +90,7 @@ func (s *simulation) runRound() map[uint32]int {
 		if action == behaviourSilent {
 			continue
 		}
-		if entryCounts[member] = simulatedPlan.EntryLimit; action == behaviourEarlyEmpty || action == behaviourHonestLight {
+		if entryCounts[member] = testPlan.EntryLimit; action == behaviourEarlyEmpty || action == behaviourHonestLight {
 			entryCounts[member] = s.random.IntN(50)
 		}
 		if action <= behaviourHonestLight {
@@ -112,15 +117,15 @@ func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 			if len(entryCounts) >= current.Descriptor.QuorumCount {
 				require.LessOrEqual(t, current.Elapsed, simulatedCycle*11/10, "seed %d", seed)
 			}
-			concealingCount := 0
+			fullCount := 0
 			for member := range current.Saved {
-				if entryCounts[member] == simulatedPlan.EntryLimit {
-					concealingCount++
+				if entryCounts[member] == testPlan.EntryLimit {
+					fullCount++
 				}
 			}
-			require.GreaterOrEqual(t, concealingCount, 3, "seed %d", seed)
-			require.True(t, len(current.Saved) <= current.Descriptor.QuorumCount || concealingCount == 3, "seed %d exceeds the quorum", seed)
-			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+			require.GreaterOrEqual(t, fullCount, 3, "seed %d", seed)
+			require.True(t, len(current.Saved) <= current.Descriptor.QuorumCount || fullCount == 3, "seed %d exceeds the quorum", seed)
+			s.publishRound()
 		}
 		for index, action := range s.behaviours {
 			if action <= behaviourHonestLight {
@@ -144,14 +149,14 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 				if position >= len(order)/4 {
 					arrivalTime = 2*simulatedCycle + 2*simulatedCycle*time.Duration(position)/time.Duration(len(order))
 				}
-				for !current.Closed && current.GetNextExpiry() < arrivalTime {
-					s.submitAt(max(current.GetNextExpiry(), current.Elapsed+1), arrived, entryCounts)
+				for !current.Closed && policy.GetNextEvent(s.state, s.run) < arrivalTime {
+					s.submitAt(max(policy.GetNextEvent(s.state, s.run), current.Elapsed+1), arrived, entryCounts)
 				}
-				arrived, entryCounts[uint32(index+1)] = append(arrived, uint32(index+1)), simulatedPlan.EntryLimit
+				arrived, entryCounts[uint32(index+1)] = append(arrived, uint32(index+1)), testPlan.EntryLimit
 				s.submitAt(arrivalTime, arrived, entryCounts)
 			}
 			require.True(t, current.Closed, "seed %d", seed)
-			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+			s.publishRound()
 		}
 		for member, participant := range s.run.Participants {
 			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
@@ -165,16 +170,16 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 	s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, 0.05, 1e6
 	members, entryCounts := slices.Sorted(maps.Keys(s.run.Round.Roster)), map[uint32]int{}
 	for _, member := range members {
-		entryCounts[member] = simulatedPlan.EntryLimit
+		entryCounts[member] = testPlan.EntryLimit
 	}
 	const latency = 900 * time.Millisecond
 	for range 40 {
 		current := s.run.Round
 		s.submitAt(time.Millisecond, members[1:], entryCounts)
-		s.submitAt(min(current.GetNextExpiry(), latency), members[1:], entryCounts)
+		s.submitAt(min(policy.GetNextEvent(s.state, s.run), latency), members[1:], entryCounts)
 		s.submitAt(latency, members, entryCounts)
 		require.True(t, current.Closed)
-		s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: current.Descriptor.Round, NextPlan: &simulatedPlan}})
+		s.publishRound()
 	}
 	require.Equal(t, 2, s.run.Participants[members[0]].LongestMissedStreak)
 }
@@ -190,14 +195,14 @@ func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
 		s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, test.cycle.Seconds(), 1e6
 		members, entryCounts := slices.Sorted(maps.Keys(s.run.Round.Roster)), map[uint32]int{}
 		for _, member := range members {
-			entryCounts[member] = simulatedPlan.EntryLimit
+			entryCounts[member] = testPlan.EntryLimit
 		}
 		s.submitAt(time.Millisecond, members[1:], entryCounts)
 		for number := 2; number < 40; number++ {
-			s.state.ApplyCommand(&round.Command{Publish: &round.Publish{Round: uint32(number - 1), NextPlan: &simulatedPlan}})
+			s.publishRound()
 			current, uploading := s.run.Round, members[min(3, 1+number/3):]
-			s.submitAt(min(current.GetNextExpiry(), test.quorumTime), nil, nil)
-			for elapsed := test.quorumTime; !current.Closed; elapsed = max(current.GetNextExpiry(), current.Elapsed+1) {
+			s.submitAt(min(policy.GetNextEvent(s.state, s.run), test.quorumTime), nil, nil)
+			for elapsed := test.quorumTime; !current.Closed; elapsed = max(policy.GetNextEvent(s.state, s.run), current.Elapsed+1) {
 				s.submitAt(elapsed, uploading, entryCounts)
 			}
 			expected := test.ordinary

@@ -77,7 +77,7 @@ func (s *State) advanceLosses(run *Run, rosterCount int) {
 	losses := &run.Losses
 	losses.RosterCount = rosterCount
 	for _, version := range slices.Sorted(maps.Keys(losses.Reports)) {
-		if version+1 < run.GetVersion() && s.IsUpgraded() {
+		if version+1 < run.GetVersion() && s.HasFormat(ReservationFormatVersion) {
 			losses.Trend = losses.Trend.AddVersion(version, losses.Reports[version], rosterCount)
 		}
 	}
@@ -185,10 +185,10 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		existing[c.Member] = c.Evaluation
 		run.Losses.Reports[version] = existing
-		if s.HasCurrentFormat() && run.GetVersion() == 0 {
+		if s.HasFormat(StateMarkFormatVersion) && run.GetVersion() == 0 {
 			run.Losses.RosterCount = len(s.Members)
 		}
-		if s.IsUpgraded() {
+		if s.HasFormat(ReservationFormatVersion) {
 			run.pauseOnRegression(log)
 		}
 	}), nil

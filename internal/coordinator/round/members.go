@@ -23,8 +23,8 @@ type Member struct {
 	ContractCount uint32               `json:"contract_count"`
 	PublicKey     ed25519.PublicKey    `json:"public_key,omitempty"`
 
-	// ProbationEnd is the version whose publication ends an automatic suspension, or 0.
-	ProbationEnd uint32 `json:"probation_end,omitzero"`
+	// SuspensionEnd is the version whose publication ends an automatic suspension, or 0.
+	SuspensionEnd uint32 `json:"probation_end,omitzero"`
 
 	TokenDigest      digest.Digest `json:"token_digest"`
 	InvitationExpiry time.Time     `json:"invitation_expiry"`
@@ -102,7 +102,7 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 			}
 			s.setKey(member, nil)
 			s.excludeMember(member.ID)
-			member.State, member.StateReason, member.ProbationEnd = protocol.MemberInvited, "", 0
+			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberInvited, "", 0
 			member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
 			if invitation.ContractCount > 0 {
 				member.ContractCount = invitation.ContractCount
@@ -197,7 +197,7 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	changed := *member
-	changed.StateReason, changed.ProbationEnd = truncateDetail(c.Reason), 0
+	changed.StateReason, changed.SuspensionEnd = truncateDetail(c.Reason), 0
 	detail := string(c.Action)
 	switch c.Action {
 	case protocol.ActionRevoke:
@@ -214,7 +214,7 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.ContractCount == 0 {
 			return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
 		}
-		changed.ContractCount, changed.StateReason, changed.ProbationEnd = c.ContractCount, member.StateReason, member.ProbationEnd
+		changed.ContractCount, changed.StateReason, changed.SuspensionEnd = c.ContractCount, member.StateReason, member.SuspensionEnd
 		detail = fmt.Sprintf("%s %d", c.Action, c.ContractCount)
 	default:
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown member action %q", c.Action)

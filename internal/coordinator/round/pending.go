@@ -3,25 +3,14 @@ package round
 import (
 	"maps"
 	"slices"
-
-	"sparsemerge/internal/learning/recipe"
 )
 
-// nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
-// An update below Round.ConcealingWeight is treated as nearly empty too.
-const nearlyEmptyDivisor = 20
-
-// PendingUpdate is a replicated update that is not saved, because too few others would conceal it in the version.
+// PendingUpdate is a replicated update that is not saved, because the version would be the sum of too few updates.
 type PendingUpdate struct {
 	Update        SavedUpdate `json:"update"`
 	IsNearlyEmpty bool        `json:"is_nearly_empty,omitempty"`
 	// HasSlot is false for a nearly empty update without a reservation, which is saved only if a slot remains free.
 	HasSlot bool `json:"has_slot,omitempty"`
-}
-
-// computeMinimumEntries also considers ByteLimit, which admits about one entry per byte.
-func computeMinimumEntries(plan recipe.Plan) int {
-	return max(1, min(plan.EntryLimit, plan.ByteLimit)/nearlyEmptyDivisor)
 }
 
 // countMissingUpdates returns how many more updates that are not nearly empty the round needs before it saves any.
@@ -43,7 +32,7 @@ func (r *Round) countMissingUpdates() int {
 func (r *Run) isMinimumUnreachable() bool {
 	missingCount := r.Round.countMissingUpdates()
 	for member, weight := range r.Round.Roster {
-		if _, isPending := r.Round.Pending[member]; !isPending && !r.Participants[member].IsAbsent && weight >= r.Round.ConcealingWeight {
+		if _, isPending := r.Round.Pending[member]; !isPending && !r.Participants[member].IsAbsent && weight >= r.Round.MinimumWeight {
 			missingCount--
 		}
 	}

@@ -2,12 +2,17 @@ package round
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 )
+
+// recentRoundTimeCount is the length of Run.RecentRoundTimes.
+const recentRoundTimeCount = 8
 
 // Publish commits the version of a closed round and opens the next round.
 type Publish struct {
@@ -16,13 +21,14 @@ type Publish struct {
 	Manifest    digest.Digest          `json:"manifest"`
 	Delta       protocol.BlobReference `json:"delta,omitzero"`
 	Publication protocol.Publication   `json:"publication"`
-	// Recipe repeats Run.Recipe until Upgrade, because a replica of BaseFormatVersion overwrites that with it.
-	Recipe recipe.State `json:"recipe,omitzero"`
-	// NextPlan is nil if the leader saw that no round may open.
-	NextPlan   *recipe.Plan  `json:"next_plan,omitempty"`
-	SinceClose time.Duration `json:"since_close"`
-	// SettingsRevision is the revision from which NextPlan was computed.
-	SettingsRevision uint32 `json:"settings_revision,omitzero"`
+	// TrainedTime is what the round adds to Run.TrainedTime if it has saved an update.
+	TrainedTime time.Duration `json:"trained_time,omitzero"`
+	SinceClose  time.Duration `json:"since_close"`
+	Opening
+	// LegacyPlan takes the place of Next below PolicyFormatVersion.
+	LegacyPlan *protocol.Plan `json:"next_plan,omitempty"`
+	// LegacyRecipe repeats Run.Recipe there, because a replica of BaseFormatVersion overwrites that with it.
+	LegacyRecipe recipe.State `json:"recipe,omitzero"`
 }
 
 func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
@@ -31,27 +37,44 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
-		run.Manifests = append(run.Manifests, c.Manifest)
-		run.Round, run.LastPublication = nil, &c.Publication
-		if len(round.Saved) > 0 {
-			run.TrainedRoundCount++
-		}
-		run.countParticipation(round)
+		run.addVersion(c)
 		s.observePublication(run, round, log)
-		run.retainRound(round, c.Delta)
+		run.retainRound(round)
 		s.resetAuditLimits(run, log)
 		log(protocol.AuditRecord{
-			Event: protocol.EventPublished, Run: run.ID, Round: c.Round,
+			Event: protocol.EventPublished, Run: run.ID, Round: c.Round, TrainedSeconds: run.TrainedTime.Seconds(),
 			Detail: fmt.Sprintf("%d of %d members, scale %g, manifest %s", len(round.Saved), len(round.Roster), c.Publication.Scale, c.Manifest),
 		})
-		if run.Ending == protocol.RunStopping || run.TrainedRoundCount >= run.Settings.Rounds {
+		if run.Ending == protocol.RunStopping || run.IsComplete() {
 			run.markFinished(log)
 		}
-		if c.NextPlan != nil {
-			// The period runs from close to close, but an outage before publication must not use up the next round.
-			s.openRound(run, *c.NextPlan, c.SettingsRevision, min(c.SinceClose, run.GetDeadline()/10))
+		if s.HasFormat(PolicyFormatVersion) {
+			s.openRound(run, c.Opening)
+		} else if c.LegacyPlan != nil && c.matchesRun(run) {
+			s.openLegacyRound(run, *c.LegacyPlan, min(c.SinceClose, run.GetDeadline()/10), false)
 		}
 	}), nil
+}
+
+// PreviewVersion returns a copy of the run with the version that command publishes, from which the next round is planned.
+func (r *Run) PreviewVersion(command *Publish) *Run {
+	preview := *r
+	preview.Manifests, preview.RecentRoundTimes = slices.Clip(r.Manifests), slices.Clip(r.RecentRoundTimes)
+	preview.Participants, preview.Retained.Deltas = maps.Clone(r.Participants), maps.Clone(r.Retained.Deltas)
+	preview.addVersion(command)
+	return &preview
+}
+
+func (r *Run) addVersion(command *Publish) {
+	r.countParticipation(r.Round)
+	if len(r.Round.Saved) > 0 {
+		r.TrainedRoundCount++
+		if r.TrainedTime += command.TrainedTime; command.TrainedTime > 0 {
+			r.RecentRoundTimes = append(r.RecentRoundTimes[max(0, len(r.RecentRoundTimes)+1-recentRoundTimeCount):], command.TrainedTime)
+		}
+	}
+	r.Manifests, r.Retained.Deltas[command.Round] = append(r.Manifests, command.Manifest), command.Delta
+	r.Round, r.LastPublication = nil, &command.Publication
 }
 
 func (r *Run) countParticipation(round *Round) {

@@ -13,7 +13,8 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// Each file holds random commands, each with the result and the snapshot digest that its release produced for it.
+// Each file holds random commands or the log of a cluster, each entry with the result and the snapshot digest that its
+// release produced for it. The digests omit the fields level_features and recipe.revision, which are no longer read.
 // A failure means that replicas would diverge during a rolling upgrade: guard the change with a new FormatVersion, and
 // tag new fields omitzero.
 func TestTheLogOfEachReleaseReplaysToIdenticalSnapshots(t *testing.T) {
@@ -39,5 +40,5 @@ func replayLog(t *testing.T, path string) {
 		require.NoError(t, err)
 		require.Equal(t, entry.Snapshot.String(), digest.ComputeSHA256(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
 	}
-	require.Greater(t, len(state.Runs), 1)
+	require.NotEmpty(t, state.Runs)
 }

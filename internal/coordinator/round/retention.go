@@ -47,9 +47,9 @@ func (r *Run) listBlobs() []digest.Digest {
 	return blobs
 }
 
-func (r *Run) retainRound(round *Round, delta protocol.BlobReference) {
+func (r *Run) retainRound(round *Round) {
 	version := r.GetVersion()
-	r.Retained.Deltas[version], r.Retained.Payloads[version] = delta, round.ListUpdates()
+	r.Retained.Payloads[version] = round.ListUpdates()
 	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool {
 		return version-number >= r.Settings.PayloadRetention
 	})

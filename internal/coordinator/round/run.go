@@ -39,6 +39,12 @@ type Run struct {
 	Losses       Losses                 `json:"losses"`
 	// LastGain is the gain of the round that opened last, or 0 if the learning settings have changed since.
 	LastGain float64 `json:"last_gain,omitzero"`
+
+	// TrainedTime is the total time of the trained rounds, and RecentRoundTimes has the times of the last ones.
+	TrainedTime      time.Duration   `json:"trained_time,omitzero"`
+	RecentRoundTimes []time.Duration `json:"recent_round_times,omitempty"`
+	// PlannedRoundCount is the total that the last descriptor announced, or 0 if none has since the duration was set.
+	PlannedRoundCount int `json:"planned_round_count,omitzero"`
 }
 
 // Participant is what a run remembers about a member.
@@ -70,6 +76,7 @@ type Statistics struct {
 	Norm              float32 `json:"norm"`
 	CycleSeconds      float32 `json:"cycle_seconds"`
 	VersionDivergence float32 `json:"version_divergence,omitzero"`
+	StepSeconds       float32 `json:"step_seconds,omitzero"`
 }
 
 // GetVersion returns the newest published version.
@@ -89,6 +96,29 @@ func (r *Run) GetState() protocol.RunState {
 	}
 	return protocol.RunRunning
 }
+
+// GetTotalRoundCount returns the number of trained rounds after which the run finishes, or 0 if that is unknown.
+func (r *Run) GetTotalRoundCount() int {
+	if r.Settings.DurationSeconds > 0 {
+		return r.PlannedRoundCount
+	}
+	return r.Settings.Rounds
+}
+
+// GetProgress returns the share of the run's duration, or else of its rounds, that is trained.
+func (r *Run) GetProgress() float64 {
+	switch total := r.GetTotalRoundCount(); {
+	case total > 0 && r.TrainedRoundCount >= total:
+		return 1
+	case r.Settings.DurationSeconds > 0:
+		return min(1, r.TrainedTime.Seconds()/r.Settings.DurationSeconds)
+	default:
+		return float64(r.TrainedRoundCount) / float64(total)
+	}
+}
+
+// IsComplete reports whether the run has trained for its rounds or its duration.
+func (r *Run) IsComplete() bool { return r.GetProgress() == 1 }
 
 // GetDeadline returns the longest duration of a round that opens now.
 func (r *Run) GetDeadline() time.Duration {
@@ -139,7 +169,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Participants: map[uint32]Participant{},
 			Losses:       Losses{Reports: map[uint32]reports{}},
 		})
-		if s.HasCurrentFormat() {
+		if s.HasFormat(StateMarkFormatVersion) {
 			s.GetLastRun().Losses.upgradeTrend()
 		}
 		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})

@@ -64,7 +64,7 @@ func (c *Save) computeDecision(s *State, _ *Command) (decision, error) {
 // decideEligible saves, holds or stores as pending the update of a member that may take part in the open round.
 func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 	round := run.Round
-	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.ConcealingWeight
+	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.MinimumWeight
 	if pending, isPending := round.Pending[c.Member]; isPending {
 		_, err := c.DecideClosed(pending.Update.Digest)
 		return decision{result: round.deferAsPending(missingCount)}, err
@@ -83,8 +83,11 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 	return decision{result: result, effect: func(auditor) {
 		round.AwaitsTrainers = false
 		statistics := c.Statistics
-		if !s.IsUpgraded() {
+		if !s.HasFormat(ReservationFormatVersion) {
 			statistics.VersionDivergence = 0
+		}
+		if !s.HasFormat(PolicyFormatVersion) {
+			statistics.StepSeconds = 0
 		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
 		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
@@ -107,7 +110,7 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 func (r *Round) deferAsPending(missingCount int) Result {
 	return Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
 		"the update is pending: round %d saves none until minimum_updates (%d) members of weight %d or more have sent %d or more entries each, and %d are missing; retry",
-		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.ConcealingWeight), r.Descriptor.MinimumEntries, missingCount)}
+		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.MinimumWeight), r.Descriptor.MinimumEntries, missingCount)}
 }
 
 func (r *Run) saveUpdate(member uint32, update SavedUpdate) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -201,7 +202,7 @@ func (s *scenario) createRun() string {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.MinimumMembers = int(s.getNumber("rounds", 100)), int(s.getNumber("minimum-members", 1))
 	settings.VersionRetention, settings.PayloadRetention, settings.WeightCap = 2, 1, 1000
-	settings.MinimumUpdates, settings.WeightCapRatio = 1, 0
+	settings.MinimumUpdates, settings.WeightCapRatio, settings.TrainingSeconds, settings.Overlap = 1, 0, 60, false
 	settings = s.parseSettings(settings)
 	id := protocol.RunID{byte(len(s.state.Runs) + 1)}
 	return s.applyCommand(round.Command{CreateRun: &round.CreateRun{
@@ -210,12 +211,22 @@ func (s *scenario) createRun() string {
 	}})
 }
 
+// An upload of testPlan takes 2 s on the slowest link, and an update with fewer than 50 entries is nearly empty.
+var testPlan = protocol.Plan{EntryLimit: 1000, ByteLimit: 1_250_000, Gain: 5}
+
+func planRound(state *round.State, run *round.Run, sinceClose time.Duration) *round.Round {
+	return policy.PlanRound(state, run, sinceClose, func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
+}
+
 func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
-	// An upload takes 2 s on the slowest link, and an update with fewer than 50 entries is nearly empty.
-	plan, revision := recipe.Plan{EntryLimit: 1000, ByteLimit: 1_250_000, Gain: 5}, s.getNumber("settings-revision", run.SettingsRevision)
+	revision := s.getNumber("settings-revision", run.SettingsRevision)
 	switch s.step.Cmd {
 	case "open":
-		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number, Plan: plan, SettingsRevision: revision}})
+		opening := round.Opening{Next: planRound(s.state, run, 0), SettingsRevision: revision}
+		if opening.Next == nil {
+			return "no round is planned"
+		}
+		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number, Opening: opening, LegacyPlan: testPlan}})
 	case "save":
 		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{Save: &round.Save{
@@ -227,14 +238,19 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 			}}
 		})
 	case "tick":
-		return s.applyCommand(round.Command{Tick: &round.Tick{Run: run.ID, Round: number, Elapsed: s.getSeconds("seconds")}})
+		tick := policy.PlanTick(run, s.getSeconds("seconds"))
+		tick.Round = number
+		return s.applyCommand(round.Command{Tick: tick})
 	case "publish":
 		command := &round.Publish{
 			Run: run.ID, Round: number, Manifest: computeDigest("manifest", number),
-			NextPlan: &plan, SettingsRevision: revision, SinceClose: s.getSeconds("since-close"),
+			LegacyPlan: &testPlan, SinceClose: s.getSeconds("since-close"),
 		}
 		if run.Round != nil && len(run.Round.Saved) > 0 {
 			command.Delta = protocol.BlobReference{Digest: computeDigest("delta", number), Size: 10}
+		}
+		if run.Round != nil {
+			command.Opening = round.Opening{Next: planRound(s.state, run.PreviewVersion(command), command.SinceClose), SettingsRevision: revision}
 		}
 		return s.applyCommand(round.Command{Publish: command})
 	case "checkpoint":
@@ -283,7 +299,14 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 			slices.Sorted(maps.Keys(current.Reservations.Awaited)), current.Reservations.Until.Round(time.Millisecond), current.GetDeadline(),
 			slices.Sorted(maps.Keys(current.Pending)))
 	case "show-recipe-input":
-		input, _ := s.state.GetNextRoundInput(run)
+		if run.Round != nil {
+			run = run.PreviewVersion(&round.Publish{Round: run.GetVersion() + 1})
+		}
+		var input recipe.RoundInput
+		policy.PlanRound(s.state, run, 0, func(_ recipe.Settings, _ recipe.State, actual recipe.RoundInput) protocol.Plan {
+			input = actual
+			return testPlan
+		})
 		fmt.Fprintf(&text, "previous gain %g, divergences", input.PreviousGain)
 		for _, member := range input.Members {
 			fmt.Fprintf(&text, " %g", member.VersionDivergence)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
@@ -31,14 +30,8 @@ type Screen struct {
 	Revision    uint64                 `json:"revision"`
 	State       screening.State        `json:"state"`
 	Suspensions []screening.Suspension `json:"suspensions,omitempty"`
-}
-
-// AddScores adds the evidence in scores to the command, without the fields that a replica of s could drop.
-func (c *Screen) AddScores(s *State, scores []screening.Score) {
-	c.State, c.Suspensions = screening.AccumulateEvidence(c.State, scores)
-	if !s.HasCurrentFormat() {
-		c.State.NoiseSums = nil
-	}
+	// SuspensionEnd is the version whose publication ends Suspensions.
+	SuspensionEnd uint32 `json:"suspension_end,omitzero"`
 }
 
 func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
@@ -52,7 +45,7 @@ func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 		for _, suspension := range c.Suspensions {
 			if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {
 				member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
-				s.startProbation(member, c.Version)
+				s.limitSuspension(member, cmp.Or(c.SuspensionEnd, c.Version+legacySuspensionLength))
 				s.removeFromOpenRound(run, member.ID)
 				log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
 			}
@@ -92,7 +85,7 @@ func (c *Screen) logWeightLimits(s *State, run *Run, log auditor) {
 // if that round has already stored an update of member, or if the other members in contact cannot reach its quorum.
 func (s *State) removeFromOpenRound(run *Run, member uint32) {
 	round := run.Round
-	if !s.HasCurrentFormat() || round == nil || round.Closed {
+	if !s.HasFormat(StateMarkFormatVersion) || round == nil || round.Closed {
 		return
 	}
 	presentCount := 0
@@ -105,42 +98,35 @@ func (s *State) removeFromOpenRound(run *Run, member uint32) {
 	if _, isPending := round.Pending[member]; !isSaved && !isPending && presentCount >= round.Descriptor.QuorumCount {
 		run.releaseReservation(member)
 		delete(round.Reservations.Held, member)
+		if s.HasFormat(PolicyFormatVersion) {
+			round.RemovedWeight += uint64(round.Roster[member])
+		}
 		delete(round.Roster, member)
 	}
 }
 
-// startProbation limits the suspension of member, whose update in the round of version was the last evidence.
-func (s *State) startProbation(member *Member, version uint32) {
-	if !s.IsUpgraded() {
+// limitSuspension makes the suspension of member end with the publication of version.
+func (s *State) limitSuspension(member *Member, version uint32) {
+	if !s.HasFormat(ReservationFormatVersion) {
 		return
 	}
-	member.ProbationEnd = version + screening.ProbationVersionCount
+	member.SuspensionEnd = version
 	s.updateActivity(member.ID, func(activity *protocol.MemberActivity) {
 		activity.SuspensionCount++
 		activity.LastSuspensionReason = member.StateReason
 	})
 }
 
-func (s *State) endProbations(log auditor, isDue func(end uint32) bool) {
-	for _, member := range s.Members {
-		if member.ProbationEnd > 0 && isDue(member.ProbationEnd) {
-			member.State, member.StateReason, member.ProbationEnd = protocol.MemberActive, "", 0
-			log(protocol.AuditRecord{Event: protocol.EventProbationEnded, Member: member.ID})
-		}
-	}
+// HasSuspensionEnded reports whether the publication of version ends an automatic suspension of the member.
+func (m *Member) HasSuspensionEnded(version uint32) bool {
+	return m.SuspensionEnd > 0 && m.SuspensionEnd <= version
 }
 
-// upgradeScreening discards the evidence of BaseFormatVersion's rules, and limits their suspensions, which only the
-// text of the reason tells from the operator's.
-func (s *State) upgradeScreening() {
-	run := s.GetLastRun()
-	if run == nil {
-		return
-	}
-	run.Screening = Screening{Version: run.Screening.Version, Revision: run.Screening.Revision + 1}
+func (s *State) endSuspensions(log auditor, version uint32) {
 	for _, member := range s.Members {
-		if member.State == protocol.MemberSuspended && strings.Contains(member.StateReason, " in several rounds: the last has ") {
-			s.startProbation(member, run.Participants[member.ID].LastSavedRound)
+		if member.HasSuspensionEnded(version) {
+			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberActive, "", 0
+			log(protocol.AuditRecord{Event: protocol.EventSuspensionEnded, Member: member.ID})
 		}
 	}
 }

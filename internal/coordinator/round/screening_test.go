@@ -37,20 +37,3 @@ func TestSuspensionAppliesToTheOpenRound(t *testing.T) {
 		require.Equal(t, test.isRemoved, len(run.Round.Reservations.Awaited) == 0, name)
 	}
 }
-
-func TestWeightsAreLimitedOnlyOnceEveryReplicaIsUpgraded(t *testing.T) {
-	scores := []screening.Score{{Member: 1, Weight: 100, EntryCount: 1000, IsFirst: true}}
-	for member := range uint32(5) {
-		scores = append(scores, screening.Score{Member: member + 2, Weight: 100, EntryCount: 1000, Agreement: 8})
-	}
-	for formatVersion, expectedWeight := range map[int]uint32{round.ReservationFormatVersion: 100, round.FormatVersion: 10} {
-		state, run, command := round.NewState(), &round.Run{Settings: protocol.GetDefaultRunSettings()}, &round.Screen{}
-		state.FormatVersion, state.Runs = formatVersion, []*round.Run{run}
-		for _, score := range scores {
-			state.Members = append(state.Members, &round.Member{ID: score.Member, State: protocol.MemberActive, ContractCount: score.Weight})
-		}
-		command.AddScores(state, scores)
-		state.ApplyCommand(&round.Command{FormatVersion: formatVersion, Screen: command})
-		require.Equal(t, map[uint32]uint32{1: expectedWeight, 2: 100, 3: 100, 4: 100, 5: 100, 6: 100}, state.GetNextRoster(run))
-	}
-}

@@ -110,7 +110,7 @@ func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
 	return newEffect(func(log auditor) {
-		if s.IsUpgraded() {
+		if s.HasFormat(ReservationFormatVersion) {
 			restored.upgradeFormat(s.FormatVersion)
 		}
 		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)

@@ -31,7 +31,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 			PublicKey: member.PublicKey, ContractCount: member.ContractCount,
 			SavedCount: participant.SavedCount, EligibleCount: participant.EligibleCount, LastSavedRound: participant.LastSavedRound,
 			LongestMissedStreak: participant.LongestMissedStreak, StateLossCount: participant.StateLossCount,
-			ProbationEnd: member.ProbationEnd, MemberActivity: s.Audit.Activity.Members[member.ID],
+			SuspensionEnd: member.SuspensionEnd, MemberActivity: s.Audit.Activity.Members[member.ID],
 			Withdrawn: participant.IsWithdrawn, WithdrawalReason: participant.WithdrawalReason,
 		}
 		if run := s.GetLastRun(); run != nil && participant.LastSavedRound > run.GetVersion() {
@@ -59,6 +59,7 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 		ID: r.ID, Name: r.Name, State: r.GetState(), Settings: r.Settings, ParameterCount: r.ParameterCount,
 		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.Losses.ListPoints(), LastPublication: r.LastPublication,
 	}
+	status.TrainedSeconds, status.Progress = r.TrainedTime.Seconds(), r.GetProgress()
 	status.CurrentLoss, status.ResultVersion = findCurrentLoss(status.Losses), r.GetResult().Version
 	if !status.Settings.Privacy.IsRequired() { // A private run's losses are of a short public text, which cannot rank versions.
 		status.BestVersion = getBestVersion(r.Losses.getRecentTrend(), status.Losses)

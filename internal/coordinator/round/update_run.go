@@ -2,12 +2,13 @@ package round
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 
 	"sparsemerge/internal/format/protocol"
 )
 
-// UpdateRun replaces the settings of a run from the next round on. It reopens a run that has finished all its rounds.
+// UpdateRun replaces the settings of a run from the next round on. It reopens a run that has reached its rounds or its duration.
 type UpdateRun struct {
 	Run    protocol.RunID     `json:"run"`
 	Update protocol.RunUpdate `json:"update"`
@@ -35,6 +36,9 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.Update.Settings.Learning != run.Settings.Learning {
 			run.LastGain = 0
 		}
+		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
+			run.PlannedRoundCount = 0
+		}
 		run.Settings, run.Ending = c.Update.Settings, ""
 		run.SettingsRevision++
 	}), nil
@@ -43,7 +47,11 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 	const alternative = "export the adapter and create a new run from it"
 	settings := update.Settings
-	isComplete := r.Ending == protocol.RunFinished && r.TrainedRoundCount >= r.Settings.Rounds
+	isComplete := r.Ending == protocol.RunFinished && r.IsComplete()
+	trainedSeconds := r.TrainedTime.Seconds()
+	if isComplete { // The last round may have ended shortly before the duration.
+		trainedSeconds = max(trainedSeconds, r.Settings.DurationSeconds)
+	}
 	hasSavedUpdates := r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 	switch {
 	case r.Ending != "" && !isComplete:
@@ -53,10 +61,12 @@ func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 	case settings.Privacy != r.Settings.Privacy:
 		// A stricter value would claim a guarantee that the earlier rounds did not give.
 		return protocol.NewRefusal(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
-	case settings.MinimumUpdates < r.Settings.MinimumUpdates && hasSavedUpdates:
+	case settings.GetLeastUpdateCount() < r.Settings.GetLeastUpdateCount() && hasSavedUpdates:
 		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
-			r.Settings.MinimumUpdates, settings.MinimumUpdates, alternative)
-	case settings.Rounds <= r.TrainedRoundCount:
+			r.Settings.GetLeastUpdateCount(), settings.GetLeastUpdateCount(), alternative)
+	case settings.DurationSeconds > 0 && settings.DurationSeconds <= trainedSeconds:
+		return protocol.NewRefusal(protocol.CodeConflict, "duration_seconds is %g, expected more than the %g that run %q has trained", settings.DurationSeconds, math.Ceil(trainedSeconds), r.Name)
+	case settings.DurationSeconds == 0 && settings.Rounds <= r.TrainedRoundCount:
 		return protocol.NewRefusal(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
 	}
 	return nil

@@ -7,22 +7,22 @@ const (
 	BaseFormatVersion = 1
 	// ReservationFormatVersion is that of release 0.2.0.
 	ReservationFormatVersion = 2
+	// StateMarkFormatVersion is that of release 0.3.0.
+	StateMarkFormatVersion = 3
+	// PolicyFormatVersion is that of release 0.4.0, whose log records the leader's decisions about each round.
+	PolicyFormatVersion = 4
 	// FormatVersion is the newest that this release applies.
-	FormatVersion = 3
+	FormatVersion = PolicyFormatVersion
 )
 
-// IsUpgraded reports whether every replica applies the commands, fields and rules of ReservationFormatVersion.
-func (s *State) IsUpgraded() bool {
-	return s.FormatVersion >= ReservationFormatVersion
-}
-
-// HasCurrentFormat reports whether every replica applies the commands, fields and rules of FormatVersion.
-func (s *State) HasCurrentFormat() bool {
-	return s.FormatVersion == FormatVersion
+// HasFormat reports whether every replica applies the commands, fields and rules of version. Name the version that
+// introduced a rule and never FormatVersion, which the next release raises.
+func (s *State) HasFormat(version int) bool {
+	return s.FormatVersion >= version
 }
 
 // Upgrade raises the state to the format version of its command. It is proposed once every replica supports that version.
-// An open round keeps the rules with which it opened.
+// An open round keeps its roster, weights and reservations.
 type Upgrade struct{}
 
 func (*Upgrade) computeDecision(s *State, command *Command) (decision, error) {
@@ -34,13 +34,16 @@ func (*Upgrade) computeDecision(s *State, command *Command) (decision, error) {
 
 func (s *State) upgradeFormat(version int) {
 	// Release 0.2.0 repeats this migration when it restores a backup of its own format.
-	needsMigration := !s.IsUpgraded() || version == ReservationFormatVersion
+	needsMigration := !s.HasFormat(ReservationFormatVersion) || version == ReservationFormatVersion
+	derivesMinimum := s.HasFormat(PolicyFormatVersion)
 	if s.FormatVersion = version; needsMigration {
 		s.upgradeScreening()
 	}
 	for _, run := range s.Runs {
-		run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
-		if s.HasCurrentFormat() {
+		if !derivesMinimum {
+			run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
+		}
+		if s.HasFormat(StateMarkFormatVersion) {
 			run.Losses.upgradeTrend()
 		}
 	}
@@ -55,6 +58,8 @@ func (c *Command) GetRequiredFormat() int {
 		return BaseFormatVersion
 	case *RecordContacts, *RecordDeferral, *Withdraw, *RevokeCertificates:
 		return ReservationFormatVersion
+	case *RecordStateMark:
+		return StateMarkFormatVersion
 	default:
 		return FormatVersion
 	}

@@ -29,7 +29,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if member != nil {
 		view.Tag += "." + string(member.State)
 		view.Member = protocol.MemberView{ID: member.ID, Name: member.Name, State: member.State, ContractCount: member.ContractCount}
-		if s.HasCurrentFormat() {
+		if s.HasFormat(StateMarkFormatVersion) {
 			view.Member.StateMark = new(member.StateMark)
 		}
 	}
@@ -38,7 +38,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 		return view, nil
 	}
 	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.Manifests[run.GetVersion()]
-	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.CurrentLevel, run.Settings.Rounds, run.Settings.Privacy.GetRequirement()
+	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.CurrentLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
 	view.Member.ExpiredReservations = participant.ExpiredCount
@@ -49,7 +49,9 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if round == nil {
 		return view, nil
 	}
-	view.Member.Weight = round.Roster[view.Member.ID]
+	if view.Member.Weight = round.Roster[view.Member.ID]; view.Member.Weight > 0 {
+		view.Member.NormBound = round.Descriptor.Plan.GetNormBound(view.Member.Weight)
+	}
 	if view.RoundOpen = !round.Closed; view.RoundOpen {
 		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
 		view.TargetSeconds = max(0, round.Target-elapsed).Seconds()

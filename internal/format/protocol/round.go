@@ -68,7 +68,8 @@ type View struct {
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`
-	// ProtocolLevel is CurrentLevel. Rounds and Privacy are the run's settings; Privacy is absent unless required.
+	// ProtocolLevel is CurrentLevel. Rounds is the total of trained rounds; with a duration it is an estimate, or
+	// absent until the next round opens. Privacy is absent unless required.
 	ProtocolLevel int     `json:"protocol_level,omitzero"`
 	Rounds        int     `json:"rounds,omitzero"`
 	Privacy       Privacy `json:"privacy,omitzero"`
@@ -98,7 +99,9 @@ type MemberView struct {
 	// HoldSeconds advises how long to delay the upload so that members who missed the last round go first.
 	// It becomes 0, with a new Tag, as soon as those members are saved.
 	HoldSeconds float64 `json:"hold_seconds"`
-	// ContractCount is the count that the operator declared for the member. Weight is at most this.
+	// NormBound is the largest L2 norm of the member's saved update, which exceeds Plan.NormBound at a low Weight.
+	NormBound float64 `json:"norm_bound,omitzero"`
+	// ContractCount is the count that the operator declared for the member.
 	ContractCount uint32 `json:"contract_count,omitzero"`
 	// Withdrawn is true once the member has withdrawn from the run.
 	Withdrawn bool `json:"withdrawn,omitzero"`

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
@@ -53,26 +54,32 @@ const (
 // RunSettings are the operator's settings of a run.
 type RunSettings struct {
 	// Rounds is the number of rounds with at least one saved update after which the run finishes.
-	Rounds          int     `json:"rounds"           toml:"rounds"`
+	Rounds int `json:"rounds" toml:"rounds"`
+	// DurationSeconds, unless 0, replaces Rounds by the total time of those rounds.
+	DurationSeconds float64 `json:"duration_seconds,omitzero" toml:"duration_seconds"`
+	// PlannedClock counts each round at its planned length, and keeps reservations until shortly before the deadline. The
+	// run is then independent of the machines' speed. It is off because the run can last far longer than its duration, and
+	// one member can delay every round. Turn it on if the members are simulated; see journal/round-length.md.
+	PlannedClock bool `json:"planned_clock,omitzero" toml:"planned_clock"`
+
 	QuorumPercent   int     `json:"quorum_percent"   toml:"quorum_percent"`
 	MinimumMembers  int     `json:"minimum_members"  toml:"minimum_members"`
 	DeadlineSeconds float64 `json:"deadline_seconds" toml:"deadline_seconds"`
+	// TrainingSeconds is the training time in a round. 0 derives it from the transfers and the members' steps.
 	TrainingSeconds float64 `json:"training_seconds" toml:"training_seconds"`
 	// MinimumUpdates is the fewest updates, not counting nearly empty ones, that a round saves. With 1 a version can be
-	// one member's update, and with 2 each of two members can subtract its own to get the other's.
+	// one member's update, and with 2 each of two members can subtract its own to get the other's. 0 derives it from the roster.
 	MinimumUpdates int `json:"minimum_updates,omitzero" toml:"minimum_updates"`
 	// LocalSteps ends local training before TrainingSeconds; 0 means no step limit.
 	LocalSteps int `json:"local_steps" toml:"local_steps"`
-	// Overlap lets members continue to train during their upload and download, and add those steps to the next round.
-	// With 15% more steps it lowered the loss by 0.004 to 0.01 in a model without a cluster. It is off because the added delay
-	// reduces the gain's stability margin, and it is unmeasured through a cluster. Turn it on when transfers take a large share
-	// of the round; see journal/step-size-control.md.
+	// Overlap pipelines the rounds: members train during their upload and download. Without it they wait.
 	Overlap bool `json:"overlap,omitzero" toml:"overlap"`
 	// SlowestLinkMbit is the slowest link, in Mbit/s, on which a member still trains for TrainingSeconds in each round.
 	SlowestLinkMbit float64 `json:"slowest_link_mbit" toml:"slowest_link_mbit"`
 	// WeightCap caps the contract count that becomes a member's weight.
 	WeightCap uint32 `json:"weight_cap" toml:"weight_cap"`
-	// WeightCapRatio caps a member's weight at this multiple of the roster's median weight, or at its smallest; 0 disables the cap.
+	// WeightCapRatio selects the weights. Up to 1 they are equal. Above 1 they are the contract counts, capped at this
+	// multiple of their median. 0 selects the contract counts without that cap.
 	WeightCapRatio float64 `json:"weight_cap_ratio,omitzero" toml:"weight_cap_ratio"`
 
 	CheckpointInterval uint32 `json:"checkpoint_interval" toml:"checkpoint_interval"`
@@ -88,21 +95,40 @@ type RunSettings struct {
 // GetDefaultRunSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
-		Rounds: 60, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, TrainingSeconds: 60, SlowestLinkMbit: 5, WeightCap: 2_000_000,
+		Rounds: 60, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, Overlap: true, SlowestLinkMbit: 5, WeightCap: 2_000_000,
 		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: GetDefaultLearningSettings(),
-		MinimumUpdates: 3, WeightCapRatio: 0.5, Privacy: Privacy{Delta: defaultPrivacyDelta},
+		WeightCapRatio: 1, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}
 }
 
 const (
+	// MaximumRoundCount is the limit of RunSettings.Rounds.
+	MaximumRoundCount = 1_000_000
+	// LeastDerivedMinimum is the fewest updates of which no other member's is half of what a member can compute.
+	LeastDerivedMinimum = 4
+	// LeastDerivedRoster is the smallest roster whose default quorum, and every majority, has LeastDerivedMinimum members.
+	LeastDerivedRoster = 6
+
+	maximumDurationSeconds = 365 * 24 * 3600
 	maximumDeadlineSeconds = 30 * 24 * 3600
 	minimumWeightCapRatio  = 0.01
 	maximumWeightCapRatio  = 1e6
 )
 
-// SmallConsortiumAdvice tells an operator how to run with fewer than three members, and what that reveals.
-const SmallConsortiumAdvice = "a consortium of N < 3 members needs `--set minimum_members=N --set minimum_updates=N`, " +
-	"and each member can then compute the other's update from a version"
+// HasEqualWeights reports whether the members' weights are independent of their contract counts.
+func (s RunSettings) HasEqualWeights() bool { return s.WeightCapRatio > 0 && s.WeightCapRatio <= 1 }
+
+// GetLeastUpdateCount returns the fewest updates that a round saves with any roster.
+func (s RunSettings) GetLeastUpdateCount() int { return cmp.Or(s.MinimumUpdates, LeastDerivedMinimum) }
+
+// CountRequiredMembers returns the number of members that a round needs. The first needs more, so that a later
+// revocation or suspension does not halt the run.
+func (s RunSettings) CountRequiredMembers(isFirstRound bool) int {
+	if !isFirstRound {
+		return s.GetLeastUpdateCount()
+	}
+	return max(s.MinimumMembers, cmp.Or(s.MinimumUpdates, LeastDerivedRoster))
+}
 
 // ValidateFields names the first setting that is out of range.
 func (s RunSettings) ValidateFields() error {
@@ -110,14 +136,15 @@ func (s RunSettings) ValidateFields() error {
 		name                    string
 		value, minimum, maximum float64
 	}{
-		{"rounds", float64(s.Rounds), 1, 1e6},
+		{"rounds", float64(s.Rounds), 1, MaximumRoundCount},
+		{"duration_seconds", s.DurationSeconds, 0, maximumDurationSeconds},
 		{"quorum_percent", float64(s.QuorumPercent), 1, 100},
 		{"minimum_members", float64(s.MinimumMembers), 1, MaximumMemberCount},
-		{"minimum_updates", float64(s.MinimumUpdates), 1, MaximumMemberCount},
+		{"minimum_updates", float64(s.MinimumUpdates), 0, MaximumMemberCount},
 		{"deadline_seconds", s.DeadlineSeconds, 0.1, maximumDeadlineSeconds},
 		{"training_seconds", s.TrainingSeconds, 0, s.DeadlineSeconds},
 		{"local_steps", float64(s.LocalSteps), 0, 1e9},
-		{"slowest_link_mbit", s.SlowestLinkMbit, 0.01, 1e6},
+		{"slowest_link_mbit", s.SlowestLinkMbit, 1e-4, 1e6},
 		{"weight_cap", float64(s.WeightCap), 1, 1e9},
 		{"checkpoint_interval", float64(s.CheckpointInterval), 1, 1e6},
 		{"version_retention", float64(s.VersionRetention), 2, 1e6},
@@ -126,9 +153,6 @@ func (s RunSettings) ValidateFields() error {
 		if !(check.value >= check.minimum && check.value <= check.maximum) {
 			return NewRefusal(CodeMalformed, "%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
 		}
-	}
-	if s.MinimumMembers < s.MinimumUpdates {
-		return NewRefusal(CodeMalformed, "minimum_members is %d, below minimum_updates (%d); raise minimum_members. Only %s", s.MinimumMembers, s.MinimumUpdates, SmallConsortiumAdvice)
 	}
 	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= minimumWeightCapRatio && s.WeightCapRatio <= maximumWeightCapRatio) {
 		return NewRefusal(CodeMalformed, "weight_cap_ratio is %g, expected %g to %g, or 0 for no cap", s.WeightCapRatio, minimumWeightCapRatio, maximumWeightCapRatio)

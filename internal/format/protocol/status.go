@@ -46,6 +46,9 @@ type RunStatus struct {
 	Version        uint32      `json:"version"`
 	// TrainedRoundCount counts the published rounds with at least one update.
 	TrainedRoundCount int `json:"trained_round_count"`
+	// TrainedSeconds is the time of those rounds. Progress is the trained share of the duration, or else of the rounds.
+	TrainedSeconds float64 `json:"trained_seconds"`
+	Progress       float64 `json:"progress"`
 	// OldestPayloadRound is the oldest round whose updates are retained, or 0.
 	OldestPayloadRound uint32       `json:"oldest_payload_round"`
 	Losses             []LossPoint  `json:"losses"`
@@ -140,8 +143,8 @@ type MemberStatus struct {
 	// Withdrawn is true if the member has left the last run.
 	Withdrawn        bool   `json:"withdrawn,omitempty"`
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
-	// ProbationEnd is the version whose publication ends the member's automatic suspension, or 0.
-	ProbationEnd uint32 `json:"probation_end,omitempty"`
+	// SuspensionEnd is the version whose publication ends the member's automatic suspension, or 0.
+	SuspensionEnd uint32 `json:"probation_end,omitempty"`
 	// WeightLimited is true while screening lowers the member's weight in the rosters of the last run.
 	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity
@@ -260,7 +263,7 @@ const (
 	EventScreened        = "member_suspended_by_screening"
 	EventWeightLimited   = "member_weight_limited"
 	EventWeightRestored  = "member_weight_restored"
-	EventProbationEnded  = "member_probation_ended"
+	EventSuspensionEnded = "member_probation_ended"
 	EventRunPausedByLoss = "run_paused_by_loss_regression"
 	EventStateLoss       = "member_state_lost"
 	EventRunCreated      = "run_created"

@@ -15,8 +15,8 @@ const (
 	// A member is suspended when the cumulative sum of its evidence, which never falls below 0, exceeds evidenceLimit.
 	// One update adds at most maximumEvidence, so a suspension needs two, unless the update is the member's first.
 	evidenceLimit, maximumEvidence = 5, 3
-	// probationEvidence is the sum with which a suspended member returns: one clearly opposed update suspends it again.
-	probationEvidence = 4
+	// postSuspensionEvidence is the sum with which a suspended member returns: one clearly opposed update suspends it again.
+	postSuspensionEvidence = 4
 	// evidenceAllowance is subtracted for every update, in standard errors, so that sampling noise does not add up.
 	evidenceAllowance = 1
 	// If the agreement at conflictQuantile is negative, honest members oppose each other, and conflictFactor times that
@@ -43,16 +43,16 @@ const (
 	firstUpdateFactor = 2
 )
 
-// ProbationVersionCount is the number of versions from a member's last screened update to the end of its suspension.
+// SuspensionLength is the number of versions from a member's last screened update to the end of its suspension.
 // It does not grow with repetition: a wrongly suspended member must still be saved once in any 10 rounds.
 // The member returns with a limited weight instead.
-const ProbationVersionCount = 7
+const SuspensionLength = 7
 
 // State is the replicated state of the screening. The zero value starts a run. No function modifies a State.
 type State struct {
 	// EvidenceSums holds the members whose cumulative evidence is above 0.
 	EvidenceSums map[uint32]float64 `json:"suspicions,omitempty"`
-	// NoiseSums holds the members whose cumulative evidence for a weight limit is above 0. Release 0.2.0 drops it.
+	// NoiseSums holds the members whose cumulative evidence for a weight limit is above 0.
 	NoiseSums map[uint32]float64 `json:"noise_sums,omitempty"`
 }
 
@@ -99,7 +99,7 @@ func AccumulateEvidence(state State, scores []Score) (next State, suspensions []
 		case sum <= evidenceLimit:
 			next.EvidenceSums[score.Member] = sum
 		default:
-			next.EvidenceSums[score.Member], next.NoiseSums[score.Member] = probationEvidence, maximumNoiseSum
+			next.EvidenceSums[score.Member], next.NoiseSums[score.Member] = postSuspensionEvidence, maximumNoiseSum
 			suspensions = append(suspensions, Suspension{Member: score.Member, Reason: reason})
 		}
 	}

@@ -1,17 +1,9 @@
 package screening
 
-import (
-	"maps"
-	"math"
-	"slices"
-)
+import "math"
 
 // journal/screening-weight-limit.md has the measurements behind these constants.
 const (
-	// A limited member has at most the roster's median weight over weightLimitDivisor. Its updates are still saved, and
-	// have enough entries to show an agreement.
-	weightLimitDivisor = 10
-
 	// A member's weight is limited while its sum of log-likelihood ratios, of random signs against an honest update,
 	// exceeds noiseLimit. One update changes the sum by at most maximumNoiseEvidence.
 	noiseLimit, maximumNoiseSum, maximumNoiseEvidence = 6, 12, 4
@@ -25,22 +17,10 @@ const (
 	oversizeRatio = 100
 )
 
-// IsWeightLimited reports whether LimitWeights applies to member.
+// IsWeightLimited reports whether member was suspended, opposes the others in a cohort, or sends updates that are
+// oversized or cannot be told from noise. The limit lasts until its updates have an ordinary size and agree with the others'.
 func (s State) IsWeightLimited(member uint32) bool {
 	return s.NoiseSums[member] > noiseLimit
-}
-
-// LimitWeights lowers, in roster, the weight of each member that was suspended, that opposes the others in a cohort, or
-// whose updates are oversized or cannot be told from noise, until its updates have an ordinary size and agree with the others'.
-//
-// Every replica calls it, so a change to it, to noiseLimit or to weightLimitDivisor needs a new state format version.
-func (s State) LimitWeights(roster map[uint32]uint32) {
-	weights := slices.Sorted(maps.Values(roster))
-	for member, weight := range roster {
-		if s.IsWeightLimited(member) {
-			roster[member] = min(weight, max(1, weights[(len(weights)-1)/2]/weightLimitDivisor))
-		}
-	}
 }
 
 // computeNoiseEvidence returns what score adds to its member's entry in NoiseSums. It is near 0 where an honest update

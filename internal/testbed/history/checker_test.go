@@ -53,7 +53,7 @@ func newTestHistory(t *testing.T) *testHistory {
 	partitioning, err := codec.NewPartitioning(testParameterCount)
 	require.NoError(t, err)
 	h := &testHistory{t: t, plan: testPlan, time: time.Unix(1, 0), keys: map[uint32]ed25519.PrivateKey{}, savedRounds: map[uint32]uint32{}}
-	config := Config{Run: protocol.RunID{1}, Partitioning: partitioning, QuorumPercent: 60, StartTime: h.time, MaximumOverrun: time.Second}
+	config := Config{Run: protocol.RunID{1}, Partitioning: partitioning, MinimumUpdates: 1, QuorumPercent: 60, StartTime: h.time, MaximumOverrun: time.Second}
 	h.Checker = newCheckerWithClock(config, func() time.Time { return h.time })
 	for member := uint32(1); member <= testMemberCount; member++ {
 		publicKey, key, err := ed25519.GenerateKey(nil)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -46,23 +47,31 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 	defer c.mutex.Unlock()
 	descriptor := c.getRound(manifest.Version).descriptor
 	minimumCap, maximumCap := c.computeWeightCaps(descriptor)
-	countConcealingUpdates := func(weightCap uint32) (count int) {
+	countFullUpdates := func(weightCap uint32) (count int) {
 		for index, entryCount := range entryCounts {
-			isLight := c.config.WeightCapRatio > 0 && manifest.Updates[index].Weight < uint32(float64(weightCap)/max(1, c.config.WeightCapRatio)*3/4)
+			isLight := c.config.WeightCapRatio > 0 && c.config.WeightCapRatio <= 1 && manifest.Updates[index].Weight < weightCap
 			if !isLight && entryCount >= max(1, min(manifest.Plan.EntryLimit, manifest.Plan.ByteLimit)/nearlyEmptyDivisor) {
 				count++
 			}
 		}
 		return count
 	}
-	minimum := c.config.MinimumUpdates
-	if count := countConcealingUpdates(minimumCap); minimum > 1 && len(entryCounts) > 0 && count < minimum {
+	minimum := c.computeMinimumUpdates(descriptor)
+	if count := countFullUpdates(minimumCap); minimum > 1 && len(entryCounts) > 0 && count < minimum {
 		c.addViolation(MinimumUpdates, "version %d has %d updates that are not nearly empty, expected at least %d", manifest.Version, count, minimum)
 	}
 	// Only nearly empty updates, which do not count for the minimum, can take a round beyond its quorum.
-	if descriptor != nil && len(manifest.Updates) > descriptor.QuorumCount && (minimum <= 1 || countConcealingUpdates(maximumCap) > minimum) {
+	if descriptor != nil && len(manifest.Updates) > descriptor.QuorumCount && (minimum <= 1 || countFullUpdates(maximumCap) > minimum) {
 		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", manifest.Version, len(manifest.Updates), descriptor.QuorumCount)
 	}
+}
+
+// computeMinimumUpdates applies the documented default: half the quorum, from 4 to 20. descriptor may be nil.
+func (c *Checker) computeMinimumUpdates(descriptor *protocol.Descriptor) int {
+	if c.config.MinimumUpdates > 0 || descriptor == nil {
+		return cmp.Or(c.config.MinimumUpdates, 4)
+	}
+	return min(max((descriptor.RosterCount*c.config.QuorumPercent+199)/200, 4), 20)
 }
 
 // computeWeightCaps returns the range of the cap on weights in a round. It is one value if the roster holds every
@@ -71,20 +80,22 @@ func (c *Checker) computeWeightCaps(descriptor *protocol.Descriptor) (minimum, m
 	if c.config.WeightCapRatio == 0 {
 		return math.MaxUint32, math.MaxUint32
 	}
-	var minimumWeights, weights []float64
-	for _, member := range c.members {
-		minimumWeights = append(minimumWeights, float64(member.getMinimumWeight()))
-		weights = append(weights, float64(member.Weight))
-	}
-	slices.Sort(minimumWeights)
-	slices.Sort(weights)
-	rosterCount, rank := 1, 0
+	var weights []uint32
+	fullCount := 1
 	if descriptor != nil {
-		rosterCount = min(max(descriptor.RosterCount, 1), len(weights))
-		rank = min((rosterCount-1)/2, max(0, min(descriptor.QuorumCount, rosterCount/2+1)-max(1, c.config.MinimumUpdates)))
+		fullCount = min(descriptor.RosterCount, len(c.members))
 	}
-	computeCap := func(roster []float64) float64 {
-		return min(max(c.config.WeightCapRatio*roster[rank], roster[0]), math.MaxUint32)
+	for _, member := range c.members {
+		if weights = append(weights, member.Weight); member.wasWeightLimited {
+			fullCount = max(1, fullCount-1)
+		}
 	}
-	return uint32(min(computeCap(weights), max(1, c.config.WeightCapRatio)*minimumWeights[rank])), uint32(computeCap(weights[len(weights)-rosterCount:]))
+	slices.Sort(weights)
+	computeCap := func(roster []uint32) uint32 {
+		if c.config.WeightCapRatio <= 1 {
+			return roster[0]
+		}
+		return uint32(min(c.config.WeightCapRatio*float64(roster[(len(roster)-1)/2]), math.MaxUint32))
+	}
+	return computeCap(weights[:fullCount]), computeCap(weights[len(weights)-fullCount:])
 }

@@ -136,7 +136,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	if descriptor.Plan != manifest.Plan {
 		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
 	}
-	if expected := max((descriptor.RosterCount*c.config.QuorumPercent+99)/100, min(c.config.MinimumUpdates, descriptor.RosterCount)); descriptor.QuorumCount != expected {
+	if expected := max((descriptor.RosterCount*c.config.QuorumPercent+99)/100, min(c.computeMinimumUpdates(descriptor), descriptor.RosterCount)); descriptor.QuorumCount != expected {
 		c.addViolation(RoundClose, "round %d has quorum %d for %d members, expected %d", round, descriptor.QuorumCount, descriptor.RosterCount, expected)
 	}
 	// The period runs from the close of the previous round to the close of this one.

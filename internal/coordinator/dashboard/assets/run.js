@@ -6,6 +6,12 @@ import {
 } from "./elements.js";
 import { getLossLabel } from "./loss.js";
 
+function describeProgress(run) {
+  const duration = run.settings.duration_seconds;
+  if (duration) return `${formatSeconds(run.trained_seconds)} of ${formatSeconds(duration)} trained`;
+  return `${run.trained_round_count} of ${run.settings.rounds} rounds trained`;
+}
+
 const runTones = { running: "good", waiting: "warning", paused: "warning" };
 const maximumCellCount = 2000;
 
@@ -34,7 +40,7 @@ export function renderSummary(run, members) {
   const missing = ["–", run?.trained_round_count ? "the last round was empty" : "no merged round yet"];
   updateContent(
     "summary",
-    createTile("Version", ...(run ? [run.version, `${run.trained_round_count} of ${run.settings.rounds} rounds trained`] : ["–", "no run yet"])),
+    createTile("Version", ...(run ? [run.version, describeProgress(run)] : ["–", "no run yet"])),
     createLossTile(run),
     createTile("Active members", formatCount(activeCount), outOfContactCount ? `${outOfContactCount} out of contact` : `of ${formatCount(members.length)} invited`),
     createTile("Largest upload", ...(merge
@@ -76,7 +82,7 @@ export function renderRound(run, members) {
   const { descriptor, open: isOpen, saved_count: savedCount, elapsed_seconds: elapsedSeconds } = run.round;
   const elapsedFraction = isOpen ? elapsedSeconds / descriptor.deadline_seconds : 1;
   const progress = run.round.pending_count
-    ? `${run.round.pending_count} pending; ${run.settings.minimum_updates} needed to save any`
+    ? `${run.round.pending_count} pending; ${run.round.descriptor.minimum_updates} needed to save any`
     : `${formatCount(savedCount)} of ${formatCount(descriptor.quorum_count)} saved`;
   const quorumShare = formatPercent(descriptor.quorum_count / descriptor.roster_count);
   const remaining = run.round.awaits_trainers ? "starts with the first trainer" : `${formatSeconds(descriptor.deadline_seconds - elapsedSeconds)} left`;

@@ -1,0 +1,101 @@
+package policy_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/policy"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/learning/screening"
+)
+
+// At 5 Mbit/s an upload takes 2 s, and a delta 10 s.
+var testPlan = protocol.Plan{EntryLimit: 1000, ByteLimit: 1_250_000}
+
+const deltaSize = 6_250_000
+
+// consortium drives the state machine with the policy, as a leader does.
+type consortium struct {
+	t     *testing.T
+	state *round.State
+	run   *round.Run
+	// input is what the recipe was given for the newest round.
+	input recipe.RoundInput
+}
+
+// newConsortium has a run with the default settings. Member i has 1,000 times i contracts.
+func newConsortium(t *testing.T, memberCount int) *consortium {
+	state := round.NewState()
+	state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
+	for index := range uint32(memberCount) {
+		state.Members = append(state.Members, &round.Member{ID: index + 1, State: protocol.MemberActive, ContractCount: 1000 * (index + 1)})
+	}
+	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: protocol.GetDefaultRunSettings()}}})
+	return &consortium{t: t, state: state, run: state.GetLastRun()}
+}
+
+func (c *consortium) planRound(run *round.Run) round.Opening {
+	return round.Opening{SettingsRevision: run.SettingsRevision, Next: policy.PlanRound(c.state, run, 0, func(_ recipe.Settings, _ recipe.State, input recipe.RoundInput) protocol.Plan {
+		c.input = input
+		return testPlan
+	})}
+}
+
+func (c *consortium) openRound() *round.Round {
+	c.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: c.run.GetVersion() + 1, Opening: c.planRound(c.run)}})
+	return c.run.Round
+}
+
+func (c *consortium) listRoster() []uint32 { return slices.Sorted(maps.Keys(c.run.Round.Roster)) }
+
+func (c *consortium) submitUpdates(members []uint32, stepSeconds float32) {
+	for _, member := range members {
+		c.state.ApplyCommand(&round.Command{Save: &round.Save{
+			Round: c.run.GetVersion() + 1, Member: member, Weight: c.run.Round.Roster[member], PreviousRound: c.run.Participants[member].LastSavedRound,
+			Update: round.SavedUpdate{Digest: digest.ComputeSHA256(fmt.Append(nil, member))}, EntryCount: testPlan.EntryLimit, Statistics: round.Statistics{StepSeconds: stepSeconds},
+		}})
+	}
+}
+
+func (c *consortium) commitTick(elapsed time.Duration) {
+	c.state.ApplyCommand(&round.Command{Tick: policy.PlanTick(c.run, elapsed)})
+}
+
+func (c *consortium) preparePublication(closeTime time.Duration) *round.Command {
+	require.True(c.t, c.run.Round.Closed)
+	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime)}
+	if len(c.run.Round.Saved) > 0 {
+		command.Delta.Size = deltaSize
+	}
+	command.Opening = c.planRound(c.run.PreviewVersion(command))
+	return &round.Command{Publish: command}
+}
+
+func (c *consortium) trainRound(closeTime time.Duration) {
+	c.submitUpdates(c.listRoster(), 0)
+	c.state.ApplyCommand(c.preparePublication(closeTime))
+}
+
+func (c *consortium) publishAtDeadline() {
+	c.commitTick(c.run.GetDeadline())
+	c.state.ApplyCommand(c.preparePublication(c.run.GetDeadline()))
+}
+
+// limitWeights also suspends the members, unless suspensionEnd is 0.
+func (c *consortium) limitWeights(suspensionEnd uint32, members ...uint32) {
+	command := &round.Screen{Revision: c.run.Screening.Revision, State: screening.State{NoiseSums: map[uint32]float64{}}, SuspensionEnd: suspensionEnd}
+	for _, member := range members {
+		if command.State.NoiseSums[member] = 100; suspensionEnd > 0 {
+			command.Suspensions = append(command.Suspensions, screening.Suspension{Member: member})
+		}
+	}
+	c.state.ApplyCommand(&round.Command{Screen: command})
+}

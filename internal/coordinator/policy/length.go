@@ -1,0 +1,99 @@
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+// journal/round-length.md has the reasons for these values.
+const (
+	bytesPerMegabit = 125_000
+	// latencySeconds covers the costs of a round other than its transfers.
+	latencySeconds = 1
+	// firstDeltaUpdateCount is the assumed size of a delta, in updates, so that round 1 trains as long as the later ones.
+	firstDeltaUpdateCount = 4
+	// computeSpread is how many times longer than the median a supported member's step is.
+	computeSpread = 4
+	// fixedTrainingSeconds applies where steps do not follow the round: with local_steps, and in a private run, whose
+	// members size one batch by the round.
+	fixedTrainingSeconds = 60
+)
+
+// getTransferSeconds returns the time that size bytes take on the slowest supported link.
+func getTransferSeconds(run *round.Run, size int64) float64 {
+	return float64(size) / bytesPerMegabit / run.Settings.SlowestLinkMbit
+}
+
+// computeRoundLength returns how long a member on the slowest supported link trains in next, and how long next lasts.
+func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, roundSeconds float64) {
+	settings, uploadSize := run.Settings, int64(next.Descriptor.Plan.ByteLimit)
+	deltaSize := findDeltaSize(run)
+	if deltaSize == 0 && settings.TrainingSeconds == 0 {
+		deltaSize = firstDeltaUpdateCount * uploadSize
+	}
+	transferSeconds := getTransferSeconds(run, uploadSize+deltaSize)
+	isFixed := settings.LocalSteps > 0 || settings.Privacy.IsRequired()
+	longestSeconds := settings.DeadlineSeconds * latestExpiryPercent / reservationPercent
+	switch trainingSeconds = settings.TrainingSeconds; {
+	case trainingSeconds > 0:
+	case isFixed:
+		trainingSeconds = min(fixedTrainingSeconds, longestSeconds)
+	default:
+		stepSeconds := computeMedianStep(run, next.Roster)
+		if !settings.Overlap { // A blocking member uploads only after a whole step.
+			stepSeconds *= computeSpread
+		}
+		trainingSeconds = min(max(transferSeconds+latencySeconds, stepSeconds), longestSeconds)
+	}
+	if settings.Overlap && !isFixed {
+		return trainingSeconds, min(max(trainingSeconds, transferSeconds), longestSeconds)
+	}
+	return trainingSeconds, min(trainingSeconds+transferSeconds, longestSeconds)
+}
+
+// findDeltaSize returns the size of the newest retained delta, or 0. An empty round has no delta.
+func findDeltaSize(run *round.Run) int64 {
+	for age := range uint32(len(run.Retained.Deltas)) {
+		if size := run.Retained.Deltas[run.GetVersion()-age].Size; size > 0 {
+			return size
+		}
+	}
+	return 0
+}
+
+// computeMedianStep counts a missing report as 0, so that only a majority of the roster can lengthen a round.
+func computeMedianStep(run *round.Run, roster map[uint32]uint32) float64 {
+	var stepSeconds []float64
+	for member := range roster {
+		stepSeconds = append(stepSeconds, float64(run.Participants[member].Statistics.StepSeconds))
+	}
+	return computeLowerMedian(stepSeconds)
+}
+
+// ComputeTrainedTime returns what the closed round of run adds to its duration. The round closed at the elapsed time closeTime.
+func ComputeTrainedTime(run *round.Run, closeTime time.Duration) time.Duration {
+	if run.Settings.PlannedClock {
+		return protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)
+	}
+	return min(closeTime-run.Round.IdleTime, run.Round.GetDeadline())
+}
+
+// countRemainingRounds includes the next round, which is planned to last roundSeconds.
+func countRemainingRounds(run *round.Run, roundSeconds float64) int {
+	if run.Settings.DurationSeconds == 0 {
+		return run.Settings.Rounds - run.TrainedRoundCount
+	}
+	leastCount := 1.0
+	if !run.Settings.PlannedClock {
+		roundSeconds = computeLowerMedian(append(slices.Clone(run.RecentRoundTimes), protocol.ConvertSeconds(roundSeconds))).Seconds()
+		if len(run.RecentRoundTimes) == 0 {
+			leastCount = 2 // A quorum can close the round long before its planned end.
+		}
+	}
+	count := math.Round((run.Settings.DurationSeconds - run.TrainedTime.Seconds()) / roundSeconds)
+	return int(min(max(count, leastCount), protocol.MaximumRoundCount))
+}

@@ -1,0 +1,98 @@
+package policy_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/config"
+)
+
+func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
+	for _, test := range []struct {
+		setting                       string
+		stepSeconds                   float32
+		trainingSeconds, roundSeconds float64
+	}{
+		{"", 1, 13, 13},
+		{"", 40, 40, 40},
+		{"deadline_seconds = 110", 1000, 90, 90},
+		{"slowest_link_mbit = 60", 1, 2, 2},
+		{"training_seconds = 30", 40, 30, 30},
+		{"training_seconds = 5", 1, 5, 12},
+		{"overlap = false", 1, 13, 25},
+		{"overlap = false", 10, 40, 52},
+		{"local_steps = 8", 1, 60, 72},
+		{"privacy.epsilon = 8", 0, 60, 72},
+	} {
+		c := newConsortium(t, 10)
+		require.NoError(t, config.DecodeTOML("setting", []byte(test.setting), &c.run.Settings))
+		c.openRound()
+		c.submitUpdates(c.listRoster(), test.stepSeconds)
+		for range 2 { // The second round is empty, which must not shorten the third.
+			c.publishAtDeadline()
+			descriptor := c.run.Round.Descriptor
+			require.InDeltaSlice(t, []float64{test.trainingSeconds, test.roundSeconds}, []float64{descriptor.TrainingSeconds, descriptor.RoundSeconds}, 1e-6, test.setting)
+		}
+	}
+}
+
+func TestAMinorityCannotSteerTheRoundLength(t *testing.T) {
+	for _, falseSeconds := range []float32{1e-9, math.MaxFloat32} {
+		c := newConsortium(t, 10)
+		c.openRound()
+		for range 3 { // The minority is most of the first quorum.
+			c.submitUpdates(c.listRoster()[:4], falseSeconds)
+			c.submitUpdates(c.listRoster()[4:], 20)
+			c.publishAtDeadline()
+			require.LessOrEqual(t, c.run.Round.Descriptor.RoundSeconds, 20.0)
+		}
+		require.InDelta(t, 20, c.run.Round.Descriptor.RoundSeconds, 0)
+	}
+}
+
+func TestARunWithADurationAnnouncesItsLastRoundAndEndsOnTime(t *testing.T) {
+	for _, roundTime := range []time.Duration{time.Second, 13 * time.Second, 47 * time.Second} {
+		for _, hasPlannedClock := range []bool{false, true} {
+			c := newConsortium(t, 6)
+			c.run.Settings.DurationSeconds, c.run.Settings.PlannedClock = 1000, hasPlannedClock
+			var last protocol.Descriptor
+			var totalSeconds, roundSeconds float64
+			for c.openRound(); c.run.Round != nil; totalSeconds += roundSeconds {
+				if last, roundSeconds = c.run.Round.Descriptor, roundTime.Seconds(); hasPlannedClock {
+					roundSeconds = last.RoundSeconds
+				}
+				require.InDelta(t, totalSeconds/1000, c.input.Progress, 1e-9)
+				if last.Round > 2 {
+					require.InDelta(t, 1000/roundSeconds, c.input.TotalRoundCount, 1)
+				}
+				c.trainRound(roundTime)
+			}
+			require.Equal(t, protocol.RunFinished, c.run.GetState())
+			require.Equal(t, 1, last.RemainingRounds)
+			require.InDelta(t, 1000, totalSeconds, roundSeconds/2)
+
+			update := protocol.RunUpdate{Previous: c.run.Settings, Settings: c.run.Settings}
+			update.Settings.DurationSeconds = 2000
+			c.state.ApplyCommand(&round.Command{UpdateRun: &round.UpdateRun{Update: update}})
+			require.InDelta(t, 0.5, c.openRound().Descriptor.Progress, 0.02)
+		}
+	}
+}
+
+func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.openRound()
+	c.publishAtDeadline()
+	c.commitTick(5 * time.Second)
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: c.listRoster()}})
+	c.commitTick(305 * time.Second)
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: c.listRoster()}})
+	c.commitTick(310 * time.Second)
+	c.trainRound(313 * time.Second)
+	require.Equal(t, 13*time.Second, c.run.TrainedTime)
+}

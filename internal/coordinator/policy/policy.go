@@ -1,0 +1,83 @@
+// Package policy decides each round: its roster, weights, quorum, plan and schedule. It is pure. A coordinator calls it
+// before it proposes a log entry, and the entry records the result, so a change of policy needs no new state format.
+package policy
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// Recipe has the signature of recipe.PlanRound.
+type Recipe func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan
+
+// PlanRound returns the round that follows the newest version of run, or nil if none may open. sinceClose is the time
+// since the previous round closed, or 0 after a pause.
+func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, planLearning Recipe) *round.Round {
+	members := listRoster(state, run)
+	if members == nil || run.Paused || run.Ending != "" || run.IsComplete() {
+		return nil
+	}
+	version, settings := run.GetVersion(), run.Settings
+	quorumCount, minimumUpdates := computeQuorum(settings, len(members))
+	next := &round.Round{
+		Descriptor: protocol.Descriptor{
+			Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.Manifests[version],
+			RosterCount: len(members), QuorumCount: quorumCount, DeadlineSeconds: settings.DeadlineSeconds,
+			LocalSteps: settings.LocalSteps, Overlap: settings.Overlap, Privacy: settings.Privacy.GetRequirement(), Progress: run.GetProgress(),
+		},
+		// The period runs from close to close, but an outage before publication must not use up the next round.
+		Elapsed: min(sinceClose, run.GetDeadline()/10),
+	}
+	next.Roster, next.MinimumWeight = assignWeights(run, members, minimumUpdates)
+	if !state.HasFormat(round.PolicyFormatVersion) { // The replicas take only the plan, which must suit their weights.
+		next.Roster = state.GetLegacyWeights(run, members)
+	}
+
+	// The round count depends on the round length, and that on the plan's byte limit.
+	descriptor, input := &next.Descriptor, buildRecipeInput(run, next.Roster)
+	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
+	descriptor.TrainingSeconds, descriptor.RoundSeconds = computeRoundLength(run, next)
+	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)
+	input.TotalRoundCount = run.TrainedRoundCount + descriptor.RemainingRounds
+	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
+
+	if minimumUpdates > 1 {
+		descriptor.MinimumUpdates, descriptor.MinimumEntries = minimumUpdates, computeMinimumEntries(descriptor.Plan)
+	}
+	scheduleRound(run, next)
+	return next
+}
+
+func buildRecipeInput(run *round.Run, roster map[uint32]uint32) recipe.RoundInput {
+	input := recipe.RoundInput{
+		ParameterCount: run.ParameterCount, TrainedRoundCount: run.TrainedRoundCount, TotalRoundCount: max(1, run.GetTotalRoundCount()),
+		Progress: run.GetProgress(), PreviousGain: run.LastGain, IsPrivate: run.Settings.Privacy.IsRequired(),
+	}
+	for _, member := range slices.Sorted(maps.Keys(roster)) {
+		participant := run.Participants[member]
+		if input.TrainedRoundCount == 1 && participant.LastSavedRound == run.GetVersion() {
+			input.FollowsFirstQuorum = true
+		}
+		// Reports count for as many rounds as the whole roster needs to be saved: a minority can be most of one quorum.
+		if int(run.GetVersion()-participant.LastSavedRound)*run.Settings.QuorumPercent >= 100 {
+			participant.Statistics.VersionDivergence = 0
+		}
+		input.Members = append(input.Members, recipe.Statistics{
+			Weight: roster[member], Reported: participant.SavedCount > 0 || participant.Statistics != round.Statistics{},
+			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),
+			VersionDivergence: float64(participant.Statistics.VersionDivergence),
+		})
+	}
+	return input
+}
+
+// computeLowerMedian sorts values, which is not empty.
+func computeLowerMedian[Value uint32 | float64 | time.Duration](values []Value) Value {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

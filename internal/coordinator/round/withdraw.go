@@ -1,0 +1,23 @@
+package round
+
+import "sparsemerge/internal/format/protocol"
+
+// Withdraw removes a member, at its own request, from the roster of every later round of a run.
+type Withdraw struct {
+	Run    protocol.RunID `json:"run"`
+	Member uint32         `json:"member"`
+	Reason string         `json:"reason"`
+}
+
+func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || run != s.GetLastRun() || run.Participants[c.Member].IsWithdrawn {
+		return decision{}, err
+	}
+	return newEffect(func(log auditor) {
+		run.changeParticipant(c.Member, func(participant *Participant) {
+			participant.IsWithdrawn, participant.WithdrawalReason = true, truncateDetail(c.Reason)
+		})
+		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
+	}), nil
+}
