@@ -99,3 +99,8 @@ the result is exact. The leader decodes its own delta once more to apply it (21 
 would save that time, but then nothing would prove that the published bytes decode to the signed digest.
 
 What remains in the agent is mostly SHA-256 (2.6 ns per weight) and the decoder; the float32 addition is bound by memory.
+
+## One format
+
+The encoder of format 1, with its prediction from tensor shapes, was deleted with protocol level 1. Runs with a coordinate map and 40 or more
+members already used format 2. By the table above, 12 senders lose 0.7%, and 120 to 240 senders without a map 1 to 8%. The decoder stays for stored versions.

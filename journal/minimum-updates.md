@@ -70,3 +70,25 @@ minimum arrive in ten minutes, which no member can cause, and it would stop a co
 If every first delta is far below the assumed step, the pending statistics correct it, but only after the round had idled for its whole deadline.
 Closing as soon as a quorum is pending would let members that send nothing at once discard the others' updates. The round closes only when the
 remaining members in contact could not reach the minimum either. Deltas of 1e-7 are now saved in round 2.
+
+## Equal weights and a derived minimum
+
+Four caps interacted: half of the reference weight, the reference weight's own cap by the quorum, screening's tenth, and a second cap
+after screening. In a roster of 5 or 7, two limited members became the reference, and the second cap pulled every weight down to theirs.
+With 5 of 12 members online, three of them below three quarters of the reference, every round closed empty. The caps already made most
+weights equal, so the weights are now equal and the caps are gone. A limited member gets a tenth of the *others'* median.
+
+| Option | Result |
+| --- | --- |
+| A new setting for the weighting | not built: stored runs and scripts name `weight_cap_ratio` |
+| **A ratio up to 1 means equal weights** | chosen: both earlier defaults, 0.5 and 1, become equal weights without a migration |
+| Limit every flagged member | not built: with fewer than the minimum at full weight no round saves, so no limit ever ends |
+
+The rejection of a growing minimum above was wrong: the first rounds of a run and any outage of most members published sums of three.
+[The table](../docs/architecture.md#what-a-version-reveals) shows that no small count hides the entries' values (0.96 exact at 3 updates, 0.88 at 5). What
+falls is one member's share: 0.50, 0.34, 0.25. Four is the least count at which a guess of the sender is wrong more often than right. Five
+would need seven members for a quorum of 60%, for 0.09 less. From 20 to 40 updates the share falls only from 0.05 to 0.03, and the exact entries of a
+large roster from 0.16 to 0.11, so the minimum ends at 20. Half of the quorum lets a round publish with 30% of the members.
+
+Rosters of 4 and 5 could run with a quorum raised to 4. That was rejected, because it breaks the 60% rule silently, and leaves no room to limit
+one of 4 or two of 5. They wait, with the command that accepts 3. `run create` does not refuse, because members may be invited later.

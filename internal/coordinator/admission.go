@@ -29,9 +29,6 @@ type admission struct {
 func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
 	ctx := call.request.Context()
 	upload := &admission{coordinator: c, call: call}
-	if err := call.checkProtocolLevel(); err != nil {
-		return nil, err
-	}
 	if upload.run, err = call.parseRun(); err != nil {
 		return nil, err
 	}
@@ -55,6 +52,9 @@ func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
 
 func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, err error) {
 	if err := a.readHeader(); err != nil {
+		return receipt, err
+	}
+	if err := a.call.checkProtocolLevel(); err != nil {
 		return receipt, err
 	}
 	plan, parameterCount, err := a.findPlan(ctx)

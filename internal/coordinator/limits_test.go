@@ -24,7 +24,7 @@ func (f *fixture) startRequest(member *testMember, requestLine string, contentLe
 	require.NoError(f, err)
 	f.Cleanup(func() { _ = connection.Close() })
 	require.NoError(f, connection.SetDeadline(time.Now().Add(time.Minute)))
-	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", requestLine, address, contentLength, body)
+	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: %s\r\nSparsemerge-Protocol: 2\r\nContent-Length: %d\r\n\r\n%s", requestLine, address, contentLength, body)
 	require.NoError(f, err)
 	go func() {
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)

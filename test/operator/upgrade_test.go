@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
@@ -32,12 +33,13 @@ func buildRelease(t *testing.T, commit string) (binaryPath string) {
 
 func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a"} {
-		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit) })
+	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158"} {
+		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release != "0.1.0") })
 	}
 }
 
-func checkRollingUpgrade(t *testing.T, commit string) {
+// Without acceptsMembers, the new servers refuse the release's agents, so no round is trained until all are upgraded.
+func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	previousBinary, cluster := buildRelease(t, commit), clustertest.CreateCluster(t, 3, 2)
 	for _, node := range cluster.ListNodes() {
 		node.Binary = previousBinary
@@ -63,16 +65,27 @@ func checkRollingUpgrade(t *testing.T, commit string) {
 		node.Binary = clustertest.GetBinary(t)
 		require.NoError(t, node.StartProcess())
 		c.runCommand("cluster", "wait")
+		if !acceptsMembers {
+			continue
+		}
 		trainRound()
 		require.Len(t, run.LastPublication.EntryCounts, len(cluster.Aggregators), "aggregators of both releases merge")
 	}
 	for index, upgraded := range firms {
 		require.NoError(t, upgraded.agent.StopProcess())
 		firms[index] = c.startAgent(filepath.Base(upgraded.directory))
-		trainRound()
+		if acceptsMembers {
+			trainRound()
+		}
+	}
+	for range screening.SuspensionLength + 1 {
+		if run.LastPublication.SavedCount < len(firms) || run.Round.Descriptor.RosterCount < len(firms) {
+			trainRound()
+		}
 	}
 	require.Equal(t, len(firms), run.LastPublication.SavedCount, "the suspension has ended")
 
+	require.Positive(t, run.Round.Descriptor.RoundSeconds, "the round follows the current policy")
 	c.updateRounds(run.TrainedRoundCount + 1)
 	trainRound()
 	require.Equal(t, protocol.RunFinished, run.State)

@@ -37,7 +37,7 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 			Replicas:    []protocol.ReplicaStatus{replica, replica},
 			Aggregators: []protocol.AggregatorStatus{{Address: "listed", Healthy: true}, {Address: "removed"}},
 			Members:     []protocol.MemberStatus{{State: protocol.MemberInvited, InvitationExpiry: now.Add(time.Hour)}, {State: protocol.MemberActive}},
-			Runs:        []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.RunSettings{MinimumMembers: 1}}},
+			Runs:        []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.RunSettings{MinimumMembers: 1, MinimumUpdates: 1}}},
 		}
 		change(&status)
 		var actual string

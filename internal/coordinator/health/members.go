@@ -102,7 +102,7 @@ func (r *Report) checkMembers() {
 			"to include a slow member, lower slowest_link_mbit or raise training_seconds with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold)
 	}
 	if len(screened) > 0 {
-		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s for a few rounds; "+
+		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s until a later version; "+
 			"`sparsemerge member list` has the reasons, and `sparsemerge member suspend NAME` keeps a member out", formatNames(screened))
 	}
 	if len(suspended) > 0 {

@@ -48,13 +48,17 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 	if err := e.exportSpecification(ctx); err != nil {
 		return index, err
 	}
-	if err := e.exportManifests(ctx); err != nil {
-		return index, err
-	}
 	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
 	start := e.Version - min(e.Version, e.RoundCount)
-	// Updates expire first, so they are downloaded first.
+	e.manifests = make([]protocol.Manifest, e.Version+1)
+	// Updates expire within a few rounds, so they are downloaded before the earlier manifests.
+	if err := e.exportManifests(ctx, start+1, e.Version+1); err != nil {
+		return index, err
+	}
 	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
+		return index, err
+	}
+	if err := e.exportManifests(ctx, 0, start+1); err != nil {
 		return index, err
 	}
 	for ; ; start++ {
@@ -84,14 +88,14 @@ func (e *exporter) exportSpecification(ctx context.Context) error {
 	return saveDownload(e.getPath(coordinateMapFile), func() (io.ReadCloser, error) { return e.client.OpenCoordinateMap(ctx, e.Run, specification) })
 }
 
-func (e *exporter) exportManifests(ctx context.Context) error {
-	e.manifests = make([]protocol.Manifest, e.Version+1)
-	return runDownloads(ctx, len(e.manifests), func(ctx context.Context, index int) error {
-		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, uint32(index))
+// exportManifests downloads the manifests of the versions from start to end-1.
+func (e *exporter) exportManifests(ctx context.Context, start, end uint32) error {
+	return runDownloads(ctx, int(end-start), func(ctx context.Context, index int) error {
+		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, start+uint32(index))
 		if err != nil {
 			return err
 		}
-		e.manifests[index] = manifest
+		e.manifests[int(start)+index] = manifest
 		return durable.WriteFile(e.getManifestPath(manifest.Version), encoded)
 	})
 }
