@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +54,26 @@ func TestSmallConsortiumIsToldWhatToSetAndWhatThatReveals(t *testing.T) {
 	for _, output := range []string{c.runCommand("run", "create", "--adapter", "adapter", "--set", "privacy.epsilon=8"), c.runCommand("status")} {
 		require.Contains(t, output, "epsilon 8 and delta 1e-07")
 	}
+}
+
+func TestADurationExcludesAPauseAndSurvivesAFailover(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	c.runCommand("run", "update", "--duration", "8h")
+	c.runCommand("run", "pause")
+	paused := c.trainRound(firms...)
+	require.NoError(t, c.findLeader().StopProcess())
+	time.Sleep(time.Second)
+
+	resumeTime := time.Now()
+	c.runCommand("run", "resume")
+	run := c.trainRound(firms...)
+	require.Greater(t, run.TrainedSeconds, paused.TrainedSeconds)
+	require.Less(t, run.TrainedSeconds, paused.TrainedSeconds+time.Since(resumeTime).Seconds())
+	require.InEpsilon(t, run.TrainedSeconds/(8*3600), run.Round.Descriptor.Progress, 1e-9)
+	require.Contains(t, c.runCommand("status"), "of 8h0m0s trained")
+
+	c.expectError(4, "expected more than", "run", "update", "--duration", "1us")
+	c.runCommand("run", "update", "--duration", (protocol.ConvertSeconds(run.TrainedSeconds) + time.Millisecond).String())
+	require.Equal(t, protocol.RunFinished, c.trainRound(firms...).State)
 }

@@ -22,10 +22,9 @@ func listRoster(state *round.State, run *round.Run) (members []*round.Member) {
 	suspendedCount := 0
 	for _, member := range state.Members {
 		switch {
-		case run.Participants[member.ID].IsWithdrawn:
-		case member.State == protocol.MemberActive || member.HasSuspensionEnded(run.GetVersion()):
+		case run.AdmitsMember(member):
 			members = append(members, member)
-		case member.State == protocol.MemberSuspended && run.GetVersion() > 0:
+		case member.State == protocol.MemberSuspended && !run.Participants[member.ID].IsWithdrawn && run.GetVersion() > 0:
 			suspendedCount++ // It counts, because a suspension ends only while rounds continue.
 		}
 	}

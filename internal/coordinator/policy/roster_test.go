@@ -95,3 +95,13 @@ func TestADecisionThatALaterEntryHasOutdatedOpensNoRound(t *testing.T) {
 		require.Equal(t, []int{2, 5, 4, 4}, []int{int(descriptor.Round), descriptor.RosterCount, descriptor.QuorumCount, descriptor.MinimumUpdates}, name)
 	}
 }
+
+func TestASuspensionThatIsCommittedAfterItsEndBlocksNoRound(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.openRound()
+	c.run.Paused = true
+	c.trainRound(0)
+	c.limitWeights(1, 1)
+	c.run.Paused = false
+	require.Len(t, c.openRound().Roster, 6)
+}

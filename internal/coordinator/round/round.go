@@ -84,6 +84,11 @@ func (o Opening) matchesRun(run *Run) bool {
 	return !run.Paused && run.Ending == "" && o.SettingsRevision == run.SettingsRevision
 }
 
+// AdmitsMember reports whether member may be in the roster of the round that follows the newest version.
+func (r *Run) AdmitsMember(member *Member) bool {
+	return (member.State == protocol.MemberActive || member.hasSuspensionEnded(r.GetVersion())) && !r.Participants[member.ID].IsWithdrawn
+}
+
 // openRound does nothing if an entry since the leader's decision has made it invalid. The leader then decides again.
 func (s *State) openRound(run *Run, opening Opening) {
 	next := opening.Next
@@ -91,7 +96,7 @@ func (s *State) openRound(run *Run, opening Opening) {
 		return
 	}
 	for member := range next.Roster {
-		if s.GetMember(member).State != protocol.MemberActive || run.Participants[member].IsWithdrawn {
+		if !run.AdmitsMember(s.GetMember(member)) {
 			return
 		}
 		if run.Participants[member].IsAbsent {

@@ -117,14 +117,14 @@ func (s *State) limitSuspension(member *Member, version uint32) {
 	})
 }
 
-// HasSuspensionEnded reports whether the publication of version ends an automatic suspension of the member.
-func (m *Member) HasSuspensionEnded(version uint32) bool {
+// hasSuspensionEnded reports whether the publication of version ends an automatic suspension of the member.
+func (m *Member) hasSuspensionEnded(version uint32) bool {
 	return m.SuspensionEnd > 0 && m.SuspensionEnd <= version
 }
 
 func (s *State) endSuspensions(log auditor, version uint32) {
 	for _, member := range s.Members {
-		if member.HasSuspensionEnded(version) {
+		if member.hasSuspensionEnded(version) {
 			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberActive, "", 0
 			log(protocol.AuditRecord{Event: protocol.EventSuspensionEnded, Member: member.ID})
 		}
