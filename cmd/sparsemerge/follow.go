@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +17,7 @@ func newRunFollowCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "follow DIRECTORY",
 		Short: "Pass a run's versions to an evaluation program, such as sparsemerge-evaluate",
-		Long: "Until the run ends, write one verified version after another to DIRECTORY as a PEFT adapter. For each, print\n" +
+		Long: "Until the run or the input ends, write successive verified versions to DIRECTORY as a PEFT adapter. For each, print\n" +
 			"{\"version\"}, read {\"loss\", \"base_loss\", \"sample\"} from standard input, store the loss for `sparsemerge status`,\n" +
 			"and print {\"run\", \"curve\"}. Each message is one line of JSON. \"sample\" is any name of the held-out data.",
 		Args:   cobra.ExactArgs(1),
@@ -49,7 +51,10 @@ func newRunFollowCommand() *cobra.Command {
 				return operator.Measurement{}, context.Cause(ctx)
 			}
 		}
-		return evaluator.FollowRun(ctx)
+		if err := evaluator.FollowRun(ctx); !errors.Is(context.Cause(ctx), io.EOF) {
+			return err
+		}
+		return nil
 	})
 	return command
 }

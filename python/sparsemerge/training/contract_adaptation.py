@@ -2,7 +2,6 @@
 
 import dataclasses
 import itertools
-import json
 import logging
 import random
 import time
@@ -11,7 +10,6 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from peft import PeftConfig
 from tqdm import tqdm
 
 from sparsemerge.documents.corpus import Corpus
@@ -21,12 +19,10 @@ from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.contract_training import iterate_training_examples
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import Example, ExampleEncoder
-from sparsemerge.training.fingerprints import check_base_model, check_tokenizer
-from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
+from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.run_record import RunRecord
-from sparsemerge.training.saved_adapter import read_coordinate_map, read_plain_values
-from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.saved_adapter import load_saved_trainer, read_coordinate_map, read_plain_values
 
 logger = logging.getLogger(__name__)
 
@@ -88,16 +84,9 @@ def adapt_to_corpus(
     trains_alone: bool,
 ) -> dict[str, dict[str, Any]]:
     """Saves the adapted PEFT adapter. Returns, by model name, the step count and the loss of each test contract."""
-    specification = {"trainer": json.loads((adapter_directory / "sparsemerge.json").read_bytes())}
-    settings, config = TrainerSettings.from_specification(specification), PeftConfig.from_pretrained(adapter_directory)
-    settings = dataclasses.replace(settings, batch_size=batch_size or settings.batch_size)
-    config.inference_mode = False
-    objective = settings.objective or "text"
+    trainer, tokenizer, settings, layout = load_saved_trainer(adapter_directory, options, batch_size)
+    objective, encoder = settings.objective or "text", ExampleEncoder(tokenizer, settings.sequence_length)
     held_out_halves = split_held_out_contracts(corpus, objective)
-    trainer, tokenizer = load_trainer(config, settings, options)
-    check_base_model(trainer.model, settings.base_model_samples, config.base_model_name_or_path)
-    check_tokenizer(tokenizer, settings, config.base_model_name_or_path)
-    layout, encoder = AdapterLayout(trainer.model), ExampleEncoder(tokenizer, settings.sequence_length)
     example_count = max(1, evaluation_token_count // settings.sequence_length)
     validation, test = (_sample_examples(corpus, encoder, half, example_count) for half in held_out_halves)
 

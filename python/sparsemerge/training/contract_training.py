@@ -112,7 +112,12 @@ def sample_held_out_examples(
     corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int
 ) -> list[Example]:
     """Returns the same examples after a restart, so that the losses of all versions are comparable."""
-    records = map(corpus.get_record, corpus.list_passages(is_held_out=True, objective=objective, limit=token_count))
+    return sample_examples(corpus, encoder, corpus.list_passages(True, objective, limit=token_count), token_count)
+
+
+def sample_examples(corpus: Corpus, encoder: ExampleEncoder, keys: list[int], token_count: int) -> list[Example]:
+    """Returns the first examples of the passages `keys`, with up to `token_count` tokens in all."""
+    records = map(corpus.get_record, keys)
     examples: list[Example] = []
     for example in encoder.iterate_examples(records, random.Random(0)):
         token_count -= len(example.input_ids) - 1

@@ -1,12 +1,37 @@
-"""Reads a saved PEFT adapter as a flat vector."""
+"""Reads a saved PEFT adapter as a flat vector, and loads its base model."""
 
+import dataclasses
+import json
 from pathlib import Path
 
 import torch
+from peft import PeftConfig
 from safetensors.torch import load_file
+from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.training.coordinate_map import FILE_NAME, CoordinateMap
+from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
+from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.settings import TrainerSettings
+
+
+def load_saved_trainer(
+    directory: Path, options: ModelOptions, batch_size: int | None = None
+) -> tuple[LanguageModelTrainer, PreTrainedTokenizerBase, TrainerSettings, AdapterLayout]:
+    """Loads and checks the base model of the adapter in `directory`. The model's adapter is newly initialized."""
+    path = directory / "sparsemerge.json"
+    settings = TrainerSettings.from_specification({"trainer": json.loads(path.read_bytes()) if path.exists() else None})
+    settings = dataclasses.replace(settings, batch_size=batch_size or settings.batch_size)
+    config = PeftConfig.from_pretrained(directory)
+    config.inference_mode = False
+    trainer, tokenizer = load_trainer(config, settings, options)
+    check_base_model(trainer.model, settings.base_model_samples, config.base_model_name_or_path)
+    check_base_config(trainer.model, settings.base_model_config)
+    check_tokenizer(tokenizer, settings, config.base_model_name_or_path)
+    tensors = load_file(directory / "adapter_model.safetensors")
+    shapes = [{"name": name, "shape": list(tensor.shape)} for name, tensor in tensors.items()]
+    return trainer, tokenizer, settings, AdapterLayout(trainer.model, shapes)
 
 
 def read_plain_values(directory: Path, layout: AdapterLayout) -> torch.Tensor:

@@ -1,0 +1,46 @@
+package operator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/testbed/browsertest"
+)
+
+func TestLateEvaluationCoversTheRetainedVersions(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=40", "version_retention=2", "checkpoint_interval=1")
+	for range 40 {
+		c.submitDelta(firms[0], c.waitForTask(firms[0], run), 0)
+		run.Version++
+	}
+	c.waitForTask(firms[0], run)
+	var curve health.CurveReport
+	evaluator := operator.Evaluator{
+		Operator: c.cluster.Operator, Run: run.ID, AdapterDirectory: c.getPath("evaluated"),
+		OnCurve: func(report health.CurveReport) error { curve = report; return nil },
+		MeasureVersion: func(version uint32) (operator.Measurement, error) {
+			return operator.Measurement{Loss: new(4 - float64(version)/100), BaseLoss: 4}, nil
+		},
+	}
+	require.NoError(t, evaluator.FollowRun(t.Context()))
+	require.Greater(t, len(curve.Points), 1)
+	require.Positive(t, curve.Points[0].Version, "version 0 is not retained")
+	require.Equal(t, c.readVersion(firms[0]), c.readAdapter("evaluated"))
+	require.Equal(t, &curve, c.getReport().Evaluation)
+	require.Regexp(t, `3.6000 after .* \(version 40\)`, c.runCommand("status"))
+	t.Run("status page", func(t *testing.T) {
+		page := browsertest.OpenPage(t, c.startDashboard())
+		page.WaitForText("#evaluation circle", "Version 40: 3.6000")
+		page.WaitForText("#evaluation", curve.Advice)
+	})
+
+	c.writeFile("cluster/evaluations/"+run.ID.String()+".json", "{")
+	require.Contains(t, listWarnings(c.getReport()), "evaluation_unreadable")
+}
