@@ -15,6 +15,7 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import store_own_budget
+from sparsemerge.privacy.withdrawal import record_contracts
 
 logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
 
@@ -108,7 +109,7 @@ def _store_restrictions(arguments: argparse.Namespace) -> None:
 
 def _update_corpus(arguments: argparse.Namespace, resources: contextlib.ExitStack) -> None:
     """Scans the contracts and records withdrawals. The corpus stays locked until `resources` closes."""
-    resources.enter_context(open_corpus(arguments))
+    record_contracts(arguments.directory, resources.enter_context(open_corpus(arguments)).list_digests())
 
 
 def _train_in_runs(arguments: argparse.Namespace) -> None:
