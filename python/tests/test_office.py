@@ -161,6 +161,18 @@ def test_text_near_the_color_of_its_cell_is_skipped():
     assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
 
 
+def test_smart_art_is_read():
+    drawing = '<w:r><w:drawing><relIds r:dm="diagramData"/></w:drawing></w:r>'
+    content = create_word_file(format_paragraph(drawing), diagramData="<pt><t><p><r><t>Rent</t></r></p></t></pt>")
+    assert extract_office_text(content).text == "Rent"
+
+
+def test_format_is_detected_from_the_content():
+    assert extract_office_text(b"<!DOCTYPE html><html><p>Rent<p hidden>secret").text == "Rent"
+    with pytest.raises(ValueError, match="is not a Word"):
+        extract_office_text(b"\x07 damaged")
+
+
 def test_symbol_fonts_are_decoded():
     symbols = '<w:r><w:sym w:font="Wingdings" w:char="F0FE"/><w:sym w:font="Symbol" w:char="F0B3"/></w:r>'
     word = create_word_file(format_paragraph(symbols, "5 ", ("m", '<w:rFonts w:ascii="Symbol"/>'), "g"))

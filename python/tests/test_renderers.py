@@ -1,11 +1,14 @@
 """LibreOffice and Chromium are optional, and a document cannot make them load a URL or run its code."""
 
+import os
 import socketserver
+import subprocess
+import sys
 import threading
 
 import psutil
 import pytest
-from document_files import create_open_document, create_word_file, format_paragraph
+from document_files import OPEN_DOCUMENT_NAMESPACES, create_open_document, create_word_file, format_paragraph
 
 from sparsemerge.documents import renderers
 from sparsemerge.documents.contracts import read_file
@@ -42,6 +45,27 @@ def test_libreoffice_loads_no_linked_content(server):
     assert connections == []
 
 
+def test_libreoffice_runs_no_macro(tmp_path, monkeypatch):
+    marker = tmp_path / "marker"
+    content = f"""<?xml version="1.0"?><office:document {OPEN_DOCUMENT_NAMESPACES} {LINK_NAMESPACES}
+        xmlns:script="urn:oasis:names:tc:opendocument:xmlns:script:1.0" xmlns:ooo="http://openoffice.org/2004/office"
+        xmlns:dom="http://www.w3.org/2001/xml-events" office:mimetype="application/vnd.oasis.opendocument.text">
+        <office:scripts><office:script script:language="ooo:Basic"><ooo:libraries>
+        <ooo:library-embedded ooo:name="Standard"><ooo:module ooo:name="M"><ooo:source-code>Sub Main
+        MkDir "{marker}"
+        End Sub</ooo:source-code></ooo:module></ooo:library-embedded></ooo:libraries></office:script>
+        <office:event-listeners><script:event-listener script:language="ooo:script" script:event-name="dom:load"
+        xlink:href="vnd.sun.star.script:Standard.M.Main?language=Basic&amp;location=document"/></office:event-listeners>
+        </office:scripts><office:body><office:text><text:p>Rent</text:p></office:text></office:body></office:document>"""
+    renderers.convert_with_libreoffice(content.encode(), "pdf", "test")
+    assert not marker.exists()
+    # The same document does run its macro in a profile that permits it.
+    monkeypatch.setattr(renderers, "_servers", {})
+    monkeypatch.setitem(renderers.LIBREOFFICE_SETTINGS, "Office.Common/Security/Scripting", {"MacroSecurityLevel": "0"})
+    renderers.convert_with_libreoffice(content.encode(), "pdf", "test")
+    assert marker.exists()
+
+
 def test_chromium_loads_no_url_and_runs_no_script(server, tmp_path):
     url, connections = server
     (tmp_path / "excluded.txt").write_text("secret")
@@ -75,12 +99,30 @@ def test_missing_renderer_is_named_only_where_it_is_needed(tmp_path, monkeypatch
         assert f"{program} is needed" in problem.detail
 
 
-def test_timeout_ends_the_children_of_a_renderer(tmp_path, monkeypatch):
-    (tmp_path / "soffice").write_text(f"#!/bin/sh\nsleep 600 &\necho $! > {tmp_path}/pid\nwait\n")
-    (tmp_path / "soffice").chmod(0o700)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
-    monkeypatch.setattr(renderers, "TIMEOUT_SECONDS", 2)
-    with pytest.raises(renderers.RendererError, match="did not finish within 2 s"):
-        extract_office_text(rb"{\rtf1 Rent}")
-    children = [process for process in psutil.process_iter() if process.pid == int((tmp_path / "pid").read_text())]
-    assert all(process.status() == psutil.STATUS_ZOMBIE for process in psutil.wait_procs(children, timeout=3)[1])
+def wait_until_exited(processes):
+    _, alive = psutil.wait_procs(processes, timeout=5)
+    assert [process for process in alive if process.status() != psutil.STATUS_ZOMBIE] == []
+
+
+def test_blocked_libreoffice_is_replaced_after_the_timeout(monkeypatch):
+    monkeypatch.setattr(renderers, "_servers", {})
+    extract_office_text(rb"{\rtf1 Rent}")
+    processes = psutil.Process(renderers._servers[os.getpid()]._process.pid).children(recursive=True)
+    for process in processes:
+        process.suspend()
+    with monkeypatch.context() as patch, pytest.raises(renderers.RendererError, match="did not finish within 1 s"):
+        patch.setattr(renderers, "TIMEOUT_SECONDS", 1)
+        extract_office_text(rb"{\rtf1 Sum}")
+    wait_until_exited(processes)
+    assert extract_office_text(rb"{\rtf1 Tax}").text == "Tax"
+
+
+def test_killed_scan_leaves_no_libreoffice_process_or_file(tmp_path):
+    script = r"from sparsemerge.documents.office import *; print(extract_office_text(rb'{\rtf1 Rent}').text); input()"
+    options = {"env": os.environ | {"TMPDIR": str(tmp_path)}, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with psutil.Popen([sys.executable, "-u", "-c", script], **options) as scan:
+        assert scan.stdout.readline() == b"Rent\n"
+        assert (processes := scan.children(recursive=True))
+        scan.kill()
+    wait_until_exited(processes)
+    assert list(tmp_path.iterdir()) == []

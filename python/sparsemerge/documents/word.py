@@ -144,7 +144,7 @@ class _WordReader:
                 self._note_references.add((name.removesuffix("Reference"), element.get(f"{W}id")))
             case "relIds":  # SmartArt has its text in another part.
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
-                return self._read_elements(parts.values(), properties)
+                return self._read_elements((item for root in parts.values() for item in root.iter("{*}p")), properties)
             case "drawing" | "pict" | "object":
                 self.has_drawings = True
                 self.needs_layout |= bool(FRONT_DRAWING(element))
