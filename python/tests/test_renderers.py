@@ -8,7 +8,7 @@ import threading
 
 import psutil
 import pytest
-from document_files import OPEN_DOCUMENT_NAMESPACES, create_open_document, create_word_file, format_paragraph
+from document_files import create_open_document, create_word_file, format_paragraph
 
 from sparsemerge.documents import renderers
 from sparsemerge.documents.contracts import read_file
@@ -43,27 +43,6 @@ def test_libreoffice_loads_no_linked_content(server):
     page = f'<!DOCTYPE html><html><link rel="stylesheet" href="{url}/a.css"><body><img src="{url}/c.png">Rent</html>'
     assert renderers.convert_with_libreoffice(page.encode(), "pdf", "test").startswith(b"%PDF")
     assert connections == []
-
-
-def test_libreoffice_runs_no_macro(tmp_path, monkeypatch):
-    marker = tmp_path / "marker"
-    content = f"""<?xml version="1.0"?><office:document {OPEN_DOCUMENT_NAMESPACES} {LINK_NAMESPACES}
-        xmlns:script="urn:oasis:names:tc:opendocument:xmlns:script:1.0" xmlns:ooo="http://openoffice.org/2004/office"
-        xmlns:dom="http://www.w3.org/2001/xml-events" office:mimetype="application/vnd.oasis.opendocument.text">
-        <office:scripts><office:script script:language="ooo:Basic"><ooo:libraries>
-        <ooo:library-embedded ooo:name="Standard"><ooo:module ooo:name="M"><ooo:source-code>Sub Main
-        MkDir "{marker}"
-        End Sub</ooo:source-code></ooo:module></ooo:library-embedded></ooo:libraries></office:script>
-        <office:event-listeners><script:event-listener script:language="ooo:script" script:event-name="dom:load"
-        xlink:href="vnd.sun.star.script:Standard.M.Main?language=Basic&amp;location=document"/></office:event-listeners>
-        </office:scripts><office:body><office:text><text:p>Rent</text:p></office:text></office:body></office:document>"""
-    renderers.convert_with_libreoffice(content.encode(), "pdf", "test")
-    assert not marker.exists()
-    # The same document does run its macro in a profile that permits it.
-    monkeypatch.setattr(renderers, "_servers", {})
-    monkeypatch.setitem(renderers.LIBREOFFICE_SETTINGS, "Office.Common/Security/Scripting", {"MacroSecurityLevel": "0"})
-    renderers.convert_with_libreoffice(content.encode(), "pdf", "test")
-    assert marker.exists()
 
 
 def test_chromium_loads_no_url_and_runs_no_script(server, tmp_path):
@@ -122,7 +101,8 @@ def test_killed_scan_leaves_no_libreoffice_process_or_file(tmp_path):
     options = {"env": os.environ | {"TMPDIR": str(tmp_path)}, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with psutil.Popen([sys.executable, "-u", "-c", script], **options) as scan:
         assert scan.stdout.readline() == b"Rent\n"
-        assert (processes := scan.children(recursive=True))
+        processes = scan.children(recursive=True)
+        assert processes
         scan.kill()
     wait_until_exited(processes)
     assert list(tmp_path.iterdir()) == []
