@@ -6,18 +6,20 @@ import csv
 import dataclasses
 import functools
 import json
+import math
 from collections.abc import Iterable
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 import numpy
+from link import BYTES_PER_MEGABIT
 from matplotlib.figure import Figure
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 Record = dict[str, Any]
-STAGES = ("hand_over", "publication_wait", "download", "turnaround")
-MEMBER_FIGURES = ("first_step_seconds", "training_fraction", "tokens_per_second", "saved_count", "peak_rss_bytes")
+STAGES = ("submission", "publication_wait", "download", "turnaround")
+MEMBER_FIGURES = ("training_fraction", "fastest_step_seconds", "tokens_per_second", "saved_count", "peak_rss_bytes")
 
 
 @dataclasses.dataclass
@@ -72,10 +74,13 @@ def list_saved_rounds(log: ProcessLog) -> set[int]:
 def summarize_member(log: ProcessLog, creation_time: float, opening_time: float, end_time: float) -> Record:
     """Returns one member's conditions and MEMBER_FIGURES."""
     speeds = log.training_curves.Scalars("train/tokens_per_second")
+    step_seconds = log.sum_increments("training_seconds") / log.sum_increments("step_count")
     conditions = log.select_events("member")[0]
     return {
         **{key: conditions[key] for key in ("index", "link_mbit", "attack")},
-        "processor_share": round(conditions["processor_share"], 2),
+        "speed": round(conditions["speed"], 2),
+        # The measured step time, as if the member had a speed of 1.
+        "fastest_step_seconds": round(step_seconds * conditions["speed"], 3),
         "start_count": len(log.select_events("start")),
         "first_step_seconds": round(find_first_step(log) - creation_time, 1),
         "training_fraction": round(log.sum_increments("training_seconds") / (end_time - opening_time), 3),
@@ -102,7 +107,7 @@ def measure_stages(members: list[ProcessLog], publications: dict[int, Record]) -
         {steps.step: steps.wall_time for steps in log.training_curves.Scalars("train/steps")} for log in members
     ]
     quorum_times = {
-        number: sorted(times[number] for times in step_ends if number in times)[record["saved_count"] - 1]
+        number: sorted(times[number] for times in step_ends if number in times)[: record["saved_count"]]
         for number, record in publications.items()
     }
     rows = []
@@ -114,17 +119,17 @@ def measure_stages(members: list[ProcessLog], publications: dict[int, Record]) -
         rows += [
             {
                 "round": number,
-                "hand_over": accepted[number] - end_times[number],
+                "submission": accepted[number] - end_times[number],
                 "publication_wait": publications[number]["time"] - accepted[number],
                 "download": verified[number] - publications[number]["time"],
-                "turnaround": verified[number] - quorum_times[number],
+                "turnaround": verified[number] - quorum_times[number][-1],
             }
             for number in end_times.keys() & accepted.keys() & verified.keys() & publications.keys()
         ]
     return rows
 
 
-def create_report(directories: list[Path]) -> Record:
+def create_report(directories: list[Path], target_loss: float) -> Record:
     """Times are relative to `run create`. The earliest first step of any member is taken as the opening of round 1."""
     logs = {directory.name: ProcessLog.read_directory(directory) for directory in directories}
     operator = logs.pop("operator")
@@ -138,12 +143,20 @@ def create_report(directories: list[Path]) -> Record:
     groups = collections.defaultdict(list)
     for row in rows:
         if not row["attack"]:
-            for name in ("all", f"link_mbit={row['link_mbit']:g}", f"processor_share={row['processor_share']}"):
+            speed_group = "speed<0.5" if row["speed"] < 0.5 else "speed>=0.5"
+            for name in ("all", f"link_mbit={row['link_mbit']:g}", speed_group):
                 groups[name].append(row)
+    times = {record["version"]: record["time"] - opening_time for record in publications}
+    target_seconds = [round(times[version], 1) for version in times if losses.get(version, math.inf) <= target_loss]
+    link_bytes_per_second = min(row["link_mbit"] for row in rows) * BYTES_PER_MEGABIT
     return {
         "verify_exit_codes": [record["code"] for record in operator.select_events("verify")],
         "opening_seconds": round(opening_time - creation_time, 1),
         "base_loss": losses.get(0),
+        "final_loss": losses.get(max(times)),
+        "seconds_from_opening_to_target_loss": min(target_seconds, default=None),
+        "map_download_seconds": round(operator.select_events("create")[0]["map_bytes"] / link_bytes_per_second, 1),
+        "version_interval_seconds": compute_quantiles(numpy.diff(list(times.values()))),
         "stage_seconds": {name: compute_quantiles(row[name] for row in stages) for name in STAGES},
         "versions": [
             {
@@ -151,9 +164,6 @@ def create_report(directories: list[Path]) -> Record:
                 "seconds": round(record["time"] - creation_time, 1),
                 "loss": losses.get(record["version"]),
                 "publish_seconds": round(record["prepare_seconds"] + record["commit_seconds"], 2),
-                "turnaround_seconds": compute_quantiles(
-                    row["turnaround"] for row in stages if row["round"] == record["version"]
-                ),
             }
             for record in publications
         ],
@@ -172,7 +182,7 @@ def create_report(directories: list[Path]) -> Record:
 def plot_loss(report: Record, marks: list[tuple[str, str]], path: Path) -> None:
     """Draws the held-out loss against wall-clock time, with a vertical line for each mark."""
     points = [(0, report["base_loss"]), (report["opening_seconds"] / 60, report["base_loss"])]
-    points += [(version["seconds"] / 60, version["loss"]) for version in report["versions"]]
+    points += [(version["seconds"] / 60, version["loss"]) for version in report["versions"] if version["loss"]]
     figure = Figure(figsize=(8, 4), layout="constrained")
     axes = figure.subplots()
     axes.plot(*zip(*points, strict=True), marker="o", markersize=4, markevery=slice(2, None))
@@ -181,7 +191,7 @@ def plot_loss(report: Record, marks: list[tuple[str, str]], path: Path) -> None:
         position = {"transform": axes.get_xaxis_transform(), "rotation": 90, "ha": "right", "va": "top"}
         axes.text(float(seconds) / 60, 0.93, label, fontsize=9, color="dimgray", **position)
     axes.set(xlabel="Minutes since run create", ylabel="Held-out loss (nats per token)", xlim=(0, None))
-    axes.set_title(f"{len(report['members'])} members on separate machines; one point per version")
+    axes.set_title(f"{len(report['members'])} members; one point per evaluated version")
     figure.savefig(path, dpi=110)
 
 
@@ -196,11 +206,12 @@ def write_member_rows(rows: list[Record], path: Path) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", type=Path, nargs="+", help="named operator, member-* or after a server")
+    parser.add_argument("--target-loss", type=float, default=0, help="report the time to this test loss")
     parser.add_argument("--plot", type=Path, help="image file to write")
     parser.add_argument("--mark", nargs=2, action="append", default=[], metavar=("SECONDS", "LABEL"))
     parser.add_argument("--members-csv", type=Path, help="file to write with one row per member")
     arguments = parser.parse_args()
-    result = create_report(arguments.directories)
+    result = create_report(arguments.directories, arguments.target_loss)
     if arguments.plot:
         plot_loss(result, arguments.mark, arguments.plot)
     if arguments.members_csv:

@@ -5,74 +5,102 @@ import contextlib
 import csv
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
-import workload
+from link import Link
 from supervise import append_event, supervise_command
+
+# The first estimate of a step's processor time. The measured steps correct it from the first round on.
+INITIAL_STEP_CPU_SECONDS = 0.05
+# `sparsemerge-train` sizes its held-out sample for one second of a whole processor.
+EMULATED_EVALUATION_TOKENS = 128
 
 
 def parse_arguments() -> argparse.Namespace:
     """Returns the command line's values."""
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to sparsemerge-train.")
     parser.add_argument("--index", type=int, required=True, help="this member's row in --invitations, from 0")
     parser.add_argument("--invitations", type=Path, required=True, help="CSV file that run_operator.py wrote")
-    parser.add_argument("--contracts", type=Path, required=True, help="JSON Lines file with one contract per line")
-    parser.add_argument("--directory", type=Path, required=True, help="directory for the member's data and state")
+    parser.add_argument("--workload", type=Path, required=True, help="directory that prepare.py wrote")
+    parser.add_argument("--directory", type=Path, required=True, help="member directory")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs and measurements")
-    parser.add_argument("--link-mbit", type=float, required=True, help="this machine's link speed, for the report")
-    parser.add_argument("--hostile-interval", type=int, default=0, help="one member in this many is hostile (none)")
-    return parser.parse_args()
+    parser.add_argument("--link-mbit", type=float, required=True, help="limit of uploads and downloads together")
+    parser.add_argument(
+        "--step-seconds",
+        type=float,
+        help="limit the trainer's whole processor time so that the fastest member's step takes this long, and apply "
+        "both limits only from the opening of round 1 (default: the fastest member has all processors)",
+    )
+    arguments, trainer_flags = parser.parse_known_args()
+    arguments.trainer_flags = trainer_flags
+    return arguments
 
 
 def enrol_member(arguments: argparse.Namespace) -> None:
-    """Writes the member's sections as files, and joins the cluster."""
+    """Joins the cluster."""
     with arguments.invitations.open(encoding="utf-8-sig") as file:
         invitations = [row["invitation"] for row in csv.DictReader(file)]
-    (arguments.directory / "contracts").mkdir(parents=True, exist_ok=True)
-    for index, text in enumerate(workload.assign_sections(arguments.contracts, len(invitations))[arguments.index]):
-        (arguments.directory / "contracts" / f"{index}.txt").write_text(text, encoding="utf-8")
-    command = ["sparsemerge", "member", "join", "-", "--directory", arguments.directory / "member"]
+    command = ["sparsemerge", "member", "join", "-", "--directory", arguments.directory]
     subprocess.run(command, input=invitations[arguments.index], text=True, check=True)
     (arguments.output / "tensorboard").mkdir(exist_ok=True)
-    (arguments.directory / "member" / "tensorboard").symlink_to(arguments.output.resolve() / "tensorboard")
+    (arguments.directory / "tensorboard").symlink_to(arguments.output.resolve() / "tensorboard")
     os.sync()
+
+
+class MemberLimits:
+    """Limits the member's link, and chooses its share of processor time."""
+
+    def __init__(self, arguments: argparse.Namespace, speed: float) -> None:
+        self._arguments, self._link = arguments, Link()
+        self._step_seconds = arguments.step_seconds and arguments.step_seconds / speed
+        self._share = INITIAL_STEP_CPU_SECONDS / self._step_seconds if self._step_seconds else speed
+        self._record = self.read_record()
+        config_path = arguments.directory / "member.toml"
+        proxy_line = f'proxy = "http://127.0.0.1:{self._link.server_port}"'
+        config_path.write_text(re.sub(r"(?m)^proxy = .*", proxy_line, config_path.read_text()))
+        self.choose_share()
+
+    def read_record(self) -> dict[str, Any]:
+        """Returns the trainer's counts of steps and of their seconds."""
+        record = {}
+        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
+            record = json.loads((self._arguments.directory / "training.json").read_text())
+        return {key: round(record.get(key, 0), 3) for key in ("step_count", "training_seconds")}
+
+    def choose_share(self) -> float:
+        """Returns the share for the next time slice."""
+        if self._link.mbit != self._arguments.link_mbit:
+            if self._step_seconds and '"run_state":"running"' not in (self._arguments.output / "agent.log").read_text():
+                return 1
+            self._link.mbit = self._arguments.link_mbit
+        if self._step_seconds and (record := self.read_record())["step_count"] > self._record["step_count"]:
+            step_count, seconds = (record[key] - self._record[key] for key in ("step_count", "training_seconds"))
+            self._share, self._record = self._share * (seconds / step_count / self._step_seconds) ** 0.5, record
+        return self._share
 
 
 def run_member(arguments: argparse.Namespace) -> int:
     """Returns the trainer's exit code."""
-    member_directory = arguments.directory / "member"
-    share = workload.get_processor_share(arguments.index)
-    attack = workload.get_attack(arguments.index, arguments.hostile_interval)
-    append_event(
-        arguments.output,
-        "member",
-        index=arguments.index,
-        processor_share=share,
-        attack=attack,
-        link_mbit=arguments.link_mbit,
-    )
-    if not (member_directory / "tensorboard").exists():
+    member = json.loads((arguments.workload / "members.json").read_text())[arguments.index]
+    append_event(arguments.output, "member", index=arguments.index, link_mbit=arguments.link_mbit, **member)
+    if not (arguments.directory / "tensorboard").exists():
         enrol_member(arguments)
-
-    def read_training_seconds() -> dict[str, float]:
-        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
-            record = json.loads((member_directory / "training.json").read_text())
-            return {"training_seconds": round(record["training_seconds"], 2)}
-        return {}
-
+    trainer_command = [sys.executable, Path(__file__).with_name("trainer.py"), "--directory", arguments.directory]
+    trainer_command += ["--data", arguments.workload / f"{member['name']}.jsonl.gz", *arguments.trainer_flags]
+    if member["attack"]:
+        trainer_command += ["--attack", member["attack"]]
+    if arguments.step_seconds:
+        trainer_command.append(f"--evaluation-tokens={EMULATED_EVALUATION_TOKENS}")
     # An agent that the trainer starts logs only warnings, and the report needs its transfer times.
     agent_command = ["sparsemerge", "member", "agent", "--exit-with-stdin", "--log-format=json"]
-    trainer_command = (
-        [sys.executable, Path(__file__).with_name("hostile_trainer.py"), attack] if attack else ["sparsemerge-train"]
-    )
-    trainer_command += ["--data", arguments.directory / "contracts", "--directory", member_directory]
-    with (
-        (arguments.output / "agent.log").open("a") as log,
-        subprocess.Popen([*agent_command, "--directory", member_directory], stdin=subprocess.PIPE, stderr=log),
-    ):
-        return supervise_command(trainer_command, arguments.output, share, read_training_seconds)
+    with (arguments.output / "agent.log").open("a") as log:
+        limits = MemberLimits(arguments, member["speed"])
+        with subprocess.Popen([*agent_command, "--directory", arguments.directory], stdin=subprocess.PIPE, stderr=log):
+            return supervise_command(trainer_command, arguments.output, limits.choose_share, limits.read_record)
 
 
 if __name__ == "__main__":

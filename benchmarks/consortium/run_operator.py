@@ -2,37 +2,37 @@
 
 import argparse
 import json
-import random
 import shutil
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
 
+import numpy
 import torch
-import workload
 from peft import PeftModel
 from supervise import append_event
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoModelForCausalLM
 
 POLL_INTERVAL_SECONDS = 3
-EVALUATION_LENGTH = 256
+EVALUATION_BATCH_SIZE = 4
 EXIT_UNREACHABLE = 3
+VERIFIED_ROUND_COUNT = 3
 
 
 def parse_arguments() -> argparse.Namespace:
     """Returns the command line's values."""
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `run create`.", allow_abbrev=False)
     parser.add_argument("stages", nargs="+", choices=STAGES)
     parser.add_argument("--cluster", type=Path, required=True, help="cluster directory; exports are written beside it")
-    parser.add_argument("--contracts", type=Path, required=True, help="JSON Lines file with one contract per line")
+    parser.add_argument("--workload", type=Path, required=True, help="directory that prepare.py wrote")
     parser.add_argument("--adapter", type=Path, required=True, help="initial adapter directory")
     parser.add_argument("--output", type=Path, required=True, help="directory for invitations and measurements")
-    parser.add_argument("--members", type=int, default=400)
-    parser.add_argument("--rounds", type=int, default=20)
-    parser.add_argument("--first-version", type=int, default=0, help="oldest version to evaluate")
     parser.add_argument("--start-delay", type=float, default=20, help="seconds from the last enrolment to the run")
-    return parser.parse_args()
+    arguments, run_flags = parser.parse_known_args()
+    arguments.run_flags = run_flags
+    arguments.members = json.loads((arguments.workload / "members.json").read_text())
+    return arguments
 
 
 def run_command(arguments: argparse.Namespace, *words: object) -> str:
@@ -54,8 +54,7 @@ def query_cluster(arguments: argparse.Namespace, *words: object) -> Any:
 
 def invite_members(arguments: argparse.Namespace) -> None:
     """Writes invitations.csv. Each member declares its number of sections as its contract count."""
-    sections = workload.assign_sections(arguments.contracts, arguments.members)
-    rows = [f"{workload.format_member_name(index)},{len(texts)}\n" for index, texts in enumerate(sections)]
+    rows = [f"{member['name']},{member['contracts']}\n" for member in arguments.members]
     (arguments.output / "members.csv").write_text("name,contracts\n" + "".join(rows))
     run_command(arguments, "cluster", "wait")
     invitations = run_command(arguments, "member", "invite", "--csv", arguments.output / "members.csv")
@@ -63,33 +62,37 @@ def invite_members(arguments: argparse.Namespace) -> None:
 
 
 def create_run(arguments: argparse.Namespace) -> None:
-    """Creates a run with default settings once --members have enrolled."""
-    while sum(row["state"] == "active" for row in query_cluster(arguments, "status")["members"]) < arguments.members:
+    """Creates a run once all members have enrolled."""
+    member_count = len(arguments.members)
+    while sum(row["state"] == "active" for row in query_cluster(arguments, "status")["members"]) < member_count:
         time.sleep(POLL_INTERVAL_SECONDS)
     time.sleep(arguments.start_delay)
-    append_event(arguments.output, "create")
-    run_command(arguments, "run", "create", "--adapter", arguments.adapter, "--rounds", arguments.rounds)
+    map_bytes = sum(path.stat().st_size for path in arguments.adapter.glob("coordinate_map.*"))
+    append_event(arguments.output, "create", map_bytes=map_bytes)
+    run_command(arguments, "run", "create", "--adapter", arguments.adapter, *arguments.run_flags)
 
 
 @torch.no_grad()
 def evaluate_versions(arguments: argparse.Namespace) -> None:
-    """Records each export's loss on one window of every held-out contract, with stock PEFT in float32."""
+    """Records the test loss of the newest version until the run ends, with stock PEFT in float32."""
     base_model = json.loads((arguments.adapter / "adapter_config.json").read_text())["base_model_name_or_path"]
-    tokenizer, generator, windows = AutoTokenizer.from_pretrained(base_model), random.Random(0), []
-    for tokens in tokenizer(workload.split_contracts(arguments.contracts)[1]).input_ids:
-        if len(tokens) > EVALUATION_LENGTH:
-            start = generator.randrange(len(tokens) - EVALUATION_LENGTH)
-            windows.append(torch.tensor([tokens[start : start + EVALUATION_LENGTH]]))
+    tokens = torch.from_numpy(numpy.load(arguments.workload / "test.npy")).long()
     model = AutoModelForCausalLM.from_pretrained(base_model, dtype=torch.float32)
-    export_directory, version = arguments.cluster.with_name("export"), arguments.first_version
+    export_directory, version = arguments.cluster.with_name("export"), 0
     while (run := query_cluster(arguments, "run", "list")[-1])["state"] != "finished" or version <= run["version"]:
         if version > run["version"]:
             time.sleep(POLL_INTERVAL_SECONDS)
             continue
+        version = run["version"]
         query_cluster(arguments, "export", export_directory, "--version", version, "--force")
         adapted = PeftModel.from_pretrained(model, export_directory)
-        losses = [round(adapted(input_ids=window, labels=window).loss.item(), 5) for window in windows]
-        append_event(arguments.output, "loss", version=version, loss=sum(losses) / len(losses), window_losses=losses)
+        total = sum(
+            torch.nn.functional.cross_entropy(
+                adapted(input_ids=batch[:, :-1]).logits.flatten(0, 1), batch[:, 1:].flatten(), reduction="sum"
+            ).item()
+            for batch in tokens.split(EVALUATION_BATCH_SIZE)
+        )
+        append_event(arguments.output, "loss", version=version, loss=total / tokens[:, 1:].numel())
         model, version = adapted.unload(), version + 1
         shutil.rmtree(export_directory)
 
@@ -99,7 +102,7 @@ def verify_run(arguments: argparse.Namespace) -> None:
     (arguments.output / "status.json").write_text(run_command(arguments, "status", "--json"))
     (arguments.output / "audit.jsonl").write_text(run_command(arguments, "audit", "--json"))
     evidence_directory = arguments.cluster.with_name("evidence")
-    run_command(arguments, "evidence", evidence_directory, "--rounds", arguments.rounds)
+    run_command(arguments, "evidence", evidence_directory, "--rounds", VERIFIED_ROUND_COUNT)
     key_path = arguments.cluster / "monitor" / "cluster-key.pem"
     with (arguments.output / "verify.log").open("w") as log:
         result = subprocess.run(["sparsemerge", "verify", evidence_directory, "--cluster-key", key_path], stdout=log)

@@ -1,6 +1,7 @@
 """Runs a command, limits its share of processor time, and records its processor time and memory."""
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -12,9 +13,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-import psutil
-
-TIME_SLICE_SECONDS = 0.2
+# A limited process runs once per period.
+PERIOD_SECONDS, LONGEST_SLICE_SECONDS = 0.3, 0.05
+PROCESSOR_COUNT = int(os.environ.get("OMP_NUM_THREADS", len(os.sched_getaffinity(0))))
 SAMPLE_INTERVAL_SECONDS = 10
 
 
@@ -28,7 +29,7 @@ def append_event(output_directory: Path, event: str, **fields: Any) -> None:
 def supervise_command(
     command: Sequence[str | Path],
     output_directory: Path,
-    processor_share: float = 1,
+    choose_share: Callable[[], float] = lambda: 1,
     read_fields: Callable[[], dict[str, Any]] = dict,
 ) -> int:
     """Returns the command's exit code. Each sample, and the exit event, includes the result of `read_fields`."""
@@ -40,31 +41,34 @@ def supervise_command(
         if time.monotonic() >= sample_time:
             sample_time = time.monotonic() + SAMPLE_INTERVAL_SECONDS
             append_event(output_directory, "sample", **_read_usage(process.pid), **read_fields())
-        _run_time_slice(process, processor_share)
+        _run_time_slice(process, choose_share())
     append_event(output_directory, "exit", code=process.returncode, **read_fields())
     return process.returncode
 
 
 def _run_time_slice(process: subprocess.Popen[bytes], processor_share: float) -> None:
-    """Lets the process run, and then stops it until its processor time is `processor_share` of the elapsed time."""
+    """Lets the process run, and then stops it until it has used `processor_share` of its OMP_NUM_THREADS processors."""
     start_time, start_cpu_seconds = time.monotonic(), _read_cpu_seconds(process.pid)
-    time.sleep(TIME_SLICE_SECONDS)
+    process.send_signal(signal.SIGCONT)
+    time.sleep(min(LONGEST_SLICE_SECONDS, PERIOD_SECONDS * processor_share))
     if processor_share < 1:
-        used_seconds = (_read_cpu_seconds(process.pid) - start_cpu_seconds) / len(os.sched_getaffinity(0))
-        try:
-            process.send_signal(signal.SIGSTOP)
+        process.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(OSError):  # send_signal has reaped a process that exited.
+            used_seconds = (_read_cpu_seconds(process.pid) - start_cpu_seconds) / PROCESSOR_COUNT
             time.sleep(max(0, start_time + used_seconds / processor_share - time.monotonic()))
-        finally:
-            process.send_signal(signal.SIGCONT)
 
 
 def _read_cpu_seconds(process_id: int) -> float:
-    return round(sum(psutil.Process(process_id).cpu_times()[:2]), 2)
+    """Reads the clock of clock_getcpuclockid(3) on Linux. /proc counts in 10 ms, which is longer than a slice."""
+    return time.clock_gettime(~process_id << 3 | 2)
 
 
 def _read_usage(process_id: int) -> dict[str, float]:
     peak = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{process_id}/status").read_text())  # Absent after the exit.
-    return {"cpu_seconds": _read_cpu_seconds(process_id), "peak_rss_bytes": 1024 * int(peak[1]) if peak else 0}
+    return {
+        "cpu_seconds": round(_read_cpu_seconds(process_id), 2),
+        "peak_rss_bytes": 1024 * int(peak[1]) if peak else 0,
+    }
 
 
 if __name__ == "__main__":
