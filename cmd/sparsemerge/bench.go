@@ -30,11 +30,11 @@ func newBenchCommand() *cobra.Command {
 guarantees. The command starts its own local cluster unless --cluster names one. It exits with code 5 after a violation.
 
 By default rounds run in lockstep: all members upload at once, and updates are generated and versions checked outside the
-timed phase. With --training-seconds each member runs on its own and trains until its upload must start.
+timed phase. With --step-seconds or --training-seconds each member runs on its own, in pipelined rounds.
 
 --faults needs the binary of "make build-faults". Its power loss and full disks need root on Linux; without it the report
 names them as unavailable.`,
-		Example: `  sparsemerge bench --members 400 --parameters 40000000 --rounds 3 --links 5-50 --json
+		Example: `  sparsemerge bench --members 400 --parameters 40000000 --rounds 10 --links 5-50 --step-seconds 1 --json
   sparsemerge bench --members 100 --parameters 200000 --training-seconds 0.05 --deadline-seconds 5 --faults --fault-count 60`,
 		Args: cobra.NoArgs,
 	}
@@ -46,6 +46,8 @@ names them as unavailable.`,
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and of the fault schedule")
 	flags.Float64Var(&options.Compression, "compression", 100, "how many times smaller than float32 an update is")
 	flags.Float64Var(&options.TrainingSeconds, "training-seconds", 0, "training_seconds of the run, with each member running on its own (default lockstep)")
+	flags.Float64Var(&options.StepSeconds, "step-seconds", 0, "time of a member's step, with each member running on its own (default lockstep)")
+	flags.BoolVar(&options.IsBlocking, "blocking", false, "set overlap = false, so that members pause during their transfers")
 	flags.Float64Var(&options.DeadlineSeconds, "deadline-seconds", protocol.GetDefaultRunSettings().DeadlineSeconds, "deadline of a round")
 	flags.BoolVar(&options.HasCoordinateMap, "coordinate-map", true, "simulate a run with a coordinate map, whose rounds each use a part of the partitions")
 	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
@@ -130,6 +132,7 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	fmt.Fprintf(output, "Shard imbalance\t%.3f\nLongest pause\t%.2f s\n", report.ShardImbalance, report.PauseMaxSeconds)
 	fmt.Fprintf(output, "Lowest inclusion\t%.0f%%\nLongest missed streak\t%d rounds\n", 100*report.InclusionRateMin, report.LongestMissedStreak)
 	if report.TrainingFractionMedian > 0 {
+		fmt.Fprintf(output, "Time between versions\t%.1f s\n", report.VersionIntervalSeconds)
 		fmt.Fprintf(output, "Median training time\t%.0f%% of the run\n", 100*report.TrainingFractionMedian)
 	}
 	if report.FailoverMaxSeconds != nil {

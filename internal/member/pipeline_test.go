@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/testbed/history"
 )
@@ -39,13 +38,11 @@ func (m *testMember) submitInt8Delta(task *member.Task) member.DeltaRequest {
 	return request
 }
 
-func (m *testMember) getTensor(minimumVersion uint32, hasStepAhead bool) []float32 {
-	content, err := m.trainer.GetTensor(m.t.Context(), m.cluster.run, minimumVersion, hasStepAhead)
+func (m *testMember) getVector(minimumVersion uint32, hasStepAhead bool) []float32 {
+	vector, err := m.trainer.GetVector(m.t.Context(), m.cluster.run, minimumVersion, hasStepAhead)
 	require.NoError(m.t, err)
-	values := make([]float32, m.cluster.parameterCount)
-	require.Len(m.t, content, 4*len(values))
-	copy(weights.ViewBytes(values), content)
-	return values
+	require.Len(m.t, vector.Values, m.cluster.parameterCount)
+	return vector.Values
 }
 
 // checkInt8Conservation requires a delta for each of the first roundCount rounds. It takes only the order of the events
@@ -103,7 +100,7 @@ func TestAgentKilledWithAnUpdateInFlightAndANewDeltaConservesMass(t *testing.T) 
 	cluster.controlRun(protocol.ActionPause)
 	other.trainRounds(1)
 	other.applyAction(protocol.ActionRevoke)
-	m.getTensor(1, false)
+	m.getVector(1, false)
 	request := m.submitInt8Delta(firstTask)
 
 	steps := []string{
@@ -156,7 +153,7 @@ func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
 			slow.submitLateDelta(slow.waitForTask(), fast)
 			go func() { // As in a trainer, this request is open during the step.
 				for t.Context().Err() == nil {
-					_, _ = slow.trainer.GetTensor(t.Context(), cluster.run, math.MaxUint32, true)
+					_, _ = slow.trainer.GetVector(t.Context(), cluster.run, math.MaxUint32, true)
 				}
 			}()
 			for round := uint32(2); round <= 6; round++ {
@@ -182,7 +179,7 @@ func TestPipelinedMemberTakesPartWhileItDownloadsButFallsNoFurtherBehind(t *test
 	cluster.createRun(setShortPipelinedRounds)
 	m.startAgent()
 	m.submitInt8Delta(m.waitForTask())
-	version := m.getTensor(1, false)
+	version := m.getVector(1, false)
 	proxy.downloadAllowance.Store(0)
 	for _, round := range []uint32{2, 3} {
 		task := m.waitForTask()
@@ -192,14 +189,14 @@ func TestPipelinedMemberTakesPartWhileItDownloadsButFallsNoFurtherBehind(t *test
 		m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == round })
 	}
 	require.Nil(t, m.pollTask(30*pollInterval))
-	require.Equal(t, version, m.getTensor(1, false))
+	require.Equal(t, version, m.getVector(1, false))
 
 	proxy.downloadAllowance.Store(unlimitedAllowance)
-	expected := m.getTensor(3, false)
+	expected := m.getVector(3, false)
 	for index, value := range m.readLedger().Residual {
 		expected[index] += value / 8
 	}
-	require.Equal(t, expected, m.getTensor(3, true))
+	require.Equal(t, expected, m.getVector(3, true))
 	m.checkInt8Conservation(3)
 }
 
@@ -214,7 +211,7 @@ func TestLogsReplaceDenseFilesAndSurviveARestart(t *testing.T) {
 	fileSizes := map[string]int64{}
 	for round := range uint32(roundCount) {
 		m.submitInt8Delta(m.waitForTask())
-		m.getTensor(round+1, false)
+		m.getVector(round+1, false)
 		entries, err := os.ReadDir(filepath.Join(m.directory, "tensors"))
 		require.NoError(t, err)
 		for _, entry := range entries {

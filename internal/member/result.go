@@ -11,10 +11,9 @@ import (
 	"sparsemerge/internal/format/weights"
 )
 
-const (
-	routeResult    protocol.Route = "GET /v1/result"
-	resultFileName                = "result.f32"
-)
+const routeResult protocol.Route = "GET /v1/result"
+
+const resultFileName = "result.f32"
 
 // Result is the version that a finished run delivers. The held version remains the last one.
 type Result struct {

@@ -13,18 +13,14 @@ import (
 	"sparsemerge/internal/learning/sparsify"
 )
 
-// Response headers of a startPoint.
-const (
-	headerVersion          = "Sparsemerge-Version"
-	headerAcceptedSequence = "Sparsemerge-Accepted-Sequence"
-)
+// headerVersion is the response header with the number of a startPoint's version.
+const headerVersion = "Sparsemerge-Version"
 
 // startPoint is where training continues: a version, plus the step ahead by the member's mass that the version lacks.
 // It refers only to immutable vectors, so a slow reader holds no lock.
 type startPoint struct {
-	version          uint32
-	acceptedSequence uint64
-	values           []float32
+	version uint32
+	values  []float32
 	// residual is nil if the start point is the version. entries is the update that the version has taken from it.
 	residual   []float32
 	entries    codec.Entries
@@ -35,7 +31,7 @@ type startPoint struct {
 // createStartPoint returns the held version with or without the step ahead. The caller holds transitionMutex.
 func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *startPoint, err error) {
 	run := &a.state.Load().Run
-	start = &startPoint{version: held.Number, acceptedSequence: run.AcceptedSequence, values: held.values}
+	start = &startPoint{version: held.Number, values: held.values}
 	if start.values == nil {
 		start.values = allocateVector(run.ParameterCount)
 		if err := readVector(a.getPath(run, kindVersion, uint64(held.Number)), start.values); err != nil {
@@ -79,7 +75,6 @@ func (s *startPoint) writeResponse(writer http.ResponseWriter) {
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Length", strconv.Itoa(4*len(s.values)))
 	header.Set(headerVersion, strconv.FormatUint(uint64(s.version), 10))
-	header.Set(headerAcceptedSequence, strconv.FormatUint(s.acceptedSequence, 10))
 	_ = s.writeValues(writer) // The trainer repeats a request whose response it did not get.
 }
 

@@ -29,9 +29,6 @@ const (
 	ModePipelined TrainerMode = "pipelined" // the trainer requests start points separately, and may get a task before its version
 )
 
-// maximumVersionLag is how many versions a member may be behind the base version of a pipelined round that it takes part in.
-const maximumVersionLag = 1
-
 // Task is one round's work for the trainer. Tensor files are raw little-endian float32 in the run's flat layout.
 type Task struct {
 	ID      string         `json:"id"`
@@ -96,7 +93,7 @@ func (a *agent) isCurrent(run *runState, view *timedView, lag uint32) bool {
 func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) *Task {
 	run, lag := &current.Run, uint32(0)
 	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
-		lag = maximumVersionLag
+		lag = schedule.MaximumVersionLag
 	}
 	if !a.isCurrent(run, view, lag) || run.getOutbox() != nil {
 		return nil

@@ -15,6 +15,7 @@ import (
 	"strconv"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 )
 
 // ErrAgentNotRunning reports that no agent listens on a member directory's socket.
@@ -62,14 +63,20 @@ func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *T
 	return task, err
 }
 
-// GetTensor waits up to 20 seconds for minimumVersion, and returns the bytes of the held version or of its start point, or nil.
-func (c *TrainerClient) GetTensor(ctx context.Context, run protocol.RunID, minimumVersion uint32, hasStepAhead bool) (content []byte, err error) {
+// Vector is a version or its start point.
+type Vector struct {
+	Version uint32
+	Values  []float32
+}
+
+// GetVector waits up to 20 seconds for minimumVersion. It returns the held version or its start point, or no values.
+func (c *TrainerClient) GetVector(ctx context.Context, run protocol.RunID, minimumVersion uint32, hasStepAhead bool) (vector Vector, err error) {
 	route := routeVersion
 	if hasStepAhead {
 		route = routeStart
 	}
-	err = c.sendRequest(ctx, route, fmt.Sprintf("?run_id=%s&minimum_version=%d", run, minimumVersion), nil, &content)
-	return content, err
+	err = c.sendRequest(ctx, route, fmt.Sprintf("?run_id=%s&minimum_version=%d", run, minimumVersion), nil, &vector)
+	return vector, err
 }
 
 // GetStatus returns the agent's status.
@@ -116,8 +123,11 @@ func (c *TrainerClient) sendRequest(ctx context.Context, route protocol.Route, q
 	case http.StatusNoContent:
 		return nil
 	case http.StatusOK:
-		if content, isRaw := output.(*[]byte); isRaw {
-			*content, err = io.ReadAll(response.Body)
+		if vector, isVector := output.(*Vector); isVector {
+			vector.Values = make([]float32, response.ContentLength/4)
+			if _, err = io.ReadFull(response.Body, weights.ViewBytes(vector.Values)); err == nil {
+				_, err = fmt.Sscan(response.Header.Get(headerVersion), &vector.Version)
+			}
 			return err
 		}
 		return json.NewDecoder(response.Body).Decode(output)

@@ -12,7 +12,7 @@ const blockingMissLimit = 2
 // isUpdateUseful reports whether the open round should get an update even if the trainer's delta is late. Members with
 // nothing new take only their reserved slots, which are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
-	if !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) || run.Residual == nil || !a.isCurrent(run, view, maximumVersionLag) || !a.trainer.isTraining() {
+	if !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) || run.Residual == nil || !a.isCurrent(run, view, schedule.MaximumVersionLag) || !a.trainer.isTraining() {
 		return false
 	}
 	missedCount := view.Version - run.LastSavedRound

@@ -12,6 +12,9 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// MaximumVersionLag is how many versions a member may be behind the base version of a pipelined round that it takes part in.
+const MaximumVersionLag = 1
+
 const (
 	// sampleCount is the window of each median. One failover or paused trainer therefore changes no estimate.
 	sampleCount = 5
@@ -108,7 +111,7 @@ func IsPipelined(round *protocol.Descriptor) bool {
 // GetOverlapLimit returns how long a member may train on after its submission in a round, until it has the next task.
 // The limit bounds the staleness of the next delta when the cluster stalls.
 func GetOverlapLimit(round *protocol.Descriptor) time.Duration {
-	if !IsPipelined(round) {
+	if !IsPipelined(round) || round.RemainingRounds == 1 {
 		return 0
 	}
 	return protocol.ConvertSeconds(2 * max(round.RoundSeconds, round.TrainingSeconds))

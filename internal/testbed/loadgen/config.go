@@ -23,11 +23,14 @@ type Config struct {
 	Seed           uint64
 	Links          LinkRange
 
-	// TrainingSeconds selects the mode. With 0, rounds run in lockstep: all updates are generated, then all members
-	// upload at once and download the version, then the version is checked. Otherwise each member runs on its own.
-	TrainingSeconds float64
+	// TrainingSeconds is the run's setting, and StepSeconds the time of a member's step. If both are 0, rounds run in
+	// lockstep: all updates are generated, then all members upload at once and download the version, then the version
+	// is checked. Otherwise each member runs on its own.
+	TrainingSeconds, StepSeconds float64
+	// IsBlocking turns the run's overlap off.
+	IsBlocking bool
 	// ScheduledPercent of the simulated members, those with the slowest links, train until their upload must start for
-	// the round's target time. The others upload after a fixed quarter to all of TrainingSeconds.
+	// the round's target time. The others download, and then train for a fixed quarter to all of TrainingSeconds.
 	ScheduledPercent int
 	// DelayingCount members claim to be ready and to need the whole deadline, and leave most of their reservations unused.
 	DelayingCount int
@@ -70,14 +73,19 @@ func (c Config) ValidateFields() error {
 			return fmt.Errorf("%s is %d, expected %d to %d", check.name, check.value, check.minimum, check.maximum)
 		}
 	}
-	if c.TrainingSeconds == 0 && c.DelayingCount+c.CohortCount > 0 {
-		return errors.New("delaying and cohort members run on their own, so they need training seconds above 0")
+	if c.isLockstep() && c.DelayingCount+c.CohortCount > 0 {
+		return errors.New("delaying and cohort members run on their own, so they need training or step seconds above 0")
+	}
+	if !(c.StepSeconds >= 0 && c.StepSeconds <= c.DeadlineSeconds) {
+		return fmt.Errorf("step seconds is %g, expected 0 to the deadline of %g", c.StepSeconds, c.DeadlineSeconds)
 	}
 	if c.Compression < 1 {
 		return fmt.Errorf("compression is %g, expected at least 1", c.Compression)
 	}
 	return c.getRunSettings().ValidateFields()
 }
+
+func (c Config) isLockstep() bool { return c.TrainingSeconds == 0 && c.StepSeconds == 0 }
 
 func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.HostileCount }
 
@@ -86,8 +94,11 @@ func (c Config) getRunSettings() protocol.RunSettings {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, c.DeadlineSeconds, c.TrainingSeconds
 	settings.MinimumMembers = min(settings.MinimumMembers, c.MemberCount)
-	settings.MinimumUpdates = min(cmp.Or(c.MinimumUpdates, settings.MinimumUpdates), c.getHonestCount())
-	settings.Learning.Compression = c.Compression
+	settings.MinimumUpdates = min(c.MinimumUpdates, c.getHonestCount())
+	if c.getHonestCount() < protocol.LeastDerivedRoster {
+		settings.MinimumUpdates = min(cmp.Or(c.MinimumUpdates, settings.MinimumMembers), c.getHonestCount())
+	}
+	settings.Learning.Compression, settings.Overlap = c.Compression, !c.IsBlocking && !c.isLockstep()
 	if c.Links.Minimum > 0 {
 		settings.SlowestLinkMbit = c.Links.Minimum
 	}

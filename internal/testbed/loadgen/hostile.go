@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -188,6 +189,7 @@ func (m *member) sendSlowUpload(ctx context.Context, d draft) error {
 		return err
 	}
 	request.ContentLength = int64(len(content))
+	request.Header.Set(protocol.HeaderProtocol, strconv.Itoa(protocol.CurrentLevel))
 	if response, err := m.http.Do(request); err == nil { // A disconnection is the expected end.
 		return errors.Join(response.Body.Close(), ctx.Err())
 	}

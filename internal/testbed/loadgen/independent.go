@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -41,10 +42,8 @@ func (w *Workload) runIndependentMembers(ctx context.Context, isDone func() bool
 		}
 	}}
 	for _, m := range w.members {
-		views := make(chan timedView, 1)
-		background = append(background,
-			func(ctx context.Context) error { return m.watchViews(ctx, views) },
-			func(ctx context.Context) error { return m.runRounds(ctx, views) })
+		m.view.Store(new(timedView))
+		background = append(background, m.watchViews, m.downloadVersions, m.runRounds)
 	}
 	return runWithBackground(ctx, func(ctx context.Context) error {
 		defer w.recorder.recordEnd()
@@ -70,8 +69,7 @@ func (m *member) isOffline(version uint32) bool {
 	return m.isInCohort && version%outagePeriod >= outageStart && version%outagePeriod < outageEnd
 }
 
-// watchViews keeps the newest view in views, which has a capacity of 1.
-func (m *member) watchViews(ctx context.Context, views chan timedView) error {
+func (m *member) watchViews(ctx context.Context) error {
 	for tag := ""; ctx.Err() == nil; {
 		if m.isInCohort && m.isOffline(m.workload.GetProgress().Version) {
 			wait.SleepForDuration(ctx, checkPollPeriod)
@@ -84,75 +82,103 @@ func (m *member) watchViews(ctx context.Context, views chan timedView) error {
 		if tag = view.Tag; m.isOffline(view.Version) {
 			continue
 		}
-		select {
-		case <-views:
-		default:
-		}
-		views <- timedView{view, time.Now()}
+		m.view.Store(&timedView{view, time.Now()})
+		m.changes.NotifySubscribers()
 	}
 	return ctx.Err()
 }
 
-// runRounds is the cycle of an agent: download the newest version, train, upload.
-func (m *member) runRounds(ctx context.Context, views <-chan timedView) (err error) {
-	var view timedView
-	for attemptedRound := uint32(0); err == nil; {
-		select {
-		case view = <-views:
-		default:
+// waitUntil returns the first view for which condition holds, or nil when ctx ends.
+func (m *member) waitUntil(ctx context.Context, condition func(*timedView) bool) *timedView {
+	for ctx.Err() == nil {
+		changed := m.changes.GetChannel()
+		if view := m.view.Load(); condition(view) {
+			return view
 		}
-		switch {
-		case ctx.Err() != nil:
-			err = ctx.Err()
-		case view.Version > m.version:
-			err = m.downloadVersion(ctx, view.Version)
-		case view.Version > m.workload.checkedVersion.Load()+maximumCheckLag:
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (m *member) downloadVersions(ctx context.Context) (err error) {
+	for err == nil {
+		view := m.waitUntil(ctx, func(view *timedView) bool { return view.Version > m.version })
+		if view == nil {
+			return ctx.Err()
+		}
+		err = m.downloadVersion(ctx, view.Version)
+	}
+	return err
+}
+
+// runRounds contributes to each round for which an agent would issue a task.
+func (m *member) runRounds(ctx context.Context) (err error) {
+	defer func() { m.recordOverlap(time.Now()) }()
+	for attemptedRound := uint32(0); err == nil; {
+		view := m.waitUntil(ctx, func(view *timedView) bool {
+			if !canContribute(view.View) || view.Round.Round <= attemptedRound {
+				return false
+			}
+			lag := view.Version - m.heldVersion.Load()
+			return lag == 0 || (lag <= schedule.MaximumVersionLag && m.isScheduled && schedule.IsPipelined(view.Round))
+		})
+		if view == nil {
+			return ctx.Err()
+		}
+		if view.Version > m.workload.checkedVersion.Load()+maximumCheckLag {
 			wait.SleepForDuration(ctx, checkPollPeriod)
-			err = ctx.Err()
-		case canContribute(view.View) && view.Round.Round > attemptedRound:
-			if attemptedRound = view.Round.Round; !m.isDelaying || attemptedRound%delayingUploadPeriod == 1 {
-				view, err = m.contributeUpdate(ctx, view, views)
-			}
-		default:
-			select {
-			case view = <-views:
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
+		} else if attemptedRound = view.Round.Round; !m.isDelaying || attemptedRound%delayingUploadPeriod == 1 {
+			err = m.contributeUpdate(ctx, view)
 		}
 	}
 	return err
 }
 
-// contributeUpdate trains and uploads, unless the round of view closes first. It returns the newest view.
-func (m *member) contributeUpdate(ctx context.Context, view timedView, views <-chan timedView) (timedView, error) {
-	descriptor, startTime, trainingTime := view.Round, time.Now(), m.fixedTrainingTime
-	if planned := m.planner.PlanTraining(view.View, time.Since(view.receiveTime)); m.isScheduled {
-		trainingTime = planned
+// planTraining returns the time until the member's submission in the round of view.
+func (m *member) planTraining(view *timedView) time.Duration {
+	planned := m.planner.PlanTraining(view.View, time.Since(view.receiveTime))
+	if !m.isScheduled {
+		return m.fixedTrainingTime
 	}
+	// The last step boundary has a random phase. If there is none, an agent takes the update from the residual.
+	if sinceBoundary := protocol.ConvertSeconds(m.workload.config.StepSeconds * m.random.Float64()); sinceBoundary < planned {
+		return planned - sinceBoundary
+	}
+	return planned
+}
+
+// contributeUpdate trains and uploads, unless the round of view closes first.
+func (m *member) contributeUpdate(ctx context.Context, view *timedView) error {
+	descriptor, startTime, trainingTime := view.Round, time.Now(), m.planTraining(view)
+	trainingContext, cancel := context.WithTimeout(ctx, trainingTime)
+	defer cancel()
 	update, err := m.prepareUpload(view.View)
 	if err != nil {
-		return view, err
+		return err
 	}
-	isTrained := false
-	for !isTrained && ctx.Err() == nil && view.RoundOpen && view.Round.Round == descriptor.Round {
-		select {
-		case <-time.After(trainingTime - time.Since(startTime)):
-			isTrained = true
-		case view = <-views:
-		case <-ctx.Done():
-		}
-	}
+	isClosed := m.waitUntil(trainingContext, func(view *timedView) bool { return !view.RoundOpen || view.Round.Round != descriptor.Round }) != nil
+	m.recordOverlap(startTime)
 	m.workload.recorder.recordTrainingTime(m.id, startTime, min(trainingTime, time.Since(startTime)))
-	if !isTrained {
-		return view, ctx.Err()
+	if m.submissionTime = time.Now(); m.isScheduled {
+		m.pauseTime = m.submissionTime.Add(schedule.GetOverlapLimit(descriptor))
+	}
+	if isClosed || ctx.Err() != nil {
+		return ctx.Err()
 	}
 	m.planner.RecordSubmission(time.Since(startTime) - trainingTime)
 	m.workload.recorder.recordTrained(descriptor)
 	transferTime, err := m.sendTimedUpload(ctx, update)
 	m.planner.RecordUpload(descriptor.Plan.ByteLimit, transferTime)
 	if err != nil || m.random.IntN(resendPeriod) > 0 {
-		return view, err
+		return err
 	}
-	return view, m.resendFirstUpload(ctx)
+	return m.resendFirstUpload(ctx)
+}
+
+// recordOverlap records the training between the last submission and endTime.
+func (m *member) recordOverlap(endTime time.Time) {
+	m.workload.recorder.recordTrainingTime(m.id, m.submissionTime, max(0, min(endTime.Sub(m.submissionTime), m.pauseTime.Sub(m.submissionTime))))
 }

@@ -50,10 +50,16 @@ type member struct {
 	// model is nil for a member that verifies the digests of its downloads and discards the bytes.
 	model *model.Model
 
-	version                  uint32
-	lastSavedRound           uint32
-	downloadTime, uploadTime time.Duration
-	firstUpload              *upload
+	// version belongs to the download in progress, which publishes it in heldVersion.
+	version     uint32
+	heldVersion atomic.Uint32
+	view        atomic.Pointer[timedView]
+	// changes announces a new view or heldVersion.
+	changes wait.Broadcaster
+	// A pipelined member trains on from submissionTime until pauseTime.
+	submissionTime, pauseTime time.Time
+	lastSavedRound            uint32
+	firstUpload               *upload
 }
 
 // upload is a signed update with its record in the history.
@@ -94,13 +100,13 @@ func (m *member) generateUpdate(view client.View) (sparsify.Update, protocol.Upd
 	defer func() { <-w.generatorSlots }()
 	shared, magnitude := w.getProfile(descriptor)
 	update, err := generateUpdate(updateRequest{w.partitioning, shared, descriptor.Plan, view.Member.Weight, magnitude * m.magnitudeRatio}, m.random)
-	cycleSeconds := (m.downloadTime + m.fixedTrainingTime + m.uploadTime).Seconds()
+	stepSeconds := w.config.StepSeconds
 	if m.isDelaying {
-		cycleSeconds = descriptor.DeadlineSeconds
+		stepSeconds = descriptor.DeadlineSeconds
 	}
 	return update, protocol.UpdateHeader{
 		Run: w.Run, Member: m.id, Round: descriptor.Round, PreviousRound: m.lastSavedRound, Weight: view.Member.Weight,
-		Magnitude: update.Magnitude, Norm: update.Norm, CycleSeconds: float32(cycleSeconds),
+		Magnitude: update.Magnitude, Norm: update.Norm, StepSeconds: float32(stepSeconds),
 	}, err
 }
 
@@ -139,7 +145,7 @@ func (m *member) sendUpload(ctx context.Context, update *upload) (client.UploadR
 
 // sendTimedUpload is sendUpload with measurements.
 func (m *member) sendTimedUpload(ctx context.Context, update *upload) (transferTime time.Duration, err error) {
-	recorder, startTime := m.workload.recorder, time.Now()
+	recorder := m.workload.recorder
 	var sentTime atomic.Pointer[time.Time] // of the last byte of the first complete attempt
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) {
 		if info.Err == nil {
@@ -152,7 +158,6 @@ func (m *member) sendTimedUpload(ctx context.Context, update *upload) (transferT
 		recorder.abandonUpload(update)
 		return 0, err
 	}
-	m.uploadTime = time.Since(startTime)
 	recorder.endUpload(update, result.Receipt.Outcome, sentTime.Load())
 	if m.firstUpload == nil && m.index < resenderCount {
 		m.firstUpload = update
@@ -182,8 +187,10 @@ func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 	if err != nil {
 		return err
 	}
-	m.version, m.downloadTime = version, time.Since(startTime)
-	m.workload.recorder.recordDownload(version, m.downloadTime, m.model != nil)
+	m.version = version
+	m.heldVersion.Store(version)
+	m.changes.NotifySubscribers()
+	m.workload.recorder.recordDownload(version, time.Since(startTime), m.model != nil)
 	return nil
 }
 

@@ -53,7 +53,7 @@ func (w *Workload) WaitForProgress(ctx context.Context, condition func(Progress)
 func (w *Workload) WaitForPeak(ctx context.Context) {
 	startTime := time.Now()
 	w.WaitForProgress(ctx, func(progress Progress) bool {
-		isOverdue := w.config.TrainingSeconds > 0 && time.Since(startTime) > freePeakTimeout
+		isOverdue := !w.config.isLockstep() && time.Since(startTime) > freePeakTimeout
 		return progress.PendingCount*peakDivisor >= len(w.members) || (isOverdue && progress.PendingCount > 0)
 	})
 }

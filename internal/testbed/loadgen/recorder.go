@@ -187,8 +187,8 @@ func (r *recorder) recordTrained(descriptor *protocol.Descriptor) {
 func (r *recorder) recordTrainingTime(member uint32, startTime time.Time, duration time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.endTime.After(startTime) {
-		duration = min(duration, r.endTime.Sub(startTime))
+	if !r.endTime.IsZero() {
+		duration = max(0, min(duration, r.endTime.Sub(startTime)))
 	}
 	r.trainingTimes[member] += duration
 }

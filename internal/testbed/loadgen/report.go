@@ -23,6 +23,7 @@ type Report struct {
 	InclusionRateMin       float64 `json:"inclusion_rate_min"`
 	LongestMissedStreak    int     `json:"longest_missed_streak"`
 	// These are absent in lockstep.
+	VersionIntervalSeconds float64 `json:"version_interval_seconds,omitempty"`
 	TrainingFractionMedian float64 `json:"training_fraction_median,omitempty"`
 	TrainingFractionMin    float64 `json:"training_fraction_min,omitempty"`
 	RoundToTargetMax       float64 `json:"round_to_target_max,omitempty"`
@@ -89,7 +90,7 @@ func (w *Workload) BuildReport() Report {
 	}
 	if !r.endTime.IsZero() {
 		report.TrainingFractionMedian, report.TrainingFractionMin = summarizeSamples(trainingFractions).Median, roundFigure(float64(slices.Min(trainingFractions)))
-		report.RoundToTargetMax = roundFigure(r.maximumRoundRatio)
+		report.RoundToTargetMax, report.VersionIntervalSeconds = roundFigure(r.maximumRoundRatio), report.Stages[stageRound].Median
 	}
 	return report
 }

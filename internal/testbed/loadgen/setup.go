@@ -168,7 +168,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 // CreateRun starts the run, and gives version 0 to the checker and to the members that hold weights.
 // Scheduled members prepare meanwhile, so round 1 opens when they start.
 func (w *Workload) CreateRun(ctx context.Context) error {
-	if w.config.TrainingSeconds == 0 || w.config.ScheduledPercent == 0 {
+	if w.config.isLockstep() || w.config.ScheduledPercent == 0 {
 		return w.createAndDownloadRun(ctx)
 	}
 	preparing := w.members[0].client
@@ -228,7 +228,7 @@ func (w *Workload) registerRoster(ctx context.Context) error {
 	}
 	isHonest := map[uint32]bool{}
 	for _, m := range w.members {
-		isHonest[m.id] = !m.isDelaying && w.config.TrainingSeconds > 0 // In lockstep, members wait for each other and not for the target.
+		isHonest[m.id] = !m.isDelaying && !w.config.isLockstep() // In lockstep, members wait for each other and not for the target.
 	}
 	for _, entry := range status.Members {
 		if contractCount, found := w.contractCounts[entry.Name]; found {

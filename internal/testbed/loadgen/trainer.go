@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/recipe"
 	agent "sparsemerge/internal/member"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
@@ -28,7 +30,7 @@ const (
 )
 
 // Trainer drives an agent process through its socket with synthetic deltas. At each task, when the agent's outbox is
-// empty, it compares the agent's residual with its own ledger of the deltas it handed over and the updates in the
+// empty, it compares the agent's residual with its own ledger of the deltas it submitted and the updates in the
 // cluster's manifests. Crash, Pause and ExpectStateLoss must not be called concurrently.
 type Trainer struct {
 	workload  *Workload
@@ -68,6 +70,9 @@ func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
 	t := &Trainer{
 		workload: w, member: member, directory: directory, client: agent.NewTrainerClient(directory),
 		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{},
+	}
+	if member%2 == 0 {
+		t.client.Mode = agent.ModePipelined
 	}
 	w.trainers = append(w.trainers, t)
 	t.startTasks()
@@ -123,31 +128,38 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 		}
 	}
 	trainingSeconds := task.TrainingSeconds
-	if config := t.workload.config; config.ScheduledPercent < 100 {
+	if config := t.workload.config; config.ScheduledPercent < 100 || config.isLockstep() {
 		trainingSeconds = min(trainingSeconds, config.TrainingSeconds/computeSpread)
 	}
 	wait.SleepForDuration(ctx, protocol.ConvertSeconds(trainingSeconds))
-	content, err := binary.Append(nil, binary.LittleEndian, t.generateDelta(task))
+	request := agent.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1}
+	delta, levels, scale := t.generateDelta(task)
+	content := weights.ViewBytes(delta)
+	if t.client.Mode == agent.ModePipelined {
+		content, request.Scale = levels, scale
+	}
 	t.pauseMutex.Lock()
 	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.
-	if err := errors.Join(err, os.WriteFile(task.ResultPath, content, 0o600)); err != nil {
+	if err := os.WriteFile(task.ResultPath, content, 0o600); err != nil {
 		return "", err
 	}
-	if err := t.client.SubmitDelta(ctx, task, 1); err != nil {
+	if err := t.client.SubmitDeltaRequest(ctx, request); err != nil {
 		return "", err
 	}
 	t.isConfirmed = true
 	return task.ID, nil
 }
 
-// generateDelta returns the same delta for every attempt at a task.
-func (t *Trainer) generateDelta(task *agent.Task) []float32 {
+// generateDelta returns the same delta for every attempt at a task. It is scale times the int8 levels.
+func (t *Trainer) generateDelta(task *agent.Task) (delta []float32, levels []byte, scale float32) {
 	random := rand.New(rand.NewPCG(t.workload.config.Seed+uint64(t.member)<<32, uint64(task.Round)<<32+task.Sequence))
-	delta := make([]float32, t.workload.config.ParameterCount)
+	delta, levels = make([]float32, t.workload.config.ParameterCount), make([]byte, t.workload.config.ParameterCount)
+	scale = float32(task.LearningRate / 2)
 	for index := range delta {
-		delta[index] = float32(task.LearningRate * random.NormFloat64())
+		level := int8(math.Round(2 * random.NormFloat64()))
+		delta[index], levels[index] = scale*float32(level), byte(level)
 	}
-	return delta
+	return delta, levels, scale
 }
 
 // checkTask checks the agent's version and residual. After an error it has changed nothing.
@@ -157,11 +169,16 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 	if err != nil {
 		return err
 	}
-	values, err := readTensor(task.VersionPath, w.config.ParameterCount)
+	for _, record := range state.Records {
+		if record.Event == agent.EventSelected && record.Round >= task.Round {
+			return errors.New("the agent has taken an update from the residual since it issued the task")
+		}
+	}
+	version, err := t.readVersion(ctx, task)
 	if err != nil {
 		return err
 	}
-	manifest, _, err := w.operator.Client.GetManifest(ctx, w.Run, task.Version)
+	manifest, _, err := w.operator.Client.GetManifest(ctx, w.Run, version.Version)
 	if err != nil {
 		return err
 	}
@@ -177,12 +194,12 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 		}
 	}
 
-	if task.Version < t.task.Version || weights.ComputeDigest(w.partitioning, values) != manifest.Weights {
+	if task.Version < t.task.Version || version.Version < task.Version || weights.ComputeDigest(w.partitioning, version.Values) != manifest.Weights {
 		w.Checker.ReportViolation(history.VersionOrder, "agent %d offered version %d after version %d; its weights must have digest %s",
 			t.member, task.Version, t.task.Version, manifest.Weights)
 	}
 	if isAccepted {
-		t.ledger.AddDelta(previous.Plan, t.generateDelta(&t.task))
+		t.addLastDelta(previous.Plan, state.Records)
 	}
 	t.subtractSavedUpdates(task.Version)
 	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
@@ -192,6 +209,21 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 	t.task, t.isConfirmed = *task, false
 	t.checkedRound.Store(task.Round)
 	return nil
+}
+
+// addLastDelta takes from records only the order of the delta and the updates that the agent has created without one.
+func (t *Trainer) addLastDelta(plan recipe.Plan, records []agent.LedgerRecord) {
+	t.ledger.HasOutbox = false
+	for _, record := range records {
+		if record.Event == agent.EventAccepted && record.Round == t.task.Round {
+			break
+		}
+		if t.ledger.HasOutbox = record.Event == agent.EventSelected; record.Event == agent.EventSaved {
+			t.subtractSavedUpdates(record.Round)
+		}
+	}
+	delta, _, _ := t.generateDelta(&t.task)
+	t.ledger.AddDelta(plan, delta)
 }
 
 func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
@@ -249,12 +281,18 @@ func (t *Trainer) subtractSavedUpdates(version uint32) {
 	}
 }
 
-func readTensor(path string, parameterCount int) ([]float32, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+func (t *Trainer) readVersion(ctx context.Context, task *agent.Task) (version agent.Vector, err error) {
+	if t.client.Mode == agent.ModePipelined {
+		for version.Values == nil && err == nil {
+			version, err = t.client.GetVector(ctx, task.Run, task.Version, false)
+		}
+		return version, err
 	}
-	values := make([]float32, parameterCount)
-	_, err = binary.Decode(content, binary.LittleEndian, values)
-	return values, err
+	content, err := os.ReadFile(task.VersionPath)
+	if err != nil {
+		return version, err
+	}
+	version = agent.Vector{Version: task.Version, Values: make([]float32, t.workload.config.ParameterCount)}
+	_, err = binary.Decode(content, binary.LittleEndian, version.Values)
+	return version, err
 }

@@ -84,7 +84,7 @@ func getAssumedMagnitude(plan recipe.Plan, settings recipe.Settings) float64 {
 // RunRounds runs and checks rounds until isDone, which it calls between versions.
 func (w *Workload) RunRounds(ctx context.Context, isDone func() bool) error {
 	return w.runObserved(ctx, func(ctx context.Context) error {
-		if w.config.TrainingSeconds > 0 {
+		if !w.config.isLockstep() {
 			return w.runIndependentMembers(ctx, isDone)
 		}
 		for !isDone() {
