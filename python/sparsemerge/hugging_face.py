@@ -42,7 +42,7 @@ class _ExternalSchedule(torch.optim.lr_scheduler.LRScheduler):
 
 
 class _RoundCallback(TrainerCallback):
-    """Advances `learning_rates`, which has one item per step of the run, and hands over a round when it ends."""
+    """Advances `learning_rates`, which has one item per step of the run, and submits a round when it ends."""
 
     def __init__(self, trainer: Trainer, learning_rates: Iterator[float]) -> None:
         self.trainer = trainer
@@ -66,7 +66,7 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
     """Trains in every round of the current run, and returns with the run's result in `trainer.model`.
 
     The run sets the learning rate and the number of steps. The Trainer keeps its optimizer state between rounds, and
-    writes no checkpoints. If it has an `eval_dataset`, the loss of each version on it is reported to the operator.
+    writes no checkpoints. If it has an `eval_dataset`, the loss of versions on it is reported to the operator.
 
     Args:
         trainer: A Trainer whose model is a PEFT model with the run's base model and adapter layout.

@@ -16,11 +16,13 @@ from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.requirement import check_private_tensors, check_training_without_privacy
+from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import center_attention_keys, keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
+from sparsemerge.training.processes import run_on_main
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
 from sparsemerge.training.shared_agent import SharedAgent
@@ -80,6 +82,13 @@ class Member:
         """Starts the agent's downloads and makes a run's first round wait, as get_run does, but returns at once."""
         self._agent.announce_preparation()
 
+    def discard_residual(self) -> None:
+        """Discards all training that has not been sent, after a contract was withdrawn.
+
+        Call it before the other methods, which start the agent's upload, and train with a new optimizer.
+        """
+        run_on_main(lambda: request_discard(self.directory))
+
     def get_run(self) -> Run:
         """Waits for a run, and returns its `run_id`, `rounds`, `privacy` and this member's `contract_count`."""
         return self._agent.wait_for_run()
@@ -108,19 +117,22 @@ class Member:
         objective: str = "text",
         privacy: "PrivateTraining | None" = None,
     ) -> Iterator[Round]:
-        """Yields each round with its start point in `model`, and hands over the change when the loop body ends.
+        """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
-        A body that raises or breaks hands over nothing. When the run finishes, `model` holds `result_version`.
+        Between the steps of a pipelined round, the weights move to each new version and keep their change so far.
+        A body that raises or breaks submits nothing. When the run finishes, `model` holds `result_version`.
 
         Args:
             model: A PEFT model with the run's base model and adapter layout.
             tokenizer: If given, it is compared with the run's.
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
-                with each version, except after most late hand-overs. The operator receives these numbers.
+                with as many versions as fit in 2% of the time. The operator receives these numbers.
             objective: The name of what the loop trains. It must be the one that the run declares.
             privacy: Takes every step, with differential privacy. The operator then receives no held-out losses.
         """
         self._model_changes.close()
+        if privacy:
+            privacy.store_budget(self.directory)
         run = self.get_run()
         if not privacy:
             check_training_without_privacy(run, self.get_status())
@@ -131,7 +143,7 @@ class Member:
         keep_quantized_layers_differentiable(model)
         center_attention_keys()
         check_precision(model, settings.probe_tokens)
-        task = self._agent.wait_for_task(None)
+        task = self._agent.wait_for_task()
         if task.run_id != run.run_id:
             raise RunReplacedError
         map_path = task.coordinate_map_path

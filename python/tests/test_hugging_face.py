@@ -54,6 +54,20 @@ def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path,
     assert compute_loss(restarted.model) == compute_loss(model)
 
 
+def test_trainer_steps_through_pipelined_rounds(consortium, base_directory, tmp_path):
+    model = create_model(base_directory)
+    initial_loss = compute_loss(model)
+    member_directory = start_run(consortium, model, base_directory, rounds=4, local_steps=0, training_seconds=0.5)
+    trainer = Trainer(model, create_arguments(tmp_path), train_dataset=ROWS, eval_dataset=ROWS)
+
+    sparsemerge.train(trainer, member_directory=member_directory)
+
+    assert list((member_directory / "tensors").glob("*-version_delta-*"))
+    assert consortium.run_command("member", "status", "--directory", member_directory)["saved_count"] == 4
+    assert compute_loss(model) < initial_loss
+    check_equal_logits(model, load_export(consortium, base_directory))
+
+
 def test_model_init_trains_and_logs_the_rate_in_use(consortium, base_directory, tmp_path):
     initial_model = create_model(base_directory)
     member_directory = start_run(consortium, initial_model, base_directory, rounds=3)

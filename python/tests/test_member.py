@@ -14,7 +14,6 @@ from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, Llama
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.rounds import Schedule
 
 FIXED_RATE = {"learning.learning_rate": 1e-3}
 
@@ -122,12 +121,12 @@ def test_tied_trainable_tensors_are_refused(options):
 
 @pytest.fixture(name="deltas")
 def record_deltas(monkeypatch):
-    """The step count and the delta of each hand-over."""
+    """The step count and the delta of each submission."""
     recorded, submit_delta = [], AgentClient.submit_delta
 
-    def record_delta(client, task, step_count, version_divergence):
+    def record_delta(client, task, step_count, **fields):
         recorded.append((step_count, torch.from_numpy(numpy.fromfile(task.result_path, numpy.float32))))
-        submit_delta(client, task, step_count, version_divergence)
+        submit_delta(client, task, step_count, **fields)
 
     monkeypatch.setattr(AgentClient, "submit_delta", record_delta)
     return recorded
@@ -145,7 +144,7 @@ def add_per_step(member_directory, model, parameter, change, step_seconds=0.0):
 
 
 @pytest.mark.parametrize(("limit", "is_reduced"), [(1e-4, True), (10, False)])
-def test_a_version_above_the_limit_reduces_the_next_hand_over(consortium, base_directory, deltas, limit, is_reduced):
+def test_a_version_above_the_limit_reduces_the_next_submission(consortium, base_directory, deltas, limit, is_reduced):
     model = create_model(base_directory, modules_to_save=["ln_f"])
     settings = {"learning.version_divergence": limit, **FIXED_RATE}
     member_directory = start_run(consortium, model, base_directory, rounds=3, **settings)
@@ -184,32 +183,8 @@ def test_adapter_that_is_saved_during_a_round_is_ordinary(consortium, base_direc
     check_equal_logits(model, PeftModel.from_pretrained(base_model, tmp_path / "saved", autocast_adapter_dtype=False))
 
 
-def test_overlap_hands_over_every_step_once(consortium, base_directory, deltas):
-    model = create_model(base_directory)
-    settings = {"rounds": 3, "local_steps": 0, "training_seconds": 1, "overlap": "true", **FIXED_RATE}
-    member_directory = start_run(consortium, model, base_directory, **settings)
-    parameter = next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
-
-    task_ids = list(add_per_step(member_directory, model, parameter, 1e-4, step_seconds=0.05))
-
-    assert [bool(task_id) for task_id in task_ids] == [True, False, False], "later rounds start before their tasks"
-    assert len(deltas) == 3
-    for step_count, delta in deltas:
-        assert delta[delta != 0].tolist() == pytest.approx([step_count * 1e-4] * parameter.numel(), rel=1e-3)
-    check_equal_logits(model, load_export(consortium, base_directory))
-
-
 def test_steps_that_never_change_the_adapter_are_an_error(consortium, base_directory):
     model = create_model(base_directory)
     member_directory = start_run(consortium, model, base_directory, rounds=5)
     with pytest.raises(sparsemerge.SparsemergeError, match="4 steps of round 2 did not change the adapter"):
         list(add_per_step(member_directory, model, torch.zeros(1), 1.0))
-
-
-def test_late_member_evaluates_every_fourth_version_and_the_last(consortium, base_directory, monkeypatch):
-    monkeypatch.setattr(Schedule, "is_round_closed", lambda schedule: True)
-    model = create_model(base_directory)
-    member_directory = start_run(consortium, model, base_directory, rounds=6)
-    parameter = next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
-    list(add_per_step(member_directory, model, parameter, 1e-4))
-    assert [point["version"] for point in consortium.get_run()["losses"]] == [3, 6]

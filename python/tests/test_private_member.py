@@ -83,9 +83,9 @@ def test_ledger_precedes_each_release_and_its_loss_stops_training(
     path, backup_directory = directory / FILE_NAME, directory.with_name("backup")
     submit_delta = AgentClient.submit_delta
 
-    def record_submission(client, task, *arguments):
+    def record_submission(client, task, **fields):
         recorded_rounds.append((task.round, Ledger.read_file(directory).runs[task.run_id].last_round))
-        submit_delta(client, task, *arguments)
+        submit_delta(client, task, **fields)
 
     monkeypatch.setattr(RateController, "add_tokens", lambda controller, count: token_counts.append(count))
     monkeypatch.setattr(AgentClient, "submit_delta", record_submission)

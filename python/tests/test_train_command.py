@@ -27,7 +27,8 @@ CONNECTION_LOGGER = """
 import sys
 def log_connection(event, arguments):
     if event in ("socket.connect", "socket.sendto", "socket.getaddrinfo"):
-        print("connection:", arguments[0].family.name if event != "socket.getaddrinfo" else "DNS", file=sys.stderr)
+        # One write, because several threads connect.
+        sys.stderr.write("connection: %s " % (arguments[0].family.name if event != "socket.getaddrinfo" else "DNS"))
 sys.addaudithook(log_connection)
 from sparsemerge.commands.train import main
 main()

@@ -4,10 +4,12 @@ import contextlib
 import dataclasses
 import logging
 import subprocess
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
 import httpx2
+import numpy
 
 from sparsemerge.agent.binary import find_binary
 from sparsemerge.errors import RevokedError, SparsemergeError
@@ -70,6 +72,14 @@ class Task:
     privacy: dict[str, float] | None = None
 
 
+@dataclasses.dataclass(frozen=True)
+class Vector:
+    """The flat float32 values of a version or of its start point."""
+
+    version: int
+    values: numpy.ndarray
+
+
 Message = TypeVar("Message", Run, Task)
 
 
@@ -108,12 +118,25 @@ class AgentClient:
         """Returns the agent's view of the round, and its counters."""
         return self._send_request("GET", "/v1/status").json()
 
-    def submit_delta(self, task: Task, step_count: int, version_divergence: float = 0) -> None:
-        """Hands over the file at `task.result_path`. The agent accepts it once, however often this is called."""
+    def get_vector(
+        self, name: str, run_id: str, minimum_version: int, is_needed: Callable[[int], bool]
+    ) -> Vector | None:
+        """Returns the held "version" or its "start", or None after the long poll. It is empty unless `is_needed`."""
+        query = {"run_id": run_id, "minimum_version": minimum_version}
+        with self._open_response("GET", f"/v1/{name}", params=query) as response:
+            if response.status_code == httpx2.codes.NO_CONTENT:
+                return None
+            if not is_needed(version := int(response.headers["Sparsemerge-Version"])):
+                return Vector(version, numpy.empty(0))
+            content, offset = numpy.empty(int(response.headers["Content-Length"]), numpy.uint8), 0
+            for chunk in response.iter_raw():
+                content.data[offset : (offset := offset + len(chunk))] = chunk
+        return Vector(version, content.view(numpy.float32))
+
+    def submit_delta(self, task: Task, step_count: int, version_divergence: float = 0, **fields: float) -> None:
+        """Submits the file at `task.result_path`. The agent accepts it once, however often this is called."""
         body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
-        if version_divergence:
-            body["version_divergence"] = version_divergence
-        self._send_request("POST", "/v1/delta", json=body)
+        self._send_request("POST", "/v1/delta", json={**body, "version_divergence": version_divergence, **fields})
 
     def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
         """Reports the held-out loss of `task.version` and of the base model."""
@@ -136,16 +159,26 @@ class AgentClient:
         return message_type(**{name: value for name, value in response.json().items() if name in names})
 
     def _send_request(self, method: str, path: str, **options: Any) -> httpx2.Response:
+        with self._open_response(method, path, **options) as response:
+            response.read()
+        return response
+
+    @contextlib.contextmanager
+    def _open_response(self, method: str, path: str, **options: Any) -> Iterator[httpx2.Response]:
         try:
             # A restarted agent can listen at another path. The socket carries plain HTTP, so no CA bundle is loaded.
             socket_path = (self.member_directory / "agent.address").read_text().strip()
             transport = httpx2.HTTPTransport(uds=socket_path, verify=False)
-            with httpx2.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client:
-                response = client.request(method, f"http://agent{path}", headers=PROTOCOL_HEADERS, **options)
+            with (
+                httpx2.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client,
+                client.stream(method, f"http://agent{path}", headers=PROTOCOL_HEADERS, **options) as response,
+            ):
+                if response.is_success:
+                    yield response
+                    return
+                response.read()
         except (FileNotFoundError, httpx2.TransportError) as error:
             raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
-        if response.is_success:
-            return response
         if response.status_code == httpx2.codes.NOT_FOUND:
             raise SparsemergeError(f"the agent of {self.member_directory} is of an older release; restart it")
         message = f"the agent of {self.member_directory} refused {path}: {response.json()['message']}"

@@ -2,6 +2,7 @@
 
 import logging
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,8 @@ from typing import TypeVar
 from filelock import BaseFileLock, FileLock, Timeout
 
 from sparsemerge.agent.binary import run_command, stop_process
-from sparsemerge.agent.client import AgentClient, AgentUnavailableError, start_agent
+from sparsemerge.agent.client import AgentClient, AgentUnavailableError, Task, start_agent
+from sparsemerge.agent.progress import format_wait
 from sparsemerge.errors import RevokedError, SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -43,12 +45,13 @@ def acquire_trainer_lock(member_directory: Path) -> BaseFileLock:
 
 
 class AgentConnection:
-    """Uses the directory's running agent, or starts one. One directory admits one connection."""
+    """Uses the directory's running agent, or starts one. One directory admits one connection, from any threads."""
 
     def __init__(self, member_directory: Path) -> None:
         run_preflight(member_directory)
         self.client = AgentClient(member_directory)
         self._process: subprocess.Popen[bytes] | None = None
+        self._process_lock, self._is_closed = threading.Lock(), False
         self._lock = acquire_trainer_lock(member_directory)
         # The address file of a copied directory names the socket of the original's agent.
         if not self._is_agent_running():
@@ -56,21 +59,36 @@ class AgentConnection:
 
     def close(self) -> None:
         """Stops the agent if this connection started it."""
-        self._stop_agent()
+        with self._process_lock:
+            self._is_closed = True
+            self._stop_agent()
         self._lock.release()
 
     def repeat_request(self, send_request: Callable[[], Result]) -> Result:
         """Calls `send_request` until the agent answers it, starting the agent whenever none runs."""
         delay_seconds = FIRST_RETRY_SECONDS
-        while True:
+        while not self._is_closed:
             try:
                 return send_request()
             except AgentUnavailableError as error:
                 if delay_seconds >= REPORTED_RETRY_SECONDS:
                     logger.warning("%s; retrying in %.0f s", error, delay_seconds)
-            self._ensure_agent()
+            with self._process_lock:
+                if not self._is_closed:
+                    self._ensure_agent()
             time.sleep(delay_seconds)
             delay_seconds = min(1.5 * delay_seconds, LONGEST_RETRY_SECONDS)
+        raise SparsemergeError(f"the member of {self.client.member_directory} is closed")
+
+    def repeat_poll(self, send_poll: Callable[[], Result | None]) -> Result:
+        """Repeats a long poll until it has a result, and logs what the agent waits for."""
+        while not (result := self.repeat_request(send_poll)):
+            logger.info("%s", format_wait(self.repeat_request(self.client.get_status)))
+        return result
+
+    def wait_for_task(self, previous: Task | None) -> Task:
+        """Returns a task other than `previous`. The request tells the cluster that this member is ready to train."""
+        return self.repeat_poll(lambda: self.client.get_task(previous, "pipelined"))
 
     def _is_agent_running(self) -> bool:
         return run_command("member", "status", "--directory", self.client.member_directory)["agent_running"]

@@ -83,13 +83,13 @@ class MemberRecipe:
     def estimate_probe_seconds(self, step_count: int, version: int, pass_seconds: float) -> float:
         """Returns the time that finish_round usually takes after `step_count` steps."""
         local_pass_count = LOCAL_PASS_COUNT * self._controller.is_measurement_due(step_count)
-        return pass_seconds * (local_pass_count + self._is_version_probe_due(version, pass_seconds))
+        return pass_seconds * (local_pass_count + self.is_version_probe_due(version, pass_seconds))
 
-    def finish_round(self, weights: MemberWeights, step_count: int, version: int) -> Submission:
-        """Limits the change that is about to be submitted. `version` is the newest one that the member holds."""
+    def finish_round(self, weights: MemberWeights, step_count: int, version: int | None) -> Submission:
+        """Limits the change that is about to be submitted. `version` is the newest one whose probe is due."""
         self._controller.finish_round(weights, max(1, step_count))
         divergence = 0.0
-        if self._is_version_probe_due(version, weights.pass_seconds):
+        if version is not None and self.is_version_probe_due(version, weights.pass_seconds):
             measured = weights.measure_version(version)
             if self._probed_version == version - 1:
                 divergence = max(0.0, measured) if math.isfinite(measured) else LARGEST_DIVERGENCE
@@ -97,7 +97,8 @@ class MemberRecipe:
         self._submission = Submission(compute_hand_over_factor(divergence, self._version_divergence_limit), divergence)
         return self._submission
 
-    def _is_version_probe_due(self, version: int, pass_seconds: float) -> bool:
+    def is_version_probe_due(self, version: int, pass_seconds: float) -> bool:
+        """Returns whether finish_round would read `version`. The trainer fetches only such versions."""
         is_fast = pass_seconds <= MAXIMUM_PROBE_SHARE * self._longest_training_seconds
         is_requested = self._version_divergence_limit > 0 and version != self._probed_version
         return is_requested and (is_fast or self._submission.factor < 1 or version % SLOW_PROBE_INTERVAL < 2)

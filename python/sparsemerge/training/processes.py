@@ -57,6 +57,13 @@ def run_on_main(function: Callable[[], Result]) -> Result:
     return outcome[0]
 
 
+def broadcast_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    """Fills a CPU tensor with the main process's values, and returns it."""
+    if count_processes() > 1:
+        distributed.broadcast(tensor, src=0, group=_get_control_group(distributed.group.WORLD))
+    return tensor
+
+
 def sum_number(value: float) -> float:
     """Returns the sum of `value` over the processes."""
     if count_processes() == 1:

@@ -1,4 +1,4 @@
-"""Takes one model through the rounds of a run: start points, the schedule, hand-overs and evaluations."""
+"""Takes one model through the rounds of a run: start points, the schedule, submissions and evaluations."""
 
 import contextlib
 import functools
@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -15,108 +15,63 @@ from peft import PeftModel
 from tqdm import tqdm
 
 from sparsemerge.agent.client import Task
-from sparsemerge.agent.tensor_files import map_tensor, write_tensors
-from sparsemerge.errors import RunReplacedError, SparsemergeError
-from sparsemerge.privacy.public_loss import compute_public_loss
+from sparsemerge.agent.prefetch import START
+from sparsemerge.agent.tensor_files import write_tensors
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.member_recipe import MemberRecipe
+from sparsemerge.training.pipeline import Pipeline
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.step_control import ModelWeights
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
+from sparsemerge.training.version_evaluation import VersionEvaluator
 
 if TYPE_CHECKING:
     from sparsemerge.privacy.training import PrivateTraining
 
 logger = logging.getLogger(__name__)
 
-STATUS_INTERVAL_SECONDS = 0.5
 # A loss scaler skips its first steps, which can be all those of one short round.
 MAXIMUM_UNCHANGED_ROUNDS = 1
-# A late member that evaluates starts the next round late too, so it may skip this many versions in a row.
-MAXIMUM_SKIPPED_EVALUATIONS = 3
+# The purposes for which a version's weights are fetched.
+PROBE, EVALUATION = "probe", "evaluation"
 
 
 class Round:
-    """One round of local training.
+    """The local training between two submissions.
 
     Attributes:
-        number: The round's number. Round r starts from version r - 1.
+        number: The round that receives the change. It can rise within the round if the member's steps are long.
         learning_rate: The AdamW learning rate for the next step. It can change within the round.
         step_count: The number of steps that iterate_steps has yielded.
+        training_seconds: The time of the completed steps, without what iterate_steps does between them.
     """
 
     def __init__(self, number: int, learning_rate: float, finish_step: Callable[["Round"], bool]) -> None:
         self.number = number
         self.learning_rate = learning_rate
         self.step_count = 0
+        self.training_seconds = 0.0
         self._finish_step = finish_step
 
     def iterate_steps(self) -> Iterator[int]:
-        """Yields step indices, at least one, until the round's time or step budget is spent or the round closes."""
+        """Yields step indices, at least one, until the round's time or step budget is spent or the round is over."""
         for index in itertools.count():
-            self.step_count += 1
+            self.step_count, start_time = self.step_count + 1, time.monotonic()
             yield index
+            self.training_seconds += time.monotonic() - start_time
             if not self._finish_step(self):
                 return
-
-
-class Schedule:
-    """Decides after each step of one task whether there is time for another."""
-
-    def __init__(self, agent: SharedAgent, task: Task) -> None:
-        self._agent = agent
-        self._task = task
-        self._status_time = time.monotonic()
-        self._end_time = self._status_time + task.training_seconds
-
-    def has_time(self, step_seconds: float) -> bool:
-        """Returns whether the round is open, and a step of `step_seconds` ends before the upload must start."""
-        if status := self._poll_status():
-            if self._shows_closed_round(status):
-                return False
-            if status["task_id"] == self._task.id:
-                self._end_time = time.monotonic() + status["training_seconds_remaining"]
-        return time.monotonic() + step_seconds <= self._end_time
-
-    def is_round_closed(self) -> bool:
-        """Returns whether a hand-over now would be too late for the task's round."""
-        status = self._agent.poll_status()
-        return status is not None and self._shows_closed_round(status)
-
-    def get_progress(self, start_time: float) -> float:
-        """Returns the elapsed fraction of a round that started at `start_time`."""
-        now = time.monotonic()
-        return (now - start_time) / (max(now, self._end_time) - start_time)
-
-    def start_overlap(self) -> None:
-        """Starts the time for which training may continue after the hand-over."""
-        self._end_time = time.monotonic() + self._task.overlap_seconds
-
-    def is_overlap_finished(self) -> bool:
-        """Returns whether the next task is there, or the time for training without it is spent."""
-        return time.monotonic() >= self._end_time or bool((status := self._poll_status()) and status["task_ready"])
-
-    def _shows_closed_round(self, status: dict) -> bool:
-        return status["round"] != self._task.round or not status["round_open"]
-
-    def _poll_status(self) -> dict | None:
-        if time.monotonic() - self._status_time < STATUS_INTERVAL_SECONDS:
-            return None
-        self._status_time = time.monotonic()
-        return self._agent.poll_status()
 
 
 class RoundLoop:
     """Yields the rounds of one run.
 
-    If the run overlaps training with transfers, a round starts from the weights of the last hand-over before its
-    task exists. Its change so far moves to the task's start point when that arrives.
-
-    Attributes:
-        task: The newest task.
-        losses: The held-out loss of each version that was evaluated.
+    A blocking round starts from its task's start point. A pipelined round continues from the weights of the last
+    submission, before its task exists, and its change moves to the start point of each version that arrives.
     """
 
     def __init__(
@@ -129,31 +84,42 @@ class RoundLoop:
         evaluate: Callable[[], float] | None,
         privacy: "PrivateTraining | None" = None,
     ) -> None:
-        self.task = task
-        self.losses: dict[int, float] = {}
         self._agent = agent
         self._model = model
         self._layout = layout
-        self._evaluate = evaluate
         self._privacy = privacy
-        self._schedule = Schedule(agent, task)
         # The next delta is relative to these values, which are rounded as the model's tensors are.
         self._reference = torch.empty(layout.parameter_count)
-        self._probe_tokens = probe_tokens
         self._has_probes = bool(probe_tokens)
+        self._versions: dict[str, tuple[int, torch.Tensor]] = {}
         self._weights = ModelWeights(
-            model, layout, self._reference, torch.tensor(probe_tokens), lambda _: self._map_file(self.task.version_path)
+            model, layout, self._reference, torch.tensor(probe_tokens), lambda _: self._versions[PROBE][1]
         )
         self._recipe = MemberRecipe(self._has_probes)
-        self._is_overlapping = self._is_round_discarded = False
-        self._round_start_time = self._step_start_time = 0.0
-        self._unchanged_round_count = self._skipped_evaluation_count = self._token_count = 0
-        self._base_loss: float | None = None
+        self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
+        selectors = {
+            PROBE: lambda version: self._recipe.is_version_probe_due(version, self._weights.pass_seconds),
+            EVALUATION: lambda version: self.task.state != "train" or self._evaluator.is_due(version),
+        }
+        self._pipeline = Pipeline(agent, task, selectors)
+        self._newest_version = self._unchanged_round_count = self._token_count = 0
+        self._write_seconds = 0.0
+
+    @property
+    def task(self) -> Task:
+        """The newest task."""
+        return self._pipeline.task
+
+    @property
+    def losses(self) -> dict[int, float]:
+        """The held-out loss of each version that was evaluated."""
+        return self._evaluator.losses
 
     def __iter__(self) -> Iterator[Round]:
         with (
             tqdm(desc="rounds", unit="round", initial=self.task.version, disable=True if get_rank() else None) as bar,
             self._count_tokens(),
+            contextlib.closing(self._pipeline),
         ):
             while self.task.state == "train":
                 if self._privacy and self._privacy.skip_repeated_round(self.task):
@@ -161,37 +127,59 @@ class RoundLoop:
                     continue
                 if self._privacy:
                     self._privacy.start_round(self.task)
-                if not self._is_overlapping:
-                    self._layout.load_values(self._map_file(self.task.start_path))
-                    self._layout.store_values(self._reference)
+                if self._pipeline.has_task:
                     self._start_step_control()
-                number = self.task.round + self._is_overlapping
+                    self._load_start_point()
+                number = self.task.round + (not self._pipeline.has_task)
                 current_round = Round(number, self._recipe.learning_rate, functools.partial(self._finish_step, bar))
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
                 bar.set_postfix_str("")
-                self._is_round_discarded, self._token_count = False, 0
-                self._round_start_time = self._step_start_time = time.monotonic()
+                self._token_count = 0
                 yield current_round
-                if self._is_overlapping:
-                    self._finish_overlap(current_round)
-                if not self._is_round_discarded:
+                self._receive_task(current_round, is_required=True)
+                if self.task.state == "train":
                     self._finish_round(current_round)
             bar.n = self.task.version
             bar.set_postfix_str("")
-        self._evaluate_version()
+            self._pipeline.wait_for_vectors(self.task.version)
+            version, values = self._pipeline.take_vectors()[EVALUATION]
+        self._layout.load_values(values)
+        self._agent.announce_preparation()  # The cluster then waits for this report before it selects the result.
+        self._evaluator.evaluate_version(version, is_last=True)
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
         """Returns whether the round takes another step."""
         bar.set_postfix(steps=str(current_round.step_count))
-        step_seconds = time.monotonic() - self._step_start_time
-        if self._is_overlapping and run_on_main(self._schedule.is_overlap_finished):
-            self._finish_overlap(current_round)
-        if not self._is_overlapping and not self._has_budget(current_round.step_count, step_seconds):
+        self._receive_task(current_round, is_required=self._pipeline.get_remaining_seconds() <= 0)
+        if (start := self._take_start_point()) is not None and not self._privacy:
+            self._recipe.move_start_point(self._weights, start)
+        if self._pipeline.has_task and not self._has_budget(current_round):
             return False
         self._report_tokens()
         self._recipe.finish_step(self._weights, current_round.step_count, self._get_progress(current_round))
-        current_round.learning_rate, self._step_start_time = self._recipe.learning_rate, time.monotonic()
+        current_round.learning_rate = self._recipe.learning_rate
         return True
+
+    def _receive_task(self, current_round: Round, is_required: bool) -> None:
+        if self._pipeline.has_task or not self._pipeline.receive_task(is_required) or self.task.state != "train":
+            return
+        if self._pipeline.is_delta_discarded:  # The change since then was trained on top of that delta.
+            self._load_start_point()
+        current_round.number = self.task.round
+        self._start_step_control()
+
+    def _load_start_point(self) -> None:
+        self._pipeline.wait_for_vectors(self.task.version)
+        start = self._take_start_point()
+        assert start is not None
+        self._layout.load_values(start)
+        self._layout.store_values(self._reference)
+
+    def _take_start_point(self) -> torch.Tensor | None:
+        """Returns the start point of a new version, if there is one."""
+        self._versions.update(self._pipeline.take_vectors())
+        self._newest_version, start = self._versions.pop(START, (self._newest_version, None))
+        return start
 
     def _count_tokens(self) -> contextlib.AbstractContextManager[object]:
         def add_inputs(embedding: torch.nn.Module, arguments: object, output: torch.Tensor) -> None:
@@ -209,116 +197,84 @@ class RoundLoop:
     def _get_progress(self, current_round: Round) -> float:
         if self._privacy:  # The elapsed time depends on the sampled contracts.
             return self._privacy.get_progress()
-        if self._is_overlapping:
+        if not self._pipeline.has_task:
             return 1
-        elapsed = run_on_main(lambda: self._schedule.get_progress(self._round_start_time))
-        return max(elapsed, current_round.step_count / (self.task.local_steps or math.inf))
+        elapsed, remaining = current_round.training_seconds, max(0.0, self._pipeline.get_remaining_seconds())
+        step_share = current_round.step_count / (self.task.local_steps or math.inf)
+        return max(run_on_main(lambda: elapsed / (elapsed + remaining)), step_share)
 
-    def _has_budget(self, step_count: int, step_seconds: float) -> bool:
-        if self._is_round_discarded or 0 < self.task.local_steps <= step_count:
+    def _has_budget(self, current_round: Round) -> bool:
+        step_count = current_round.step_count
+        if self.task.state != "train" or 0 < self.task.local_steps <= step_count:
             return False
         if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
             return self._privacy.has_steps_left()
-        seconds = self._recipe.estimate_probe_seconds(step_count + 1, self.task.version, self._weights.pass_seconds)
-        return run_on_main(lambda: self._schedule.has_time(step_seconds + seconds))
+        seconds = self._recipe.estimate_probe_seconds(step_count + 1, self._newest_version, self._weights.pass_seconds)
+        seconds += run_on_main(lambda: current_round.training_seconds / step_count + self._write_seconds)
+        return self._newest_version < self.task.round and seconds <= self._pipeline.get_remaining_seconds()
 
     def _start_step_control(self) -> None:
         self._recipe.start_round(self.task, self._privacy.get_learning_rate(self.task) if self._privacy else None)
 
     def _finish_round(self, current_round: Round) -> None:
-        release_memory()  # The probes, the evaluation and the agent need it next.
+        # A private round is planned from its task.
+        step_count, is_pipelined = current_round.step_count, self.task.overlap_seconds > 0 and not self._privacy
+        if self._versions or not is_pipelined:
+            release_memory()  # The probes, the evaluation and the agent need it next.
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
         if self._privacy:
-            self._privacy.record_round(self.task, current_round.step_count)
+            self._privacy.record_round(self.task, step_count)
         self._report_tokens()
-        submission = self._recipe.finish_round(self._weights, current_round.step_count, self.task.version)
-        run_on_main(lambda: self._write_delta(current_round, submission.factor))
-        is_late = run_on_main(self._schedule.is_round_closed)
-        is_accepted = self._agent.submit_delta(self.task, current_round.step_count, submission.version_divergence)
-        self._is_overlapping = is_accepted and self.task.overlap_seconds > 0 and self.task.round < self.task.rounds
-        self._is_overlapping &= not self._privacy  # A private round is planned from its task.
-        if self._is_overlapping:
-            self._schedule.start_overlap()
-            self._layout.store_values(self._reference)
-        if is_late and self._skipped_evaluation_count < MAXIMUM_SKIPPED_EVALUATIONS:
-            self._skipped_evaluation_count += 1
-        elif self._evaluate or self._privacy:  # After the hand-over, this overlaps the upload and the quorum wait.
-            self._skipped_evaluation_count = 0
-            self._evaluate_version()
-            if self._is_overlapping:
-                self._layout.load_values(self._reference)
-        if not self._is_overlapping:
-            self._wait_for_task()
+        probed_version = self._versions[PROBE][0] if PROBE in self._versions else None
+        submission = self._recipe.finish_round(self._weights, step_count, probed_version)
+        self._versions.pop(PROBE, None)
+        fields = {
+            "step_count": step_count,
+            "version_divergence": submission.version_divergence,
+            "scale": self._write_delta(current_round, submission.factor, is_pipelined),
+            # The time of a private step depends on the sampled contracts.
+            "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, step_count),
+        }
+        self._pipeline.submit_delta(fields, self._newest_version + 1 if is_pipelined else None)
+        if EVALUATION in self._versions:  # After the submission, this cannot delay the upload.
+            self._evaluate_version(*self._versions.pop(EVALUATION))
+        if not is_pipelined:
+            self._pipeline.receive_task()
 
     def _submit_zero_delta(self) -> None:
         run_on_main(lambda: write_tensors(Path(self.task.result_path), [torch.zeros_like(self._reference)]))
-        self._agent.submit_delta(self.task, 0, 0)
-        self._wait_for_task()
+        self._pipeline.submit_delta({"step_count": 0}, None)
+        self._pipeline.receive_task()
 
-    def _finish_overlap(self, current_round: Round) -> None:
-        self._is_overlapping = False
-        self._wait_for_task()
-        self._is_round_discarded = self.task.state != "train" or self.task.round != current_round.number
-        if not self._is_round_discarded:
-            self._recipe.move_start_point(self._weights, self._map_file(self.task.start_path))
-            self._start_step_control()
-
-    def _wait_for_task(self) -> None:
-        task = self._agent.wait_for_task(self.task)
-        if task.run_id != self.task.run_id:
-            raise RunReplacedError
-        self.task, self._schedule = task, Schedule(self._agent, task)
-
-    def _write_delta(self, current_round: Round, factor: float) -> None:
-        if any(change.any() for change in self._layout.iterate_changes(self._reference)):
+    def _write_delta(self, current_round: Round, factor: float, is_pipelined: bool) -> float:
+        """Writes `factor` times the change, and returns the scale of an int8 file, or 0 for float32."""
+        start_time, path = time.monotonic(), Path(self.task.result_path)
+        level_value = run_on_main(lambda: measure_change(self._layout, self._reference))
+        if level_value:
             self._unchanged_round_count = 0
         elif current_round.step_count and current_round.learning_rate:
-            message = (
-                f"{current_round.step_count} steps of round {current_round.number} did not change the adapter; "
-                "the optimizer must hold the trainable parameters of the model that was passed to iterate_rounds"
-            )
-            self._unchanged_round_count += 1
-            if self._unchanged_round_count > MAXIMUM_UNCHANGED_ROUNDS:
-                raise SparsemergeError(message)
-            logger.warning("%s", message)
-        changes = (change * factor for change in self._layout.iterate_changes(self._reference))
-        write_tensors(Path(self.task.result_path), changes)
+            self._report_unchanged_adapter(current_round)
+        if scale := factor * level_value * is_pipelined:  # Only a pipelined round keeps the rounding error.
+            parts: Iterable[torch.Tensor] = take_levels(self._layout, self._reference, level_value)
+        else:
+            parts = (change * factor for change in self._layout.iterate_changes(self._reference))
+        run_on_main(lambda: write_tensors(path, parts))
+        self._write_seconds = time.monotonic() - start_time
+        return scale
 
-    def _evaluate_version(self) -> None:
-        """Loads the task's version into the model, and reports its loss if there is an `evaluate`."""
-        self._layout.load_values(self._map_file(self.task.version_path))
-        if self._evaluate:
-            if self._base_loss is None:
-                with _disable_adapter(self._model):
-                    self._base_loss = float(self._evaluate())
-            self.losses[self.task.version] = float(self._evaluate())
-            self._agent.report_evaluation(
-                self.task, self.losses[self.task.version], self._base_loss, is_private=bool(self._privacy)
-            )
-        if self.task.privacy and self._has_probes and self._model.active_peft_config.task_type == "CAUSAL_LM":
-            with _disable_adapter(self._model):
-                base_loss = compute_public_loss(self._model, self._probe_tokens)
-            self._agent.send_losses(self.task, compute_public_loss(self._model, self._probe_tokens), base_loss)
+    def _report_unchanged_adapter(self, current_round: Round) -> None:
+        message = (
+            f"{current_round.step_count} steps of round {current_round.number} did not change the adapter; "
+            "the optimizer must hold the trainable parameters of the model that was passed to iterate_rounds"
+        )
+        self._unchanged_round_count += 1
+        if self._unchanged_round_count > MAXIMUM_UNCHANGED_ROUNDS:
+            raise SparsemergeError(message)
+        logger.warning("%s", message)
 
-    def _map_file(self, path: str) -> torch.Tensor:
-        try:
-            return map_tensor(Path(path), self._layout.parameter_count)
-        except FileNotFoundError:
-            # The agent deletes a run's files when it leaves the run.
-            if (status := self._agent.poll_status()) and status["run_id"] != self.task.run_id:
-                raise RunReplacedError from None
-            raise
-
-
-@contextlib.contextmanager
-def _disable_adapter(model: PeftModel) -> Iterator[None]:
-    """PEFT's context manager sets requires_grad, which fails for a parametrized tensor unless gradients are off."""
-    flags = {parameter: parameter.requires_grad for parameter in model.parameters()}
-    is_grad_enabled = torch.is_grad_enabled()
-    try:
-        with torch.no_grad(), model.disable_adapter(), torch.set_grad_enabled(is_grad_enabled):
-            yield
-    finally:
-        for parameter, requires_grad in flags.items():
-            parameter.requires_grad_(requires_grad)
+    def _evaluate_version(self, version: int, values: torch.Tensor) -> None:
+        trained_values = self._layout.get_values()
+        self._layout.load_values(values)
+        self._evaluator.evaluate_version(version)
+        self._layout.load_values(trained_values)

@@ -1,0 +1,135 @@
+"""Exchanges deltas, tasks and vectors with the agent in the background, so that training never waits for them."""
+
+import concurrent.futures
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any
+
+import torch
+
+from sparsemerge.agent.client import ObsoleteTaskError, Task
+from sparsemerge.agent.prefetch import Prefetcher, run_in_background
+from sparsemerge.agent.progress import format_counters, show_downloads
+from sparsemerge.errors import RunReplacedError
+from sparsemerge.training.processes import broadcast_tensor, get_rank, run_on_main
+from sparsemerge.training.shared_agent import SharedAgent
+
+logger = logging.getLogger(__name__)
+
+# A loop that is left waits this long for the agent to accept its last delta.
+CLOSE_TIMEOUT_SECONDS = 30
+
+
+class Pipeline:
+    """Every process makes the same calls and gets the same results. Only the main process has threads.
+
+    Args:
+        agent: The member's agent.
+        task: The first task.
+        selectors: By name, functions of a version's number that say whether its weights are needed.
+
+    Attributes:
+        task: The newest task that was received.
+        has_task: False from a submission until the next task is received.
+        is_delta_discarded: Whether the agent refused the delta before `task` as obsolete.
+    """
+
+    def __init__(self, agent: SharedAgent, task: Task, selectors: dict[str, Callable[[int], bool]]) -> None:
+        self.task = task
+        self.has_task, self.is_delta_discarded = True, False
+        self._agent = agent
+        self._selectors = selectors
+        self._end_time = time.monotonic() + task.training_seconds
+        self._prefetcher: Prefetcher | None = None
+        self._acceptance: Future[bool] | None = None
+        self._next_task: Future[tuple[Task, float, bool]] = Future()
+
+    def close(self) -> None:
+        """Stops fetching, and completes a submission that is in progress."""
+        if self._prefetcher:
+            self._prefetcher.stop_fetching()
+        if self._acceptance:
+            concurrent.futures.wait([self._acceptance], CLOSE_TIMEOUT_SECONDS)
+
+    def get_remaining_seconds(self) -> float:
+        """Returns the time until the task's submission or, without a task, until training must pause."""
+        return run_on_main(lambda: self._end_time - time.monotonic())
+
+    def submit_delta(self, fields: dict[str, Any], prefetched_version: int | None) -> None:
+        """Starts to submit the task's `result_path` with `fields`, and to wait for the next task.
+
+        Vectors are fetched from `prefetched_version` on. If that is None, call wait_for_vectors after receive_task.
+        """
+        task, self.has_task = self.task, False
+        self._end_time = time.monotonic() + task.overlap_seconds
+        if get_rank():
+            return
+        connection, prefetcher = self._agent.get_connection(), self._replace_prefetcher()
+
+        def send_delta() -> bool:
+            try:
+                connection.repeat_request(lambda: connection.client.submit_delta(task, **fields))
+            except ObsoleteTaskError as error:
+                logger.warning("round %d is discarded: %s", task.round, error)
+                return False
+            if prefetched_version is not None:
+                prefetcher.start_fetching(prefetched_version)
+            counters = format_counters(connection.repeat_request(connection.client.get_status))
+            logger.info("round %d: trained %d steps; %s", task.round, fields["step_count"], counters)
+            return True
+
+        def get_task() -> tuple[Task, float, bool]:
+            is_discarded = not acceptance.result()
+            next_task = connection.wait_for_task(None if is_discarded else task)
+            return next_task, time.monotonic() + next_task.training_seconds, is_discarded
+
+        self._acceptance = acceptance = run_in_background(send_delta)
+        self._next_task = run_in_background(get_task)
+
+    def receive_task(self, is_required: bool = True) -> bool:
+        """Returns whether the task after the last submission has arrived, after waiting for it if `is_required`."""
+
+        def get_outcome() -> tuple[Task, float, bool] | None:
+            if not (is_required or self._next_task.done()):
+                return None
+            with show_downloads(self._agent.get_connection().client):
+                return self._next_task.result()
+
+        if outcome := run_on_main(get_outcome):
+            if outcome[0].run_id != self.task.run_id:
+                raise RunReplacedError
+            self.task, self._end_time, self.is_delta_discarded = outcome
+        self.has_task = bool(outcome)
+        return self.has_task
+
+    def wait_for_vectors(self, minimum_version: int) -> None:
+        """Returns once take_vectors has a start point of at least `minimum_version`, and fetches the later ones."""
+
+        def fetch_vectors() -> None:
+            prefetcher = self._replace_prefetcher()
+            prefetcher.start_fetching(prefetcher.fetch_vectors(minimum_version))
+
+        run_on_main(fetch_vectors)
+
+    def take_vectors(self) -> dict[str, tuple[int, torch.Tensor]]:
+        """Returns the version and the values of each new vector, under prefetch.START or a selector's name."""
+        vectors = {}
+
+        def describe_vectors() -> dict[str, tuple[int, int]]:
+            assert self._prefetcher
+            vectors.update(self._prefetcher.take_vectors())
+            return {name: (vector.version, vector.values.size) for name, vector in vectors.items()}
+
+        def get_values(name: str, size: int) -> torch.Tensor:
+            return broadcast_tensor(torch.empty(size) if get_rank() else torch.from_numpy(vectors[name].values))
+
+        descriptions = run_on_main(describe_vectors)
+        return {name: (version, get_values(name, size)) for name, (version, size) in descriptions.items()}
+
+    def _replace_prefetcher(self) -> Prefetcher:
+        if self._prefetcher:
+            self._prefetcher.stop_fetching()
+        self._prefetcher = Prefetcher(self._agent.get_connection(), self.task.run_id, self._selectors)
+        return self._prefetcher

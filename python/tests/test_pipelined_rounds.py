@@ -1,0 +1,126 @@
+"""Pipelined rounds of the plain loop, against a real agent and a real cluster."""
+
+import itertools
+import signal
+import threading
+import time
+
+import numpy
+import pytest
+import torch
+from consortium import wait_until
+from member_runs import check_equal_logits, compute_loss, load_export, start_run
+from tiny_models import create_model
+
+import sparsemerge
+from sparsemerge.agent.client import AgentClient
+from sparsemerge.training.delta_levels import measure_change, take_levels
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.version_evaluation import choose_stride
+
+STEP_CHANGE = 2**-13
+SETTINGS = {
+    "local_steps": 0,
+    "overlap": "true",
+    "training_seconds": 0.5,
+    "learning.learning_rate": 1e-3,
+    "learning.version_divergence": 10,
+}
+
+
+@pytest.fixture(name="deltas")
+def record_deltas(monkeypatch):
+    """The step count and the delta of each accepted submission."""
+    recorded, submit_delta = [], AgentClient.submit_delta
+
+    def record_delta(client, task, step_count, scale, **fields):
+        values = numpy.fromfile(task.result_path, numpy.int8 if scale else numpy.float32) * (scale or 1)
+        submit_delta(client, task, step_count, scale=scale, **fields)
+        recorded.append((step_count, values))
+
+    monkeypatch.setattr(AgentClient, "submit_delta", record_delta)
+    return recorded
+
+
+def get_output_factor(model):
+    return next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
+
+
+def iterate_steps(member, model):
+    """Adds STEP_CHANGE to one tensor in each step, and yields the round and that tensor before the step."""
+    parameter = get_output_factor(model)
+    for current_round in member.iterate_rounds(model, evaluate=lambda: compute_loss(model)):
+        for _ in current_round.iterate_steps():
+            yield current_round, parameter
+            parameter.data += STEP_CHANGE
+            time.sleep(0.02)
+
+
+def test_every_step_is_submitted_once_while_the_weights_follow_the_versions(consortium, base_directory, deltas):
+    model = create_model(base_directory)
+    with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=5, **SETTINGS)) as member:
+        steps = iterate_steps(member, model)
+        weights = [parameter.detach().clone() for current_round, parameter in steps if current_round.number <= 5]
+
+    assert sum(step_count for step_count, _ in deltas) == len(weights)
+    for step_count, delta in deltas:
+        assert delta[delta != 0] == pytest.approx(step_count * STEP_CHANGE, abs=3 * STEP_CHANGE, rel=0.2)
+    total = sum(delta for _, delta in deltas)
+    assert total[total != 0].tolist() == pytest.approx([len(weights) * STEP_CHANGE] * weights[0].numel(), rel=1e-3)
+    assert not all(torch.allclose(after, before + STEP_CHANGE) for before, after in itertools.pairwise(weights))
+    check_equal_logits(model, load_export(consortium, base_directory))
+    assert {point["version"] for point in consortium.get_run()["losses"]} == member.losses.keys() >= {0, 5}
+
+
+def test_training_outlasts_a_stopped_agent_for_a_bounded_time(consortium, base_directory, deltas):
+    model = create_model(base_directory)
+    directory = start_run(consortium, model, base_directory, rounds=3, **SETTINGS)
+    agent = consortium.start_process("agent", consortium.binary, "member", "agent", "--directory", directory)
+    wait_until((directory / "agent.address").exists)
+    step_times = []
+    with sparsemerge.Member(directory) as member:
+        for _ in iterate_steps(member, model):
+            if not step_times:
+                agent.send_signal(signal.SIGSTOP)
+                threading.Timer(6, agent.send_signal, [signal.SIGCONT]).start()
+            step_times.append(time.monotonic())
+
+    first_round_count = deltas[0][0]
+    assert step_times[first_round_count] - step_times[0] < 4, "round 2 waited for the agent"
+    assert not any(4 < step_time - step_times[0] < 5.9 for step_time in step_times)
+    assert sum(step_count for step_count, _ in deltas) >= sum(step_time - step_times[0] < 4 for step_time in step_times)
+
+
+def test_discarded_delta_also_drops_the_training_after_it(consortium, base_directory, deltas):
+    model = create_model(base_directory)
+    with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=2, **SETTINGS)) as member:
+        marked_rounds = []
+        for current_round, parameter in iterate_steps(member, model):
+            if not marked_rounds:
+                (member.directory / "discard-residual").touch()
+            if len(marked_rounds) < 2 and current_round not in marked_rounds:
+                marked_rounds.append(current_round)
+                parameter.data -= 1
+
+    assert len(deltas) == 2
+    assert min(delta.min() for _, delta in deltas) > -0.1
+
+
+def test_levels_lose_nothing_over_several_submissions(base_directory):
+    layout = AdapterLayout(create_model(base_directory))
+    initial, reference, submitted = layout.get_values(), layout.get_values(), 0
+    for outlier in (0, 1, 0):
+        change = 1e-3 * torch.randn(layout.parameter_count)
+        change[7] += outlier
+        layout.load_values(layout.get_values() + change)
+        level_value = measure_change(layout, reference)
+        submitted += level_value * torch.cat([part.flatten() for part in take_levels(layout, reference, level_value)])
+        torch.testing.assert_close(submitted, layout.get_values() - initial, rtol=0, atol=0.501 * level_value)
+
+
+def test_evaluation_takes_a_small_share_of_a_long_run():
+    versions = [version for version in range(2000) if version % choose_stride(version, 1, 15) == 0]
+    assert versions[:10] == [0, 1, 2, 3, 4, 5, 6, 7, 8, 10]
+    assert 0.01 < len(versions) / (15 * 2000) < 0.02
+    assert choose_stride(1999, 0.1, 15) == 1
+    assert choose_stride(1, 60, 15) == 64
