@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from sparsemerge.hugging_face import train
     from sparsemerge.initial_adapter import save_initial_adapter
     from sparsemerge.member import Member, Round
-    from sparsemerge.privacy.training import PrivateTraining
+    from sparsemerge.training.private_training import PrivateTraining
 
 __all__ = [
     "Member",
@@ -27,7 +27,7 @@ __all__ = [
 # These import PyTorch, which a process that only reads documents does not need.
 _LAZY_MODULES = {
     "Member": "member",
-    "PrivateTraining": "privacy.training",
+    "PrivateTraining": "training.private_training",
     "Round": "member",
     "save_initial_adapter": "initial_adapter",
     "train": "hugging_face",

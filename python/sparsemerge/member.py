@@ -15,7 +15,7 @@ from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError
-from sparsemerge.privacy.requirement import check_private_tensors, check_training_without_privacy
+from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.coordinate_map import CoordinateMap
@@ -26,10 +26,10 @@ from sparsemerge.training.processes import run_on_main
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
 from sparsemerge.training.shared_agent import SharedAgent
-from sparsemerge.training.validation import check_initialization, check_model, watch_labels
+from sparsemerge.training.validation import check_initialization, check_model, check_private_tensors, watch_labels
 
 if TYPE_CHECKING:  # Importing Opacus takes a second and configures logging.
-    from sparsemerge.privacy.training import PrivateTraining
+    from sparsemerge.training.private_training import PrivateTraining
 
 __all__ = ["Member", "Round"]
 

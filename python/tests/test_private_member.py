@@ -209,6 +209,31 @@ def test_empty_rounds_spend_nothing(consortium, adapter_directory, train_private
     assert entry.last_round > 4
 
 
+def test_withdrawn_contract_discards_the_residual_and_the_outbox(
+    consortium, adapter_directory, contracts_directory, tmp_path
+):
+    def train_until_the_update_is_pending():
+        trainer = consortium.start_trainer("firm", data_directory)
+        wait_until(lambda: consortium.run_command("member", "status", "--directory=firm")["outbox_round"])
+        trainer.kill()
+        wait_until(lambda: not (tmp_path / "firm" / "agent.address").exists())
+
+    data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
+    consortium.enroll_member("firm")
+    consortium.enroll_member("absent firm")
+    settings = {"minimum_updates": 2, "minimum_members": 2, "deadline_seconds": 5, "training_seconds": 1}
+    consortium.create_run(adapter_directory, rounds=1, quorum_percent=50, **settings)
+    train_until_the_update_is_pending()
+    min(data_directory.rglob("*.txt")).unlink()
+    assert consortium.start_trainer("firm", data_directory, "--scan-only").wait(TIMEOUT_SECONDS) == 0
+    start_trainer_without_pytorch(consortium, data_directory)  # It exits before it starts the agent.
+    assert (tmp_path / "firm" / DISCARD_REQUEST_FILE_NAME).exists()
+
+    consortium.run_command("run", "update", "--set=minimum_updates=1", "--set=deadline_seconds=60")
+    assert consortium.start_trainer("firm", data_directory).wait(TIMEOUT_SECONDS) == 0
+    assert consortium.read_log("firm").count("the residual is discarded") == 1
+
+
 @pytest.mark.parametrize(("digests", "is_discarded"), [([2, 1], False), ([1, 2, 3], False), ([1, 3], True)])
 def test_only_a_missing_contract_requests_a_discard(tmp_path, digests, is_discarded):
     record_contracts(tmp_path, numpy.array([1, 2]))

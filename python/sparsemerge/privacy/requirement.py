@@ -3,11 +3,8 @@
 import logging
 from typing import Any
 
-import torch
-
 from sparsemerge.agent.client import Run
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.layout import AdapterLayout
 
 logger = logging.getLogger(__name__)
 
@@ -16,13 +13,6 @@ def is_privacy_required(run: Run, status: dict[str, Any]) -> bool:
     """A member with its own budget is private in every run, because one ordinary update would void its guarantee."""
     ledger = status["privacy"]
     return bool(run.privacy or (ledger and ledger["budget_source"] != "runs"))
-
-
-def check_private_tensors(layout: AdapterLayout) -> None:
-    """Refuses buffers, such as running statistics, which a forward pass changes without clipping or noise."""
-    for name, tensor in zip(layout.names, layout.tensors, strict=True):
-        if not isinstance(tensor, torch.nn.Parameter):
-            raise SparsemergeError(f"the adapter's tensor {name} is a buffer, which differential privacy cannot cover")
 
 
 def check_training_without_privacy(run: Run, status: dict[str, Any]) -> None:

@@ -64,7 +64,9 @@ def train_on_corpus(
 
     privacy = None
     if epsilon is not None or is_privacy_required(run, member.get_status()):
-        from sparsemerge.privacy.corpus_training import PrivateCorpusTraining  # Only a private member needs Opacus.
+        from sparsemerge.training.private_corpus_training import (
+            PrivateCorpusTraining,  # Only a private member needs Opacus.
+        )
 
         examples_per_step = batch_size * accumulation_steps * count_processes()
         privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)

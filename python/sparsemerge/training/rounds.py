@@ -30,7 +30,7 @@ from sparsemerge.training.validation import check_running_statistics, check_trai
 from sparsemerge.training.version_evaluation import VersionEvaluator
 
 if TYPE_CHECKING:
-    from sparsemerge.privacy.training import PrivateTraining
+    from sparsemerge.training.private_training import PrivateTraining
 
 logger = logging.getLogger(__name__)
 

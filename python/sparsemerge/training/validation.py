@@ -137,3 +137,10 @@ def check_labels(model: PeftModel, objective: str | None, batch: Mapping[str, to
     else:
         return
     raise SparsemergeError(f"the run's objective is {objective!r}, but this trainer's labels {problem}")
+
+
+def check_private_tensors(layout: AdapterLayout) -> None:
+    """Refuses buffers, such as running statistics, which a forward pass changes without clipping or noise."""
+    for name, tensor in zip(layout.names, layout.tensors, strict=True):
+        if not isinstance(tensor, torch.nn.Parameter):
+            raise SparsemergeError(f"the adapter's tensor {name} is a buffer, which differential privacy cannot cover")

@@ -11,7 +11,7 @@ import torch
 from peft import PeftModel
 
 from sparsemerge.agent.client import Task
-from sparsemerge.privacy.public_loss import compute_public_loss
+from sparsemerge.training.public_loss import compute_public_loss
 from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)

@@ -94,7 +94,6 @@ class PrivateTraining:
             self._account = BudgetAccount(directory, run)
             logger.info("training with differential privacy: %s", self._account.describe_budget())
 
-        self.store_budget(directory)
         run_on_main(open_account)
         self._agent, self._sequence_length = agent, sequence_length
         return self._optimizer.register_step_pre_hook(_refuse_optimizer_step)

@@ -11,9 +11,9 @@ from sparsemerge.agent.client import Task
 from sparsemerge.documents.corpus import PASSAGE_LENGTH, Corpus
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.steps import choose_batches
-from sparsemerge.privacy.training import PrivateTraining
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
 from sparsemerge.training.language_model import LanguageModelTrainer
+from sparsemerge.training.private_training import PrivateTraining
 from sparsemerge.training.processes import count_processes
 
 # The rest of the time is for the noise, the step-size control and batches above the expected size.
