@@ -185,7 +185,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	return outcome, err
 }
 
-// submitUntilDecided keeps a deferred update in memory and submits it again after each change, so that the member
+// submitUntilDecided keeps a deferred update and submits it again after each change, so that the member
 // uploads it once. A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
 func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
 	for {
@@ -198,12 +198,10 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 				return "", err
 			}
 		}
-		if !a.isDeferred || !requestsHeartbeat(a.call.request) || !a.isConnected.Load() || !a.slot.tryHold() {
+		if !a.isDeferred || !requestsHeartbeat(a.call.request) || !a.isConnected.Load() {
 			return result.Outcome, err
 		}
-		select {
-		case <-progress:
-		case <-ctx.Done():
+		if err := a.slot.holdContent(ctx, a.Node.DataDirectory, &a.content, progress); err != nil {
 			return "", err
 		}
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,10 +17,11 @@ const (
 	// so no upload ever waits for another member's connection.
 	receiveBufferBytes = 128 << 20
 	spoolChunkSize     = 32 << 10
-	// completeUploadLimit bounds the uploads that have arrived and have no reply yet.
-	completeUploadLimit = 512
+	// completeUploadLimit bounds the uploads in memory that have arrived and have no reply yet.
+	completeUploadLimit = 256
 	// heldUploadLimit bounds those of them that wait for other members, and leaves the rest to the awaited uploads.
-	heldUploadLimit = 384
+	// Further ones wait in temporary files.
+	heldUploadLimit = 128
 )
 
 // uploadSlots admits one upload per member, and bounds the memory of all uploads.
@@ -128,10 +130,35 @@ func (s *uploadSlot) markComplete(ctx context.Context) error {
 	return err
 }
 
-// tryHold reports whether the upload may stay in memory while it waits for other members.
-func (s *uploadSlot) tryHold() bool {
-	s.isHeld = s.isHeld || s.slots.heldUploads.TryAcquire(1)
-	return s.isHeld
+// holdContent waits for other members until progress closes. Above heldUploadLimit, *content is in a file meanwhile.
+func (s *uploadSlot) holdContent(ctx context.Context, spoolDirectory string, content *[]byte, progress <-chan struct{}) error {
+	waitForProgress := func() error {
+		select {
+		case <-progress:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	if s.isHeld = s.isHeld || s.slots.heldUploads.TryAcquire(1); s.isHeld {
+		return waitForProgress()
+	}
+	file, err := durable.CreateTemporary(spoolDirectory)
+	if err != nil {
+		return fmt.Errorf("buffer the upload: %w", err)
+	}
+	defer file.DiscardFile()
+	size, err := file.Write(*content)
+	if err != nil {
+		return fmt.Errorf("buffer the upload: %w", err)
+	}
+	*content, s.isComplete = nil, false
+	s.slots.completeUploads.Release(1)
+	if err := cmp.Or(waitForProgress(), s.markComplete(ctx)); err != nil {
+		return err
+	}
+	*content = make([]byte, size)
+	_, err = file.ReadAt(*content, 0)
+	return err
 }
 
 func (s *uploadSlot) releaseSlot() {
