@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"strconv"
 	"sync"
 	"time"
 
@@ -22,6 +25,8 @@ type memberTracker struct {
 type memberActivity struct {
 	lastContact  time.Time
 	requestCount int
+	// requiredLinkMbit is from the last view request of the member's agent.
+	requiredLinkMbit float64
 }
 
 func (t *memberTracker) beginRequest(member uint32) (release func(), err error) {
@@ -47,16 +52,31 @@ func (t *memberTracker) beginRequest(member uint32) (release func(), err error) 
 	}, nil
 }
 
-func (t *memberTracker) getContactSeconds() map[uint32]float64 {
+// recordRequiredLink takes the value of protocol.ParameterRequiredLink during a request of member.
+func (t *memberTracker) recordRequiredLink(member uint32, text string) error {
+	mbit, err := strconv.ParseFloat(cmp.Or(text, "0"), 64)
+	if isValid := mbit >= 0 && mbit <= math.MaxFloat32; err != nil || !isValid {
+		return protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected a finite number of at least 0", protocol.ParameterRequiredLink, text)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	seconds := make(map[uint32]float64, len(t.activity))
+	t.activity[member].requiredLinkMbit = mbit
+	return nil
+}
+
+func (t *memberTracker) getActivity() (seconds, requiredLinks map[uint32]float64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	seconds, requiredLinks = make(map[uint32]float64, len(t.activity)), map[uint32]float64{}
 	for member, activity := range t.activity {
 		if seconds[member] = 0; activity.requestCount == 0 {
 			seconds[member] = time.Since(activity.lastContact).Seconds()
 		}
+		if activity.requiredLinkMbit > 0 {
+			requiredLinks[member] = activity.requiredLinkMbit
+		}
 	}
-	return seconds
+	return seconds, requiredLinks
 }
 
 // findMember returns the member that holds the key of the connection.

@@ -30,8 +30,9 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
 			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
 		},
-		Aggregators: []protocol.AggregatorStatus{}, ContactSeconds: c.members.getContactSeconds(),
+		Aggregators: []protocol.AggregatorStatus{},
 	}
+	report.ContactSeconds, report.RequiredLinkMbit = c.members.getActivity()
 	for _, health := range c.pool.ListAggregators() {
 		report.Aggregators = append(report.Aggregators, protocol.AggregatorStatus(health))
 	}
@@ -82,7 +83,7 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 		for index := range status.Members {
 			member := &status.Members[index]
 			if seconds, found := report.ContactSeconds[member.ID]; found && (member.LastContactSeconds == nil || seconds < *member.LastContactSeconds) {
-				member.LastContactSeconds = &seconds
+				member.LastContactSeconds, member.RequiredLinkMbit = &seconds, report.RequiredLinkMbit[member.ID]
 			}
 		}
 	}

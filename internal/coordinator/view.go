@@ -27,6 +27,11 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 		if _, _, err := c.readView(call); err != nil {
 			return nil, err
 		}
+		if readiness != protocol.ReadinessUnreported { // The member's other commands know nothing of its link.
+			if err := c.members.recordRequiredLink(call.member, query.Get(protocol.ParameterRequiredLink)); err != nil {
+				return nil, err
+			}
+		}
 		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness})()
 		if readiness.IsReady() {
 			c.recordPresence(call.request.Context(), call.member)

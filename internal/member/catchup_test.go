@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -15,6 +16,8 @@ const (
 	catchUpParameterCount = 1_000_000
 	denseSize             = 4 * catchUpParameterCount
 	bytesPerMegabit       = 125_000
+	// downloadLimit, in dense sizes, is what the slowest link of the reference consortium carries in 10 of the promised 15 minutes.
+	downloadLimit = 2.34
 )
 
 // catchUpFixture is a run without training time, whose members upload without pause, and one more member on a throttled link.
@@ -58,7 +61,7 @@ func startCatchUp(t *testing.T, slowestLinkMbit float64, limitLink func(*testPro
 
 func (f *catchUpFixture) getStatus() member.Status {
 	status := f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
-	require.Less(f.t, float64(status.BytesReceived)/denseSize, 1.25)
+	require.Less(f.t, float64(status.BytesReceived)/denseSize, downloadLimit)
 	return status
 }
 
@@ -102,4 +105,27 @@ func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
 	f.controlRun(protocol.ActionStop)
 	f.returning.checkVersion(f.returning.waitForTask())
 	t.Logf("%.3f times the dense size in all", float64(f.getStatus().BytesReceived)/denseSize)
+}
+
+func TestReportedLinkSpeedAdmitsASlowMember(t *testing.T) {
+	t.Parallel()
+	const linkMbit = 1
+	f := startCatchUp(t, 1000, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit) })
+	var requiredMbit float64
+	status := f.trainUntil("the operator is told", func(member.Status) bool {
+		clusterStatus, err := f.Operator.Client.GetStatus(t.Context())
+		require.NoError(t, err)
+		requiredMbit = clusterStatus.Members[0].RequiredLinkMbit
+		return requiredMbit > 0
+	})
+	require.Less(t, requiredMbit, 1.2*linkMbit)
+	require.Contains(t, status.LastError, fmt.Sprintf("lower slowest_link_mbit to %g", requiredMbit))
+	t.Logf("a link of %d Mbit/s asks for %g", linkMbit, requiredMbit)
+	run, err := f.Operator.WaitForRun(t.Context(), f.run)
+	require.NoError(t, err)
+	settings := run.Settings
+	settings.SlowestLinkMbit = requiredMbit
+	_, err = f.Operator.UpdateRun(t.Context(), run, settings)
+	require.NoError(t, err)
+	f.trainUntil("the member has caught up", func(status member.Status) bool { return status.TaskID != "" })
 }

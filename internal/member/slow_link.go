@@ -15,6 +15,9 @@ const (
 	maximumReadyLag = 3
 	// maximumDeltaShare is the share of a round that one delta may take on the link. From 1 on, a catch-up cannot end.
 	maximumDeltaShare = 0.9
+	// One measurement of the link covers this many publications and this much time, so that network buffers hardly matter.
+	measuredDeltaCount     = 4
+	minimumMeasurementTime = 5 * time.Second
 	// A slow link is measured again after initialPauseDeltaCount delta times, and then after pauses that grow by pauseGrowth.
 	initialPauseDeltaCount = 16
 	pauseGrowth            = 4
@@ -41,22 +44,44 @@ func computeRequiredMbit(bytesPerSecond float64) float64 {
 
 // linkState is what downloadView has measured since the member last held the newest version.
 type linkState struct {
-	monitor linkMonitor
+	// samples are those of the current measurement. At least one publication separates each two.
+	samples []linkSample
+	wasSlow bool
 	pause   time.Duration
 }
 
-// checkLink is called with each manifest that a download needs. If the download does not gain on the run, it first makes
-// rounds wait for the member, which gives them their planned length, and fails if that is not enough.
+type linkSample struct {
+	time                     time.Time
+	newestVersion            uint32
+	receivedBytes, deltaSize int64
+}
+
+// checkLink is called with each manifest that a download needs. If the download does not gain on the run, it makes rounds
+// wait for the member, which gives them their planned length. It fails only if the next measurement is slow too, so one
+// outage does not end a download.
 func (a *agent) checkLink(manifest protocol.Manifest) error {
-	deltaSeconds, roundSeconds, bytesPerSecond := a.link.monitor.addSample(linkSample{time.Now(), a.bytesReceived.Load(), a.view.Load().Version, manifest.Delta.Size})
-	if deltaSeconds <= maximumDeltaShare*roundSeconds {
+	link, last := &a.link, linkSample{time.Now(), a.view.Load().Version, a.bytesReceived.Load(), manifest.Delta.Size}
+	if len(link.samples) > 0 && last.newestVersion == link.samples[len(link.samples)-1].newestVersion {
 		return nil
 	}
-	a.link.monitor = nil
-	if a.needsLongerRounds.Swap(true) {
+	link.samples = append(link.samples, last)
+	first, later := link.samples[0], link.samples[1:]
+	duration := last.time.Sub(first.time)
+	if len(later) < measuredDeltaCount || duration < minimumMeasurementTime {
+		return nil
+	}
+	bytesPerSecond, deltaSeconds := float64(last.receivedBytes-first.receivedBytes)/duration.Seconds(), 0.0
+	for _, sample := range later {
+		deltaSeconds += float64(sample.deltaSize) / bytesPerSecond / float64(len(later))
+	}
+	isSlow := deltaSeconds*float64(last.newestVersion-first.newestVersion) > maximumDeltaShare*duration.Seconds()
+	if isSlow && link.wasSlow {
 		return &slowLinkError{deltaSeconds: deltaSeconds, requiredMbit: computeRequiredMbit(bytesPerSecond)}
 	}
-	a.readinessChanges.NotifySubscribers()
+	if link.samples, link.wasSlow = []linkSample{last}, isSlow; isSlow {
+		a.needsLongerRounds.Store(true)
+		a.readinessChanges.NotifySubscribers()
+	}
 	return nil
 }
 
@@ -65,7 +90,7 @@ func (a *agent) pauseDownloads(ctx context.Context, cause *slowLinkError) {
 	a.reportError(cause)
 	a.cluster.SetRequiredLink(cause.requiredMbit)
 	a.needsLongerRounds.Store(false)
-	a.link.pause = max(pauseGrowth*a.link.pause, protocol.ConvertSeconds(initialPauseDeltaCount*cause.deltaSeconds))
+	a.link = linkState{pause: max(pauseGrowth*a.link.pause, protocol.ConvertSeconds(initialPauseDeltaCount*cause.deltaSeconds))}
 	ctx, cancel := context.WithTimeout(ctx, a.link.pause)
 	defer cancel()
 	for isRoundShort := true; isRoundShort; {
@@ -74,8 +99,11 @@ func (a *agent) pauseDownloads(ctx context.Context, cause *slowLinkError) {
 		isRoundShort = a.waitUntil(roundContext, func() bool { return a.view.Load().Version != version })
 		cancelRound()
 		if round := a.view.Load().Round; round != nil && cause.deltaSeconds <= maximumDeltaShare*round.RoundSeconds {
-			return
+			break
 		}
+	}
+	if ctx.Err() == nil { // A report stands while the link is only measured again.
+		a.cluster.SetRequiredLink(0)
 	}
 }
 

@@ -48,6 +48,15 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 	}
 }
 
+func TestWarningNamesTheLinkSpeedThatAdmitsSlowMembers(t *testing.T) {
+	report := NewReport(Observation{HasQuorum: true, Status: protocol.Status{Members: []protocol.MemberStatus{
+		{State: protocol.MemberActive, LastContactSeconds: new(0.0), RequiredLinkMbit: 2.5},
+		{State: protocol.MemberActive, LastContactSeconds: new(0.0), RequiredLinkMbit: 0.85},
+	}}})
+	require.Contains(t, report.Warnings[0].Message, "lower slowest_link_mbit to 0.85")
+	require.Contains(t, report.Members[0].Note, "slowest_link_mbit = 2.5")
+}
+
 func TestNotesStateEachMembersCondition(t *testing.T) {
 	now := time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)
 	for expected, member := range map[string]protocol.MemberStatus{

@@ -42,7 +42,7 @@ func isOutOfContact(member protocol.MemberStatus) bool {
 }
 
 func isTooLate(member protocol.MemberStatus) bool {
-	return member.State == protocol.MemberActive && !member.Withdrawn && member.ExpiredReservations >= protocol.LateMemberThreshold
+	return member.State == protocol.MemberActive && !member.Withdrawn && (member.ExpiredReservations >= protocol.LateMemberThreshold || (member.RequiredLinkMbit > 0 && !isOutOfContact(member)))
 }
 
 func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
@@ -55,6 +55,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "out of contact")
 	case member.State == protocol.MemberActive && member.LastContactSeconds == nil:
 		notes = append(notes, "joined, not connected yet")
+	case member.RequiredLinkMbit > 0:
+		notes = append(notes, fmt.Sprintf("reports a link that needs slowest_link_mbit = %g", member.RequiredLinkMbit))
 	case member.Weight > 0 && member.Readiness == protocol.ReadinessIdle:
 		notes = append(notes, "not training")
 	case isTooLate(member):
@@ -85,6 +87,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 
 func (r *Report) checkMembers() {
 	var expired, screened, suspended, late []string
+	var requiredLinks []float64
 	for _, member := range r.Members {
 		switch {
 		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):
@@ -94,12 +97,18 @@ func (r *Report) checkMembers() {
 		case member.State == protocol.MemberSuspended:
 			suspended = append(suspended, member.Name)
 		case isTooLate(member):
-			late = append(late, member.Name)
+			if late = append(late, member.Name); member.RequiredLinkMbit > 0 {
+				requiredLinks = append(requiredLinks, member.RequiredLinkMbit)
+			}
 		}
 	}
 	if len(late) > 0 {
+		remedy := "lower slowest_link_mbit or raise training_seconds"
+		if len(requiredLinks) > 0 {
+			remedy = fmt.Sprintf("lower slowest_link_mbit to %g, the lowest value that they report, which lengthens every round,", slices.Min(requiredLinks))
+		}
 		r.addWarning("member_late", SeverityWarning, "no update of %s has arrived in time for %d or more rounds; "+
-			"to include a slow member, lower slowest_link_mbit or raise training_seconds with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold)
+			"to include a slow member, %s with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold, remedy)
 	}
 	if len(screened) > 0 {
 		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s until a later version; "+

@@ -133,6 +133,8 @@ type MemberStatus struct {
 	StateLossCount      int `json:"state_loss_count"`
 	// ExpiredReservations is MemberView.ExpiredReservations while the member is ready to train, and otherwise 0.
 	ExpiredReservations int `json:"expired_reservations,omitzero"`
+	// RequiredLinkMbit is the slowest_link_mbit that would admit the member, if its agent reports that its link is too slow.
+	RequiredLinkMbit float64 `json:"required_link_mbit,omitzero"`
 	// Readiness is what the member's agent reports now. It is ReadinessIdle also if the member is out of contact.
 	Readiness Readiness `json:"readiness,omitempty"`
 	// LastContactSeconds is absent when no running replica has heard from the member.
@@ -221,6 +223,8 @@ type ReplicaReport struct {
 	Aggregators []AggregatorStatus `json:"aggregators"`
 	// ContactSeconds maps a member id to the time since its last request to this replica.
 	ContactSeconds map[uint32]float64 `json:"contact_seconds"`
+	// RequiredLinkMbit maps a member id to MemberStatus.RequiredLinkMbit.
+	RequiredLinkMbit map[uint32]float64 `json:"required_link_mbit,omitempty"`
 }
 
 // ReplicaReplacement replaces voter OldID with a new voter.

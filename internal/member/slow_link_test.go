@@ -10,21 +10,17 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-func TestOutageDoesNotMakeALinkSlow(t *testing.T) {
-	const roundSeconds, bytesPerSecond, deltaSize = 10, 1000, 7000
-	var monitor linkMonitor
-	sample := linkSample{deltaSize: deltaSize}
-	for index, interval := range []struct{ roundCount, transferSeconds int }{{1, 10}, {1, 10}, {30, 2}, {1, 1}, {1, 10}, {1, 10}, {1, 10}} {
-		sample.time = sample.time.Add(time.Duration(interval.roundCount) * roundSeconds * time.Second)
-		sample.newestVersion += uint32(interval.roundCount)
-		sample.receivedBytes += int64(interval.transferSeconds) * bytesPerSecond
-		actualDelta, actualRound, actualRate := monitor.addSample(sample)
-		if index < intervalCount {
-			require.Zero(t, actualDelta)
-		} else {
-			require.Equal(t, []float64{deltaSize / bytesPerSecond, roundSeconds, bytesPerSecond}, []float64{actualDelta, actualRound, actualRate})
+func TestOutagesDoNotMakeALinkSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, view := new(agent), new(timedView)
+		a.view.Store(view)
+		for _, roundCount := range []uint32{1, 1, 100, 1, 1, 1, 1, 1, 1, 100, 1, 1, 1, 1, 1, 1, 1} {
+			time.Sleep(time.Duration(roundCount) * 10 * time.Second)
+			a.bytesReceived.Add(1000)
+			view.Version += roundCount
+			require.NoError(t, a.checkLink(protocol.Manifest{Delta: protocol.BlobReference{Size: 800}}))
 		}
-	}
+	})
 }
 
 func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {

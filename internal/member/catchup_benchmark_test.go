@@ -1,0 +1,82 @@
+package member_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/wait"
+)
+
+var (
+	catchUpScale    = flag.Float64("catch-up-scale", 1, "size of the adapter and speed of the link in BenchmarkCatchUp, relative to the reference")
+	catchUpLinkRate = flag.Float64("catch-up-link", 0.95, "payload rate of that link over slowest_link_mbit")
+)
+
+// startTrainer submits a delta at the end of each task's training time, until the benchmark ends.
+func (m *testMember) startTrainer() {
+	done := make(chan struct{})
+	m.t.Cleanup(func() { <-done })
+	go func() {
+		defer close(done)
+		for ctx := m.t.Context(); wait.SleepForDuration(ctx, pollInterval); {
+			if task := m.pollTask(waitTimeout); task != nil {
+				endTime := time.Now().Add(protocol.ConvertSeconds(task.TrainingSeconds))
+				m.writeDelta(task, 0)
+				wait.SleepForDuration(ctx, time.Until(endTime))
+				_ = m.trainer.SubmitDelta(ctx, task, 1) // The agent may be stopped.
+			}
+		}
+	}()
+}
+
+// BenchmarkCatchUp measures the time until a member on the slowest link is saved: as a new member, and after it has missed
+// the longest chain of deltas that it would download. It takes about 20 minutes at any scale.
+func BenchmarkCatchUp(b *testing.B) {
+	cluster, proxy, linkMbit := startCluster(b), startProxy(b), 5**catchUpScale
+	cluster.parameterCount = int(40e6 * *catchUpScale)
+	cluster.coordinateMap = make([]byte, cluster.parameterCount) // a quarter of the dense size
+	_, _ = rand.NewChaCha8([32]byte{}).Read(cluster.coordinateMap)
+	proxy.downloadLimiter.SetLimit(rate.Limit(*catchUpLinkRate * linkMbit * bytesPerMegabit))
+	slow := cluster.joinMember("firm 0", proxy.URL)
+	slow.startTrainer()
+	for index := 1; index <= 7; index++ { // Seven random updates give a delta of the reference's size.
+		other := cluster.joinMember(fmt.Sprint("firm ", index), "")
+		other.startAgent()
+		other.startTrainer()
+	}
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 80, 0, true, 2
+		settings.SlowestLinkMbit, settings.Learning.Compression = linkMbit, 100
+	})
+	// measureRounds returns the mean time between versions until isDone.
+	measureRounds := func(isDone func(roundCount int) bool) float64 {
+		var times []time.Time
+		for len(times) < 2 || !isDone(len(times)-1) {
+			cluster.waitForVersion(cluster.getVersion() + 1)
+			times = append(times, time.Now())
+		}
+		return times[len(times)-1].Sub(times[0]).Seconds() / float64(len(times)-1)
+	}
+	cluster.waitForVersion(2)
+	for _, name := range []string{"new", "returning"} {
+		b.ReportMetric(measureRounds(func(roundCount int) bool { return roundCount == 6 }), name+"-round-before-s")
+		startTime, startVersion := time.Now(), cluster.getVersion()
+		slow.startAgent()
+		getStatus := func() member.Status {
+			return slow.waitForStatus("the agent answers", func(member.Status) bool { return true })
+		}
+		startBytes := getStatus().BytesReceived
+		b.ReportMetric(measureRounds(func(int) bool { return getStatus().LastSavedRound > startVersion }), name+"-round-during-s")
+		b.ReportMetric(time.Since(startTime).Seconds(), name+"-saved-s")
+		b.ReportMetric(float64(getStatus().BytesReceived-startBytes)/float64(4*cluster.parameterCount), name+"-dense-sizes")
+		slow.agent.KillProcess()
+	}
+	b.ReportMetric(float64(slow.getManifest(cluster.getVersion()).Delta.Size)/float64(proxy.downloadLimiter.Limit()), "delta-s")
+}
