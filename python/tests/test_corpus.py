@@ -194,6 +194,20 @@ def test_shared_clause_does_not_merge_declared_contracts(tmp_path, database_path
     assert len(units) > 30 and all(len(texts) == 2 and "shared clause" in texts for texts in units)
 
 
+def test_drafts_with_different_contract_values_are_one_unit_until_one_is_rewritten(tmp_path, database_path):
+    for seeds, expected_count in [(range(1, 10), 1), (range(9, 18), 2)]:
+        groups = {"final": range(10), "revision": seeds}
+        records = [{"contract": name, "text": generate_text(seed, 50)} for name in groups for seed in groups[name]]
+        (tmp_path / "clauses.jsonl").write_text("\n".join(map(json.dumps, records)))
+        assert len(list_private_texts(scan_corpus(database_path))) == expected_count
+
+
+def test_record_of_another_objective_does_not_represent_a_document(tmp_path, database_path):
+    (tmp_path / "a.txt").write_text(text := generate_text(0))
+    (tmp_path / "a.jsonl").write_text(json.dumps({"prompt": text, "completion": " A lease."}))
+    assert list_private_texts(scan_corpus(database_path)) == {frozenset([text])}
+
+
 def test_records_are_whole_and_grouped_by_their_contract(tmp_path, database_path):
     completions = [{"prompt": generate_text(seed, 2000), "completion": " yes"} for seed in range(2)]
     chat = {"messages": [{"role": "user", "content": generate_text(3, 2000)}, {"role": "assistant", "content": "no"}]}

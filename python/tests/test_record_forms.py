@@ -21,6 +21,7 @@ def read_record(directory, record):
     ("record", "expected"),
     [
         ({"prompt": [USER], "completion": [ASSISTANT]}, [USER, ASSISTANT]),
+        ({"messages": [USER, ASSISTANT | {"weight": "0"}, ASSISTANT | {"role": " AI "}]}, [USER, UNTRAINED, ASSISTANT]),
         ({"prompt": "Term?", "completion": [ASSISTANT]}, [USER, ASSISTANT]),
         ({"prompt": [USER, ASSISTANT, USER], "completion": "A year."}, [USER, UNTRAINED, USER, ASSISTANT]),
         ({"messages": [USER | {"content": [{"type": "text", "text": "Term?"}]}, ASSISTANT]}, [USER, ASSISTANT]),

@@ -188,16 +188,17 @@ def _parse_messages(value: object, role: str = "user", is_trained: bool = True) 
     for index, item in enumerate(value if isinstance(value, list) else [{"role": role, "content": value}]):
         match item:
             case {"role": str(role)} | {"from": str(role)} if item.keys() & {"content", "value", "tool_calls"}:
-                role = ROLE_SYNONYMS.get(role.lower(), role.lower())
+                role = role.strip().lower()
+                role = ROLE_SYNONYMS.get(role, role)
                 content = _join_text_parts(item.get("content", item.get("value")), index)
             case _:
                 raise ValueError(f'messages[{index}] needs "role" and "content", or "from" and "value"')
-        weights = [item[name] for name in ("weight", "train", "loss") if item.get(name) is not None]
-        if any(weight not in (0, 1) for weight in weights):
+        weights: list[Any] = [item[name] for name in ("weight", "train", "loss") if item.get(name) is not None]
+        if any(weight not in (0, 1, "0", "1") for weight in weights):
             raise ValueError(f"messages[{index}] has the weight {weights}, expected 0 or 1")
         tool_fields = {name: item[name] for name in ("tool_calls", "tool_call_id") if item.get(name)}
         messages.append({"role": role, "content": content, **tool_fields})
-        if role == "assistant" and not (is_trained and all(weights) and content.strip()):
+        if role == "assistant" and not (is_trained and all(map(int, weights)) and content.strip()):
             messages[-1]["weight"] = 0
     return messages
 

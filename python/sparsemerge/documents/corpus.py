@@ -33,10 +33,13 @@ HELD_OUT_PERIOD = 20
 # A larger group is a standard form, which can be most of a member's data.
 MAXIMUM_HELD_OUT_GROUP_SIZE = 50
 COMMIT_INTERVAL_SECONDS = 5
+# A checksum sums digests without these low bits, so that it cannot overflow.
+CHECKSUM_SHIFT = 28
+MAXIMUM_SKETCHED_PASSAGES = 1000
 
 # A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
-# "contract" field, or else of its text. Only a text without that field has a sketch, and its `unit` is the `group_key`
-# of its representative draft. `grouping` identifies the contracts for which the units were assigned.
+# "contract" field, or else its own digest. `unit` is the `group_key` of the group's representative draft. The first
+# row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
 SCHEMA = f"""
 BEGIN;
 CREATE TABLE files (id INTEGER PRIMARY KEY, path BLOB UNIQUE, signature TEXT, contract_count INTEGER, scan INTEGER);
@@ -46,7 +49,8 @@ CREATE TABLE contracts (
     unit INTEGER, is_ambiguous INTEGER, is_held_out INTEGER);
 CREATE TABLE copies (
     file INTEGER REFERENCES files ON DELETE CASCADE, contract INTEGER, PRIMARY KEY (file, contract)) WITHOUT ROWID;
-CREATE TABLE sketches (contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, sketch BLOB);
+CREATE TABLE sketches (
+    contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, checksum INTEGER, sketch BLOB);
 CREATE TABLE grouping (checksum INTEGER);
 CREATE TABLE samples (
     contract INTEGER REFERENCES contracts ON DELETE CASCADE, objective TEXT, key INTEGER, text TEXT,
@@ -54,18 +58,22 @@ CREATE TABLE samples (
 CREATE INDEX problems_by_file ON problems (file);
 CREATE INDEX copies_by_contract ON copies (contract);
 CREATE INDEX contracts_by_group ON contracts (objective, group_key);
-CREATE INDEX samples_by_key ON samples (objective, key, contract);
 CREATE VIEW passages AS SELECT samples.rowid AS rowid, file, key, text FROM copies JOIN samples USING (contract);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
 UNIT_PROBLEMS = {
-    "contract_count > 1": 'several lines may be of one contract; give each line the field "contract"',
+    "group_key = digest AND contract_count > 1": 'lines may be of one contract; give each the field "contract"',
     "is_ambiguous": "the text resembles contracts that do not resemble each other; --exclude these files",
 }
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
+"""
+# Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
+CREATE_KEY_INDEX = """
+PRAGMA temp_store = FILE; CREATE INDEX IF NOT EXISTS samples_by_key ON samples (objective, key, contract);
+PRAGMA temp_store = MEMORY;
 """
 
 
@@ -110,6 +118,7 @@ class Corpus:
                 self._add_files((item for item in items if not self._keep_unchanged_file(item, scan)), scan)
                 self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
                 self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
+            self._database.executescript(CREATE_KEY_INDEX)
             with self._database:
                 self._assign_units()
         except sqlite3.OperationalError as error:
@@ -152,15 +161,15 @@ class Corpus:
         """Returns the `group_key` of each contract for private training. Of its drafts, only the longest is used.
 
         Raises SparsemergeError if a contract may be several units or affect another one, unless `are_distinct` declares
-        each document, and each record without the field "contract", a contract of its own.
+        each document, each value of the field "contract" and each record without it a contract of its own.
         """
         for condition, problem in {} if are_distinct else UNIT_PROBLEMS.items():
-            query = f"""SELECT DISTINCT path FROM contracts JOIN sketches ON sketches.contract = contracts.id
-                JOIN copies USING (contract) JOIN files ON files.id = file WHERE objective = ? AND {condition}"""
+            query = f"""SELECT DISTINCT path FROM contracts JOIN copies ON contract = contracts.id
+                JOIN files ON files.id = file WHERE objective = ? AND {condition}"""
             if paths := [os.fsdecode(path) for (path,) in self._database.execute(query, [objective])]:
                 raise SparsemergeError(
-                    f"private training protects one contract at a time, but in {paths} {problem}. Or pass "
-                    '--distinct-contracts if each document, and each line without "contract", is another contract'
+                    f"private training protects one contract at a time, but in {paths} {problem}. If each document, "
+                    '"contract" value and line without one is another contract, pass --distinct-contracts instead'
                 )
         # Unlike `is_held_out`, this split does not depend on other contracts.
         query = f"""SELECT DISTINCT group_key FROM contracts
@@ -170,7 +179,7 @@ class Corpus:
     def list_group_passages(self, objective: str, group_key: int) -> list[int]:
         """Returns the keys of the passages of one entry of list_privacy_units."""
         query = """SELECT DISTINCT key FROM contracts CROSS JOIN samples ON contract = id
-            WHERE contracts.objective = ? AND group_key = ?"""
+            WHERE contracts.objective = ? AND group_key = ? ORDER BY key"""
         return [key for (key,) in self._database.execute(query, [objective, group_key])]
 
     def get_record(self, key: int) -> dict[str, Any]:
@@ -234,30 +243,50 @@ class Corpus:
         rows = [(contract_id, contract.objective, key, text) for key, text in indexed.passages.items()]
         self._database.executemany("INSERT INTO samples VALUES (?, ?, ?, ?)", rows)
         if indexed.sketch:
-            self._database.execute("INSERT INTO sketches VALUES (?, ?)", [contract_id, indexed.sketch])
+            values = [contract_id, indexed.digest >> CHECKSUM_SHIFT, indexed.sketch]
+            self._database.execute("INSERT INTO sketches VALUES (?, ?, ?)", values)
         return contract_id
 
     def _assign_units(self) -> None:
         """Sets `unit`, `is_ambiguous` and `is_held_out`, unless the contracts are those of the last call."""
-        execute, checksum = self._database.execute, self._query_number("SELECT sum(digest >> 28) FROM contracts")
+        execute = self._database.execute
+        checksum = self._query_number("SELECT sum(digest >> ?) FROM contracts", CHECKSUM_SHIFT)
         if checksum == self._query_number("SELECT max(checksum) FROM grouping"):
             return
         execute("REPLACE INTO grouping (rowid, checksum) VALUES (1, ?)", [checksum])
         execute("UPDATE contracts SET unit = group_key, is_ambiguous = 0")
-        # The longest text comes first, so that a blank form does not represent the contracts that were made from it.
-        rows = execute("SELECT id, group_key FROM contracts JOIN sketches ON contract = id ORDER BY -length, digest")
-        ids, group_keys = numpy.fromiter(rows, numpy.dtype((numpy.int64, 2))).T
-        query = "SELECT sketch FROM sketches WHERE contract = ?"
-        sketches = (execute(query, [int(item)]).fetchone()[0] for item in ids)
-        indices, is_ambiguous = group_sketches(sketches, len(ids), self.directory)
-        for index in numpy.flatnonzero(is_ambiguous | (ids[indices] != ids)):
-            values = [int(group_keys[indices[index]]), bool(is_ambiguous[index]), int(ids[index])]
-            execute("UPDATE contracts SET unit = ?, is_ambiguous = ? WHERE id = ?", values)
+        objectives = [objective for (objective,) in execute("SELECT DISTINCT objective FROM contracts")]
+        for objective in objectives:
+            self._group_drafts(objective)
         execute(f"""UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts
             WHERE unit % {HELD_OUT_PERIOD} = 0 GROUP BY unit HAVING count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE})""")
-        for (objective,) in execute("SELECT DISTINCT objective FROM contracts").fetchall():
+        for objective in objectives:
             if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
                 execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
+
+    def _group_drafts(self, objective: str) -> None:
+        groups = numpy.fromiter(self._update_sketches(objective), "3i8")
+        # The longest text comes first, so that a blank form does not represent the contracts that were made from it.
+        _, ids, group_keys = groups[numpy.argsort(-groups[:, 0], kind="stable")].T
+        query = "SELECT sketch FROM sketches WHERE contract = ?"
+        sketches = (self._database.execute(query, [int(item)]).fetchone()[0] for item in ids)
+        indices, is_ambiguous = group_sketches(sketches, len(ids), self.directory)
+        query = "UPDATE contracts SET unit = ?, is_ambiguous = ? WHERE objective = ? AND group_key = ?"
+        for index in numpy.flatnonzero(is_ambiguous | (ids[indices] != ids)):
+            unit, group_key = group_keys[[indices[index], index]].tolist()
+            self._database.execute(query, [unit, bool(is_ambiguous[index]), objective, group_key])
+
+    def _update_sketches(self, objective: str) -> Iterator[tuple[int, int, int]]:
+        """Yields the length, first id and key of each group, after computing its sketch if its texts have changed."""
+        execute = self._database.execute
+        query = """SELECT sum(length), min(id), group_key, sum(digest >> ?) FROM contracts WHERE objective = ?
+            GROUP BY group_key ORDER BY group_key"""
+        for length, first_id, group_key, checksum in execute(query, [CHECKSUM_SHIFT, objective]):
+            if checksum != self._query_number("SELECT max(checksum) FROM sketches WHERE contract = ?", first_id):
+                keys = self.list_group_passages(objective, group_key)[:MAXIMUM_SKETCHED_PASSAGES]
+                sketch = compute_sketch(" ".join(sorted(_get_compared_text(self.get_record(key)) for key in keys)))
+                execute("REPLACE INTO sketches VALUES (?, ?, ?)", [first_id, checksum, sketch])
+            yield length, first_id, group_key
 
 
 def _open_database(path: Path) -> sqlite3.Connection:
@@ -281,15 +310,15 @@ def _index_contract(contract: Contract) -> _IndexedContract:
     texts = (contract.text[start : start + length] for start in range(0, len(contract.text), length))
     passages = {_compute_key(text, contract.objective): text for text in texts}
     digest = _compute_key(contract.text, contract.objective + (ascii(contract.group) if contract.group else ""))
-    sketch = None if contract.group else compute_sketch(_get_compared_text(contract))
+    sketch = None if contract.group else compute_sketch(_get_compared_text(contract.training_record))
     return _IndexedContract(contract, digest, passages, sketch)
 
 
-def _get_compared_text(contract: Contract) -> str:
+def _get_compared_text(record: dict[str, Any]) -> str:
     """Omits system messages, which unrelated conversations share."""
-    if contract.objective == "chat":
-        return " ".join(turn["content"] for turn in contract.training_record["messages"] if turn["role"] != "system")
-    return " ".join(contract.training_record.values())
+    if "messages" in record:
+        return " ".join(turn["content"] for turn in record["messages"] if turn["role"] != "system")
+    return record["text"] if "text" in record else f"{record['prompt']} {record['completion']}"
 
 
 def _get_signature(path: Path) -> str:
