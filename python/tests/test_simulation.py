@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import os
 import re
@@ -18,6 +19,7 @@ from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.attacks import FALSE_REPORTS, apply_attack
 from sparsemerge.simulation.dataset import Examples, load_dataset
+from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.options import ATTACK_NAMES, SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses, create_members
 from sparsemerge.simulation.report import check_initial_loss, read_baselines
@@ -84,6 +86,30 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
         check_initial_loss(baseline_path, report["initial_loss"] + 0.1)
 
 
+@pytest.mark.parametrize("has_overlap", [True, False])
+def test_arms_on_the_clock_use_their_duration(base_directory, contracts_directory, has_overlap):
+    flags = ["--members=6", "--step-seconds=2", "--duration-seconds=800", "--compute-spread=1", "--batch-size=2"]
+    flags += ["--set=training_seconds=20", f"--set=overlap={str(has_overlap).lower()}", "--evaluation-tokens=1024"]
+    baseline = "diloco-overlap" if has_overlap else "diloco"
+    flags += [f"--baseline={baseline}", "--baseline-learning-rate=0.002", "--baseline-momentum=0.5"]
+    report = json.loads(read_output(start_simulator(base_directory, contracts_directory, *flags)))
+
+    curve, baseline_arm = report["sparse"]["curve"], report[baseline.replace("-", "_")]
+    seconds_per_byte = 8 * 40e6 / report["parameter_count"] / 5e6
+    transfers = np.array([1 + seconds_per_byte * (point["upload_bytes_max"] + point["delta_bytes"]) for point in curve])
+    round_seconds = np.maximum(20, transfers) if has_overlap else 20 + transfers
+    assert report["modeled_seconds"] == pytest.approx(report["map_download_seconds"] + round_seconds.sum())
+    assert report["modeled_seconds"] == pytest.approx(800, abs=round_seconds.max())
+    assert baseline_arm["modeled_seconds"] == pytest.approx(800)
+
+    charges = [report[f"{name}_seconds"] for name in ("map_download", "probe", "map_multiplication")]
+    assert min(charges) > 0
+    training_seconds = round_seconds[:-1].sum() + 20 if has_overlap else 20 * len(curve)
+    used_seconds = 2 * np.mean(report["sparse"]["step_counts"]) + sum(charges[1:])
+    assert used_seconds == pytest.approx(training_seconds, abs=8)
+    assert max(report["final_loss"], baseline_arm["loss"]) < report["initial_loss"] - 0.05
+
+
 def test_classification_learns_the_labels(base_directory, tmp_path):
     with (tmp_path / "clauses.jsonl").open("w") as file:
         for contract in generate_contracts(100):
@@ -123,6 +149,26 @@ def test_splits_are_disjoint_by_contract_and_ignore_duplicates(base_directory, c
     assert np.array_equal(load_dataset(copy, tokenizer, 32, 10**6, has_labels=False).train.tokens, dataset.train.tokens)
 
 
+def test_cached_dataset_follows_its_file(base_directory, tmp_path):
+    tokenizer, path = AutoTokenizer.from_pretrained(base_directory), tmp_path / "contracts.jsonl"
+    for contract_count, expected_file_count in ((20, 1), (20, 1), (21, 2)):
+        path.write_text("".join(json.dumps({"text": item.text}) + "\n" for item in generate_contracts(contract_count)))
+        options = SimulationOptions(data=path, cache_directory=tmp_path / "cache")
+        expected = load_dataset(path, tokenizer, options.sequence_length, options.evaluation_tokens, has_labels=False)
+        actual = load_cached_dataset(options, tokenizer)
+        np.testing.assert_equal(dataclasses.asdict(actual), dataclasses.asdict(expected))
+        assert len(list(options.cache_directory.iterdir())) == expected_file_count
+
+
+def test_slow_large_members_only_reorders_the_speeds():
+    default, reordered = (
+        create_members(SimulationOptions(data=Path(), slow_large_members=value), 10_000) for value in (False, True)
+    )
+    assert [member.rows for member in reordered] == [member.rows for member in default]
+    reordered.sort(key=lambda member: -member.contract_count)
+    assert [member.speed for member in reordered] == sorted(member.speed for member in default)
+
+
 def test_members_span_the_requested_sizes_and_speeds():
     members = create_members(SimulationOptions(data=Path(), members=400, hostile=0.1), 1_000_000)
     sizes = [len(member.rows) for member in members]
@@ -154,6 +200,7 @@ def test_every_attack_changes_the_delta(attack):
         ({"members": 0}, "--members is 0"),
         ({"hostile": float("nan")}, "--hostile is nan"),
         ({"baseline_only": True}, "needs --baseline"),
+        ({"duration_seconds": 60}, "need --step-seconds"),
         ({"machine_count": 2}, "--rendezvous"),
     ],
 )

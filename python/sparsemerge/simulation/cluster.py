@@ -19,7 +19,9 @@ logger = logging.getLogger(__name__)
 DEADLINE_SECONDS = 86400
 # Training ends by its step count. This only makes the cluster's reserved quorum slots outlast a round's training.
 TRAINING_SECONDS = 900
-MINIMUM_UPDATES = 3
+DURATION_TOLERANCE_ROUNDS = 0.25
+# With fewer members, a run with the default minimum_updates would never start.
+SMALL_RUN_MEMBER_COUNT, SMALL_RUN_MINIMUM_UPDATES = 6, 3
 
 
 class Cluster:
@@ -46,9 +48,10 @@ class Cluster:
         values: dict[str, Any] = {
             "rounds": options.rounds,
             "minimum_members": options.members,
-            "minimum_updates": min(MINIMUM_UPDATES, options.members),
             "deadline_seconds": DEADLINE_SECONDS,
         }
+        if options.members < SMALL_RUN_MEMBER_COUNT:
+            values["minimum_updates"] = min(SMALL_RUN_MINIMUM_UPDATES, options.members)
         if options.step_seconds:
             values |= {"planned_clock": "true", "slowest_link_mbit": clock.bits_per_second / 1e6}
         else:
@@ -64,6 +67,14 @@ class Cluster:
                 )
         settings = [f"{key}={value}" for key, value in (values | overrides).items()]
         self.run_command("run", "create", "--adapter", adapter_directory, *(f"--set={item}" for item in settings))
+
+    def set_remaining_seconds(self, run: dict[str, Any], remaining_seconds: float) -> None:
+        """Corrects the duration of `run`, whose planned clock omits empty rounds and transfers that outlast a round."""
+        duration_seconds = run.get("trained_seconds", 0) + remaining_seconds
+        round_seconds = run["round"]["descriptor"]["round_seconds"]
+        error_seconds = abs(duration_seconds - run["settings"]["duration_seconds"])
+        if error_seconds > DURATION_TOLERANCE_ROUNDS * round_seconds and remaining_seconds > 2 * round_seconds:
+            self.run_command("run", "update", f"--set=duration_seconds={duration_seconds}")
 
     def poll_version(self, version: int) -> dict[str, Any] | None:
         """Returns the status if `version` is published and its successor's round is open or the run has finished.

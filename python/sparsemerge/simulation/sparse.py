@@ -50,6 +50,7 @@ def run_sparse_arm(
             invitations = cluster.invite_members(experiment.members, experiment.directory / "members.csv")
             cluster.create_run(options, adapter_directory, clock)
         invitations = machines.broadcast_json(invitations)
+        os.environ.setdefault("GOMAXPROCS", "1")  # Many agents with a thread per core need twice the CPU time.
         threads = stack.enter_context(ThreadPoolExecutor(2 * experiment.workers.worker_count))
 
         def start_member(member: SimulatedMember) -> SimulatedAgent:
@@ -90,6 +91,8 @@ class _SparseRun:
         curve = LearningCurve(experiment, "sparse", None if options.duration_seconds else options.rounds)
         while (run := status["runs"][-1])["state"] != "finished":
             version = run["version"]
+            if self.cluster and options.duration_seconds:
+                self.cluster.set_remaining_seconds(run, options.duration_seconds - self.clock.elapsed_seconds)
             fields = self._run_round(run["round"]["descriptor"], divergences)
             status = self._wait_for_version(version + 1)
             divergences = {version: divergences[version], version + 1: self._load_version(status)}

@@ -76,4 +76,9 @@ class SimulatedTrainer:
         self._recipe = result.recipe
         self.clock.charge_probes(result.pass_count)
         divergence = FALSE_REPORTS.get(job.attack or "", result.submission.version_divergence)
-        self.agent.client.submit_delta(task, job.schedule.step_count, divergence if task.version_divergence else 0)
+        self.agent.client.submit_delta(
+            task,
+            job.schedule.step_count,
+            divergence if task.version_divergence else 0,
+            step_seconds=0 if job.privacy else self.clock.step_seconds,
+        )

@@ -34,6 +34,8 @@ from sparsemerge.training.saved_adapter import read_coordinate_map
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
+# In a narrow model, Python's overhead is a quarter of such a pass, so a pass has more tokens.
+NARROW_HIDDEN_SIZE, NARROW_TOKENS_PER_PASS = 256, 1024
 WORKERS_PER_GPU = 4
 
 
@@ -75,7 +77,9 @@ class WorkerPool:
         self._uses_map = True
         gpu_count = torch.cuda.device_count()  # Uses NVML, which unlike is_available leaves CUDA usable after fork.
         self.worker_count = options.workers or gpu_count * WORKERS_PER_GPU or count_cores()
-        pass_tokens = GPU_TOKENS_PER_PASS if gpu_count else CPU_TOKENS_PER_PASS
+        is_narrow = model.get_input_embeddings().weight.shape[1] <= NARROW_HIDDEN_SIZE
+        cpu_pass_tokens = NARROW_TOKENS_PER_PASS if is_narrow else CPU_TOKENS_PER_PASS
+        pass_tokens = GPU_TOKENS_PER_PASS if gpu_count else cpu_pass_tokens
         self._sequences_per_pass = max(1, pass_tokens // options.sequence_length)
         self._members_per_pass = max(1, self._sequences_per_pass // options.batch_size)
         self.dtype: torch.dtype = model.dtype
