@@ -14,10 +14,8 @@ from typing import Any
 from link import Link
 from supervise import append_event, supervise_command
 
-# The first estimate of a step's processor time. The measured steps correct it from the first round on.
-INITIAL_STEP_CPU_SECONDS = 0.05
-# `sparsemerge-train` sizes its held-out sample for one second of a whole processor.
-EMULATED_EVALUATION_TOKENS = 128
+# The trainer's estimate of a step's processor time. The measured steps correct it from the first round on.
+CALIBRATION_FILE_NAME = "step-cpu-seconds"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -57,7 +55,7 @@ class MemberLimits:
     def __init__(self, arguments: argparse.Namespace, speed: float) -> None:
         self._arguments, self._link = arguments, Link()
         self._step_seconds = arguments.step_seconds and arguments.step_seconds / speed
-        self._share = INITIAL_STEP_CPU_SECONDS / self._step_seconds if self._step_seconds else speed
+        self._share = speed
         self._record = self.read_record()
         config_path = arguments.directory / "member.toml"
         proxy_line = f'proxy = "http://127.0.0.1:{self._link.server_port}"'
@@ -74,8 +72,11 @@ class MemberLimits:
     def choose_share(self) -> float:
         """Returns the share for the next time slice."""
         if self._link.mbit != self._arguments.link_mbit:
-            if self._step_seconds and '"run_state":"running"' not in (self._arguments.output / "agent.log").read_text():
-                return 1
+            if self._step_seconds:
+                path, log_path = (self._arguments.output / name for name in (CALIBRATION_FILE_NAME, "agent.log"))
+                if not (path.exists() and path.read_text() and '"run_state":"running"' in log_path.read_text()):
+                    return 1
+                self._share = float(path.read_text()) / self._step_seconds
             self._link.mbit = self._arguments.link_mbit
         if self._step_seconds and (record := self.read_record())["step_count"] > self._record["step_count"]:
             step_count, seconds = (record[key] - self._record[key] for key in ("step_count", "training_seconds"))
@@ -94,7 +95,7 @@ def run_member(arguments: argparse.Namespace) -> int:
     if member["attack"]:
         trainer_command += ["--attack", member["attack"]]
     if arguments.step_seconds:
-        trainer_command.append(f"--evaluation-tokens={EMULATED_EVALUATION_TOKENS}")
+        trainer_command += ["--calibration-file", arguments.output / CALIBRATION_FILE_NAME]
     # An agent that the trainer starts logs only warnings, and the report needs its transfer times.
     agent_command = ["sparsemerge", "member", "agent", "--exit-with-stdin", "--log-format=json"]
     with (arguments.output / "agent.log").open("a") as log:

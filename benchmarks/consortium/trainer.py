@@ -1,8 +1,10 @@
-"""`sparsemerge-train` with one of the simulator's attacks, or with a held-out sample that suits a limited processor."""
+"""`sparsemerge-train` with one of the simulator's attacks, or prepared for a limited share of a processor."""
 
 import argparse
 import os
 import sys
+import time
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -12,6 +14,9 @@ from sparsemerge.agent.client import AgentClient, Task
 from sparsemerge.commands.train import main
 from sparsemerge.simulation.attacks import FALSE_REPORTS, apply_attack
 from sparsemerge.training import contract_training
+from sparsemerge.training.examples import Example
+
+TIMED_STEP_COUNT = 3
 
 
 def install_attack(attack: str) -> None:
@@ -36,12 +41,32 @@ def install_attack(attack: str) -> None:
     AgentClient.submit_delta, AgentClient.get_vector = submit_hostile_delta, get_version
 
 
+def install_calibration(path: Path) -> None:
+    """Writes the processor time of a step to `path` once the model is loaded, and evaluates on one step's tokens."""
+    load_trainer = contract_training.load_trainer
+
+    def load_timed_trainer(config: Any, settings: Any, options: Any) -> Any:
+        trainer, tokenizer = load_trainer(config, settings, options)
+        tokens = list(range(settings.sequence_length + 1))
+        for _ in range(TIMED_STEP_COUNT):
+            start_time = time.process_time()
+            trainer.compute_gradients([Example(tokens, tokens)] * settings.batch_size)
+            trainer.optimizer.zero_grad()
+        path.write_text(str(time.process_time() - start_time))
+        # The default suits one second of a whole processor.
+        contract_training.EVALUATION_TOKEN_COUNT = settings.sequence_length * settings.batch_size
+        return trainer, tokenizer
+
+    contract_training.load_trainer = load_timed_trainer
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--attack")
-    parser.add_argument("--evaluation-tokens", type=int, default=contract_training.EVALUATION_TOKEN_COUNT)
+    parser.add_argument("--calibration-file", type=Path)
     options, sys.argv[1:] = parser.parse_known_args()
-    contract_training.EVALUATION_TOKEN_COUNT = options.evaluation_tokens
+    if options.calibration_file:
+        install_calibration(options.calibration_file)
     if options.attack:
         install_attack(options.attack)
     main()
