@@ -79,7 +79,7 @@ def train_on_corpus(
         for round_index, current_round in enumerate(rounds):
             if not round_index and member.coordinate_map:  # The check of load_trainer preceded the map.
                 trainer.check_gradients(tokenizer, settings.sequence_length)
-            start_time, token_count, losses = time.monotonic(), 0, []
+            token_count, losses = 0, []
             for _ in current_round.iterate_steps():
                 if privacy:
                     losses.append(privacy.run_step(current_round.learning_rate))
@@ -88,16 +88,15 @@ def train_on_corpus(
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
-            seconds = time.monotonic() - start_time
             record.step_count += current_round.step_count
-            record.training_seconds += seconds
+            record.training_seconds += current_round.training_seconds
             record.write_file(member.directory)
             curves.add_round(
                 current_round.number,
                 loss=torch.stack(losses).nanmean().item(),
                 learning_rate=current_round.learning_rate,
                 steps=current_round.step_count,
-                tokens_per_second=token_count / seconds,
+                tokens_per_second=token_count / current_round.training_seconds,
             )
     run_on_main(lambda: _save_adapter(trainer.model, settings, record, member))
 
