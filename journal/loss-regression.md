@@ -53,3 +53,11 @@ of 400 members hostile, 2 and 5 of 200 did. In the logs of 54 simulator runs, no
 **The best version** was the lowest interquartile mean, which a quarter of the reports moved without limit. It is now the last reference version that
 most of the roster evaluated, so a quarter of the roster is always a minority of the reports. With a quarter of 400 reporting a steady rise or fall,
 it stayed within versions 12 to 15 in all 200 draws; with a third reporting a rise, in 90.
+
+## Short rounds
+
+With rounds of 15 s, members evaluate only some versions and report them late, so a window of two versions would drop most reports. It is now 16.
+Judging all open versions at every report would be quadratic in the members, so the pause is decided once, at a publication, and a version
+closes early when a majority has reported one that is two newer. A version that a quarter or fewer of the evaluating members report is ignored:
+otherwise one member could start or end a regression with a version that the others skip. A synthetic plateau of 3,000 versions with 100 members
+and the noise above did not pause (one seed). The stored curve keeps 500 points.

@@ -109,6 +109,19 @@ func (c *coordinator) recordPresence(ctx context.Context, member uint32) {
 	}
 }
 
+// recordConnection commits a member's first contact. Its next view request repairs a failure.
+func (c *coordinator) recordConnection(ctx context.Context, member uint32) {
+	var isFirst bool
+	c.machine.readState(func(state *round.State) {
+		isFirst = state.HasFormat(round.PolicyFormatVersion) && !state.GetMember(member).HasConnected
+	})
+	if isFirst {
+		ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
+		defer cancel()
+		_, _ = c.executeCommand(ctx, &round.Command{RecordConnection: &round.RecordConnection{Member: member}})
+	}
+}
+
 // contactRecorder is the leader's task that replicates which members are in contact.
 type contactRecorder struct {
 	*coordinator

@@ -33,6 +33,7 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 			}
 		}
 		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness})()
+		c.recordConnection(call.request.Context(), call.member)
 		if readiness.IsReady() {
 			c.recordPresence(call.request.Context(), call.member)
 		}

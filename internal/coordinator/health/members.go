@@ -35,8 +35,8 @@ func isOutOfContact(member protocol.MemberStatus) bool {
 	switch {
 	case member.State != protocol.MemberActive || member.Withdrawn:
 		return false
-	case member.LastContactSeconds == nil: // Without a saved update, the member may not have started its agent yet.
-		return member.SavedCount > 0
+	case member.LastContactSeconds == nil: // The coordinators have restarted, or the member has not started its agent yet.
+		return member.HasConnected || member.SavedCount > 0
 	}
 	return *member.LastContactSeconds > contactTimeoutSeconds
 }

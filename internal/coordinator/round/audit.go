@@ -25,7 +25,7 @@ type AuditLog struct {
 	LastSequence uint64 `json:"last_sequence"`
 
 	RefusalCounts map[protocol.Code]uint64 `json:"refusal_counts"`
-	// UnloggedCounts are the refusals without a record since the last publication.
+	// UnloggedCounts are the refusals without a member and a record since the last publication.
 	UnloggedCounts map[protocol.Code]uint64 `json:"unlogged_counts"`
 	StaleCount     uint64                   `json:"stale_count"`
 
@@ -49,13 +49,18 @@ func truncateDetail(detail string) string {
 	return strings.ToValidUTF8(detail[:min(len(detail), maximumDetailSize)], "")
 }
 
-// resetAuditLimits logs one record per code for the refusals that were only counted, and renews the members' limits.
+// resetAuditLimits logs one record per code and member for the refusals that were only counted, and renews the members' limits.
 func (s *State) resetAuditLimits(run *Run, log auditor) {
 	for _, code := range slices.Sorted(maps.Keys(s.Audit.UnloggedCounts)) {
 		log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Run: run.ID, Round: run.GetVersion(), Code: code, Count: s.Audit.UnloggedCounts[code]})
 	}
 	clear(s.Audit.UnloggedCounts)
 	for _, member := range s.Members {
+		for _, code := range slices.Sorted(maps.Keys(member.Logged.Counted)) {
+			if count := member.Logged.Counted[code]; count > 0 {
+				log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Run: run.ID, Round: run.GetVersion(), Member: member.ID, Code: code, Count: count})
+			}
+		}
 		member.Logged = LoggedCounts{}
 	}
 }
@@ -91,16 +96,38 @@ type CountRefusals struct {
 }
 
 func (c *CountRefusals) computeDecision(s *State, _ *Command) (decision, error) {
-	return newEffect(func(auditor) {
+	return newEffect(func(log auditor) {
 		for code, count := range c.Counts {
 			s.Audit.RefusalCounts[code] += count
 			s.Audit.UnloggedCounts[code] += count
 		}
 		s.Audit.StaleCount += c.StaleCount
-		for member, counts := range c.Members {
-			s.observeCountedRefusals(member, counts)
+		for _, member := range slices.Sorted(maps.Keys(c.Members)) {
+			s.observeCountedRefusals(member, c.Members[member])
+			if s.HasFormat(PolicyFormatVersion) {
+				s.attributeRefusals(s.GetMember(member), c.Members[member].Refusals, log)
+			}
 		}
 	}), nil
+}
+
+// attributeRefusals moves counts from UnloggedCounts to member. A code's first count in a round is logged at once,
+// because the round may be far from its publication.
+func (s *State) attributeRefusals(member *Member, counts map[protocol.Code]uint64, log auditor) {
+	for _, code := range slices.Sorted(maps.Keys(counts)) {
+		count := counts[code]
+		if s.Audit.UnloggedCounts[code] -= count; s.Audit.UnloggedCounts[code] == 0 {
+			delete(s.Audit.UnloggedCounts, code)
+		}
+		if member.Logged.Counted == nil {
+			member.Logged.Counted = map[protocol.Code]uint64{}
+		}
+		if _, hasRecord := member.Logged.Counted[code]; !hasRecord {
+			log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Member: member.ID, Code: code, Count: count})
+			count = 0
+		}
+		member.Logged.Counted[code] += count
+	}
 }
 
 // LogStateLoss records that a member's disk was lost or rolled back. A repeated report is ignored.

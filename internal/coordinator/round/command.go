@@ -46,6 +46,7 @@ type Command struct {
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
+	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
 	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
 }
 
@@ -107,6 +108,7 @@ func (c *Command) getOperation() operation {
 		{c.RecordContacts != nil, c.RecordContacts},
 		{c.Withdraw != nil, c.Withdraw},
 		{c.RevokeCertificates != nil, c.RevokeCertificates},
+		{c.RecordConnection != nil, c.RecordConnection},
 		{c.RecordStateMark != nil, c.RecordStateMark},
 	} {
 		if candidate.isSet {

@@ -3,13 +3,21 @@ package round
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/regression"
 )
 
-// Losses aggregates the members' evaluations. Reports are accepted for the newest two versions.
+const (
+	// reportWindow is the number of newest versions that take reports, which arrive several short rounds late.
+	reportWindow = 16
+	// maximumPointCount bounds Losses.Final, and with it the state and the status of a long run.
+	maximumPointCount = 500
+)
+
+// Losses aggregates the members' evaluations. Reports holds those of the versions that are not in Final yet.
 type Losses struct {
 	Final   []protocol.LossPoint `json:"final"`
 	Reports map[uint32]reports   `json:"reports"`
@@ -72,16 +80,59 @@ func (l *Losses) finalizeVersions(limit uint32) {
 	}
 }
 
-// advanceLosses closes the evaluation of all versions but the newest two.
-func (s *State) advanceLosses(run *Run, rosterCount int) {
-	losses := &run.Losses
+// getOldestOpenVersion returns the start of the report window. Its versions are retained, because one may become the best.
+func (s *State) getOldestOpenVersion(run *Run) uint32 {
+	window := uint32(2)
+	if s.HasFormat(PolicyFormatVersion) {
+		window = min(reportWindow, run.Settings.VersionRetention)
+	}
+	return max(run.GetVersion()+1, window) - window
+}
+
+func (s *State) acceptsReports(run *Run, version uint32) bool {
+	final := run.Losses.Final
+	return version >= s.getOldestOpenVersion(run) && (len(final) == 0 || version > final[len(final)-1].Version)
+}
+
+// advanceLosses closes the versions that have left the window, or that a majority's reports have passed by two.
+func (s *State) advanceLosses(run *Run, rosterCount int, log auditor) {
+	losses, limit := &run.Losses, s.getOldestOpenVersion(run)
 	losses.RosterCount = rosterCount
+	for version, evaluations := range losses.Reports {
+		if version > limit && 2*len(evaluations) > rosterCount {
+			limit = version - 1
+		}
+	}
 	for _, version := range slices.Sorted(maps.Keys(losses.Reports)) {
-		if version+1 < run.GetVersion() && s.HasFormat(ReservationFormatVersion) {
+		// A few members must not start or end a regression with a version that the others skip.
+		isSkipped := s.HasFormat(PolicyFormatVersion) && 4*len(losses.Reports[version]) <= min(rosterCount, len(losses.Trend.ReferenceChanges))
+		if version < limit && !isSkipped && s.HasFormat(ReservationFormatVersion) {
 			losses.Trend = losses.Trend.AddVersion(version, losses.Reports[version], rosterCount)
 		}
 	}
-	losses.finalizeVersions(run.GetVersion() - 1)
+	losses.finalizeVersions(limit)
+	if s.HasFormat(PolicyFormatVersion) {
+		losses.downsamplePoints()
+		run.pauseOnRegression(log)
+	}
+}
+
+// downsamplePoints removes the points whose neighbors are closest, except those on which the result depends.
+func (l *Losses) downsamplePoints() {
+	for len(l.Final) > maximumPointCount {
+		removedIndex, smallestGap := 0, math.MaxInt
+		for index := 1; index < len(l.Final)-1; index++ {
+			point, gap := l.Final[index], int(l.Final[index+1].Version-l.Final[index-1].Version)
+			if point.Representative {
+				gap *= reportWindow
+			}
+			isBest := l.Trend.BestVersion != nil && *l.Trend.BestVersion == point.Version
+			if gap < smallestGap && !isBest && point.Version != l.Trend.Regression.Version {
+				removedIndex, smallestGap = index, gap
+			}
+		}
+		l.Final = slices.Delete(l.Final, removedIndex, removedIndex+1)
+	}
 }
 
 // getRecentTrend extends Trend with the recent versions that most of the roster has evaluated.
@@ -172,7 +223,7 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	if err := run.CheckPublished(version); err != nil {
 		return decision{}, err
 	}
-	if run != s.GetLastRun() || version+1 < run.GetVersion() || s.GetMember(c.Member).State != protocol.MemberActive {
+	if run != s.GetLastRun() || !s.acceptsReports(run, version) || s.GetMember(c.Member).State != protocol.MemberActive {
 		return decision{}, nil
 	}
 	existing := run.Losses.Reports[version]
@@ -188,7 +239,7 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		if s.HasFormat(StateMarkFormatVersion) && run.GetVersion() == 0 {
 			run.Losses.RosterCount = len(s.Members)
 		}
-		if s.HasFormat(ReservationFormatVersion) {
+		if s.HasFormat(ReservationFormatVersion) && !s.HasFormat(PolicyFormatVersion) {
 			run.pauseOnRegression(log)
 		}
 	}), nil

@@ -29,6 +29,7 @@ type Member struct {
 	TokenDigest      digest.Digest `json:"token_digest"`
 	InvitationExpiry time.Time     `json:"invitation_expiry"`
 
+	HasConnected bool `json:"has_connected,omitzero"`
 	// StateMark is the newest mark of the member's disk.
 	StateMark protocol.StateMark `json:"state_mark,omitzero"`
 
@@ -42,6 +43,8 @@ type LoggedCounts struct {
 	Rotations   int `json:"rotations,omitempty"`
 	StateLosses int `json:"state_losses,omitempty"`
 	StateMarks  int `json:"state_marks,omitempty"`
+	// Counted has each code with a record of counted refusals, and the count since that record.
+	Counted map[protocol.Code]uint64 `json:"counted,omitempty"`
 }
 
 // FindMemberByKey returns the member whose current key is key, or nil. The member may be revoked.

@@ -137,6 +137,8 @@ type MemberStatus struct {
 	RequiredLinkMbit float64 `json:"required_link_mbit,omitzero"`
 	// Readiness is what the member's agent reports now. It is ReadinessIdle also if the member is out of contact.
 	Readiness Readiness `json:"readiness,omitempty"`
+	// HasConnected is true once any replica has ever answered a view request of the member.
+	HasConnected bool `json:"has_connected,omitempty"`
 	// LastContactSeconds is absent when no running replica has heard from the member.
 	LastContactSeconds *float64 `json:"last_contact_seconds,omitempty"`
 

@@ -56,7 +56,7 @@ function createRefusals(member) {
       createElement("div", {}, refusals.last_message ?? ""),
     ] : [],
   ));
-  const hint = createElement("p", { class: "muted" }, createElement("code", {}, "sparsemerge audit --member NAME"), " lists them. Frequent refusals have one record for each round.");
+  const hint = createElement("p", { class: "muted" }, createElement("code", {}, "sparsemerge audit --member NAME"), " lists them. A record with a count stands for several.");
   return createSection("Refused updates", createElement("ul", {}, items), hint);
 }
 
