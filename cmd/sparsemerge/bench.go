@@ -61,6 +61,7 @@ names them as unavailable.`,
 	flags.IntVar(&condition.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
 	flags.DurationVar(&condition.Duration, "duration", 0, "continue beyond --rounds for at least this long")
 	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
+	flags.IntVar(&options.GeneratorCount, "generators", 1, "with --cluster, the number of machines that run this same command, each for an equal share of --members")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of the local cluster")
 	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster")
 	flags.IntVar(&options.ServerCoreCount, "server-cores", 0, "pin each local server to this many cores of its own, on Linux (default unpinned)")
@@ -69,8 +70,15 @@ names them as unavailable.`,
 	for _, name := range []string{"faults", "coordinators", "aggregators", "server-cores"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
+	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort"} {
+		command.MarkFlagsMutuallyExclusive("generators", name)
+	}
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
+		if count := options.GeneratorCount; count < 1 || options.MemberCount%count != 0 || (count > 1 && options.ClusterDirectory == "") {
+			return withExitCode(exitUsage, fmt.Errorf("--generators is %d, expected 1 or, with --cluster, a divisor of --members (%d)", count, options.MemberCount))
+		}
+		options.MemberCount /= options.GeneratorCount
 		if condition.HasFaults {
 			if options.Injector, err = newFaultInjector(); err != nil {
 				return withExitCode(exitUsage, err)

@@ -6,8 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/operator"
@@ -59,11 +61,29 @@ func TestBenchReusesGivenClusterButRefusesOneInUse(t *testing.T) {
 	require.Contains(t, diagnostics, "use a cluster that is set up for benchmarks")
 }
 
+func TestGeneratorsShareOneRunAndReleaseTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 3, 1)
+	for _, mode := range []string{"--step-seconds=0", "--step-seconds=0.1"} {
+		var group sync.WaitGroup
+		for range 2 {
+			group.Go(func() {
+				report, diagnostics, exitCode := runBench(t, "--cluster", cluster.Directory, "--generators=2", mode)
+				if assert.Zero(t, exitCode, diagnostics) {
+					assert.EqualValues(t, 3*12, report["counts"].(map[string]any)["merged_updates"])
+				}
+			})
+		}
+		group.Wait()
+	}
+}
+
 func TestBenchRefusesInvalidFlags(t *testing.T) {
 	t.Parallel()
 	for argument, expected := range map[string]string{
 		"--members=0": "member count is 0", "--parameters=5": "parameter count is 5", "--rounds=0": "round count is 0",
 		"--links=50-5": "such as 5-50", "--hostile=9": "hostile member count is 9", "--fault-count=1": "fault count is 1",
+		"--generators=3": "--generators is 3",
 	} {
 		_, diagnostics, exitCode := runBench(t, argument)
 		require.Equal(t, 2, exitCode, argument)

@@ -170,7 +170,7 @@ func (s *sampler) buildReport(ctx context.Context, workload loadgen.Report) Reso
 		if !found {
 			slog.Warn("a server never returned its metrics, so the CPU and memory figures omit it", "node", node.Name)
 		}
-		report.CPUSecondsPerUpdate += server.CPUSeconds / float64(max(1, workload.GetUploadCount()))
+		report.CPUSecondsPerUpdate += server.CPUSeconds / float64(max(1, workload.GetUploadCount())*max(1, s.session.options.GeneratorCount))
 		report.CPUSecondsPerMergedUpdate += server.CPUSeconds / float64(max(1, workload.GetMergedCount()))
 		report.PeakResidentBytes = max(report.PeakResidentBytes, server.PeakResidentBytes)
 	}

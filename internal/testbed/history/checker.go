@@ -58,6 +58,9 @@ type Config struct {
 	// MaximumOverrun, if positive, is how long a round may stay open after its deadline. Leave it 0 if the cluster can
 	// lose its quorum, because a round cannot close without one.
 	MaximumOverrun time.Duration
+	// IsPartial means that other processes record the opaque members, and may stop the run. The content of updates and
+	// their sum are then not checked, because reading them would load the cluster.
+	IsPartial bool
 	// OnViolation, if set, is called for each reported violation. It must not call the Checker.
 	OnViolation func(Violation)
 }
@@ -147,7 +150,9 @@ func (c *Checker) RegisterMember(member Member) {
 func (c *Checker) ExpectStop() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.stoppedRound = c.newestVersion + 1
+	if c.stoppedRound = c.newestVersion + 1; c.config.IsPartial {
+		c.stoppedRound = c.checkedVersion + 1
+	}
 }
 
 // ReportViolation records a violation that the caller detected.

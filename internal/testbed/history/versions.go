@@ -54,6 +54,9 @@ func (c *Checker) CheckVersion(version Version) error {
 		return nil
 	}
 	updates := c.checkManifest(manifest, version.ManifestDigest)
+	if c.config.IsPartial {
+		return nil
+	}
 	for index := range updates {
 		if update := &updates[index]; update.member.IsOpaque {
 			var err error

@@ -15,6 +15,8 @@ import (
 type Config struct {
 	// MemberCount is the size of the roster. It includes HostileCount and AgentCount.
 	MemberCount int
+	// GeneratorCount, if above 1, is the number of processes that share the run, each with MemberCount members.
+	GeneratorCount int
 	// HostileCount members send invalid input continuously.
 	HostileCount int
 	// AgentCount members are agent processes, which the caller starts with Workload.AgentInvitations.
@@ -86,6 +88,8 @@ func (c Config) ValidateFields() error {
 }
 
 func (c Config) isLockstep() bool { return c.TrainingSeconds == 0 && c.StepSeconds == 0 }
+
+func (c Config) isShared() bool { return c.GeneratorCount > 1 }
 
 func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.HostileCount }
 

@@ -45,7 +45,7 @@ func EnrolMembers(ctx context.Context, cluster *operator.Operator, config Config
 	}
 	w := &Workload{
 		config: config, operator: cluster, partitioning: partitioning, tensors: buildLayout(config.ParameterCount), recorder: newRecorder(),
-		contractCounts: map[string]uint32{}, generatorSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		contractCounts: map[string]uint32{}, generatorSlots: make(chan struct{}, runtime.GOMAXPROCS(0)), startTime: time.Now(),
 	}
 	if err := w.ReleaseCluster(ctx); err != nil {
 		return nil, err
@@ -68,16 +68,14 @@ func EnrolMembers(ctx context.Context, cluster *operator.Operator, config Config
 	return w, group.Wait()
 }
 
-// ReleaseCluster stops the run and revokes the members of any workload. It fails, without a change, if the cluster has
-// another active run or member.
+// ReleaseCluster stops the run and revokes the members of any workload, or only its own if generators share the run.
+// It fails, without a change, if the cluster has another active run or member.
 func (w *Workload) ReleaseCluster(ctx context.Context) error {
 	status, err := w.operator.Client.GetStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("read the cluster status: %w", err)
 	}
-	runs := slices.DeleteFunc(status.Runs, func(run protocol.RunStatus) bool {
-		return run.State == protocol.RunFinished || run.State == protocol.RunRestored
-	})
+	runs := listActiveRuns(status)
 	members := slices.DeleteFunc(status.Members, func(member protocol.MemberStatus) bool { return member.State == protocol.MemberRevoked })
 	if slices.ContainsFunc(runs, func(run protocol.RunStatus) bool { return !strings.HasPrefix(run.Name, namePrefix) }) ||
 		slices.ContainsFunc(members, func(member protocol.MemberStatus) bool { return !strings.HasPrefix(member.Name, namePrefix) }) {
@@ -91,6 +89,9 @@ func (w *Workload) ReleaseCluster(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(setupConcurrency)
 	for _, member := range members {
+		if w.config.isShared() && !w.isOwnMember(member) {
+			continue
+		}
 		group.Go(func() error {
 			return w.operator.Client.ChangeMember(ctx, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke, Reason: "benchmark ended"})
 		})
@@ -161,6 +162,9 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if err != nil {
 		return nil, fmt.Errorf("enrol member %d: %w", index, err)
 	}
+	if w.config.isShared() { // Every generator has a member with this index.
+		m.random = rand.New(rand.NewPCG(w.config.Seed, 1<<34+uint64(enrolment.Member)))
+	}
 	m.id, m.magnitudeRatio = enrolment.Member, w.config.getUpdateModel().drawMagnitudeRatio(w.contractCounts[enrolment.Name], random)
 	return m, nil
 }
@@ -192,12 +196,18 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	if w.config.HasCoordinateMap {
 		attachments = append(attachments, addIdentityMap(&specification))
 	}
-	settings, startTime := w.config.getRunSettings(), time.Now()
-	if w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, specification, w.values, attachments...); err != nil {
+	settings := w.config.getRunSettings()
+	if w.config.isShared() {
+		w.Run, err = w.waitForGenerators(ctx)
+	}
+	if err == nil && w.Run.IsZero() {
+		w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, specification, w.values, attachments...)
+	}
+	if err != nil {
 		return fmt.Errorf("create the run: %w", err)
 	}
 	w.Checker = history.NewChecker(history.Config{
-		Run: w.Run, Partitioning: w.partitioning, QuorumPercent: settings.QuorumPercent, StartTime: startTime,
+		Run: w.Run, Partitioning: w.partitioning, QuorumPercent: settings.QuorumPercent, StartTime: w.startTime, IsPartial: w.config.isShared(),
 		MinimumUpdates: settings.MinimumUpdates, WeightCapRatio: settings.WeightCapRatio,
 		MaximumOverrun: protocol.ConvertSeconds(w.config.MaximumOverrunSeconds),
 		OnViolation:    func(v history.Violation) { slog.Error("violation", "guarantee", v.Guarantee, "detail", v.Detail) },
@@ -231,7 +241,7 @@ func (w *Workload) registerRoster(ctx context.Context) error {
 		isHonest[m.id] = !m.isDelaying && !w.config.isLockstep() // In lockstep, members wait for each other and not for the target.
 	}
 	for _, entry := range status.Members {
-		if contractCount, found := w.contractCounts[entry.Name]; found {
+		if contractCount, found := w.contractCounts[entry.Name]; found || w.config.isShared() {
 			key, isSimulated := keys[entry.ID]
 			if !isSimulated {
 				key = entry.PublicKey

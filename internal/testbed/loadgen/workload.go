@@ -36,6 +36,7 @@ type Workload struct {
 
 	config         Config
 	operator       *operator.Operator
+	startTime      time.Time
 	partitioning   *codec.Partitioning
 	tensors        []tensor
 	contractCounts map[string]uint32
