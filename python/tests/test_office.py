@@ -93,6 +93,29 @@ def test_other_number_formats_are_rendered(number_format, expected):
     assert read_labels([format_number(0)] * 12, [(number_format, "%1")])[-1] == expected
 
 
+def test_fields_without_a_stored_result_are_evaluated():
+    def format_field(instruction, data=""):
+        begin = f'<w:fldChar w:fldCharType="begin"><w:ffData>{data}</w:ffData></w:fldChar>'
+        return f'<w:r>{begin}<w:instrText>{instruction}</w:instrText><w:fldChar w:fldCharType="end"/></w:r>'
+
+    entries = '<w:ddList><w:result w:val="1"/><w:listEntry w:val="secret"/><w:listEntry w:val="cash"/></w:ddList>'
+    runs = ["Pay ", format_field("LISTNUM"), " ", format_field("FORMDROPDOWN", entries), " "]
+    body = format_paragraph(*runs, format_field(r"LISTNUM \l 3 \s 4"), " now", properties=format_number(0))
+    assert extract_office_text(create_word_file(body, numbering=NUMBERING)).text == "Article I Pay 1. cash (iv) now"
+
+
+def test_deleted_paragraph_mark_joins_two_clauses():
+    marks = {"Rent ": "<w:rPr><w:del/></w:rPr>", "is due.": "", "Tax": ""}
+    body = "".join(format_paragraph(text, properties=format_number(1) + mark) for text, mark in marks.items())
+    assert extract_office_text(create_word_file(body, numbering=NUMBERING)).text == "1. Rent is due.\n2. Tax"
+
+
+def test_start_override_applies_once():
+    override = '<w:lvlOverride w:ilvl="1"><w:startOverride w:val="3"/></w:lvlOverride>'
+    paragraphs = [format_number(level, list_id=2) for level in (0, 1, 0, 1)]
+    assert read_labels(paragraphs, [("decimal", "%1"), ("lowerLetter", "%2")], override) == ["1", "c", "2", "a"]
+
+
 def test_field_instructions_and_merged_cells_are_skipped():
     begin, separate, end = (f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end"))
     field = format_paragraph(begin, begin, separate, "secret", end, separate, "Rent", end, " is due.")

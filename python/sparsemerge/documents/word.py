@@ -36,6 +36,7 @@ FRONT_DRAWING = etree.XPath(
 HAS_FLOATING_DRAWING = etree.XPath(
     "boolean(//w:drawing/*[@behindDoc] | //w:pict/*[contains(@style, 'absolute')])", namespaces={"w": WORD_NAMESPACE}
 )
+HAS_DELETED_MARK = etree.XPath("boolean(w:pPr/w:rPr[w:del or w:moveFrom])", namespaces={"w": WORD_NAMESPACE})
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 # Maps the name of a property element, such as "color", to its value.
@@ -74,8 +75,11 @@ class _WordReader:
             self._defaults["shading"] = background.get(f"{W}color", "")
         self._resolved_styles: dict[str | None, Properties] = {}
         self._note_references: set[tuple[str, str]] = set()
-        # For each open field, whether the position is in its instruction and not yet in its displayed result.
-        self._fields: list[bool] = []
+        # The instruction of each open field whose displayed result has not begun.
+        self._instructions: list[str] = []
+        self._selected_entry = ""
+        # The text before a deleted paragraph mark, which belongs to the next paragraph.
+        self._pending_text = ""
 
     def read_document(self) -> str:
         text = self._read_elements(self._root, self._defaults)
@@ -129,9 +133,9 @@ class _WordReader:
                 symbol = decode_symbol(element.get(f"{W}font", ""), int(element.get(f"{W}char", "0"), 16))
                 return self._filter_text(symbol, properties)
             case "fldChar":
-                kind = element.get(f"{W}fldCharType")
-                self._fields = [*self._fields, True] if kind == "begin" else self._fields[:-1]
-                self._fields += [False] * (kind == "separate")
+                return self._filter_text(self._read_field_character(element, properties), properties)
+            case "instrText" if self._instructions:
+                self._instructions[-1] += element.text or ""
             case "AlternateContent":  # The alternatives have the same text.
                 alternatives = [item for item in element if item.find(f".//{W}*") is not None]
                 return self._read_elements(alternatives[:1], properties)
@@ -151,19 +155,32 @@ class _WordReader:
                 return self._read_elements(element, self._defaults | {"drawing": name})
         return CHARACTERS.get(name) or self._read_elements(element, properties)
 
+    def _read_field_character(self, element: etree._Element, properties: Properties) -> str:
+        """Returns the displayed text of the fields that store no result: drop-down lists and LISTNUM."""
+        if (kind := element.get(f"{W}fldCharType")) == "begin":
+            self._instructions.append("")
+            index = int(get_value(element, "w:ffData/w:ddList/w:result", "0"))
+            self._selected_entry = get_value(element, f"w:ffData/w:ddList/w:listEntry[{index + 1}]")
+            return ""
+        if not self._instructions:
+            return ""
+        instruction, entry, self._selected_entry = self._instructions.pop(), self._selected_entry, ""
+        return entry or (self._numbering.count_field(instruction, properties) if kind == "end" else "")
+
     def _read_paragraph(self, paragraph: etree._Element, properties: Properties) -> str:
-        # An empty paragraph takes no number if its mark is deleted or is a section break.
-        is_counted = next(paragraph.iter(f"{W}t"), None) is not None
-        is_counted = is_counted or next(paragraph.iter(f"{W}sectPr"), paragraph.find(f"{W}pPr/{W}rPr/{W}del")) is None
-        is_counted = is_counted and paragraph.find(f"{W}pPr/{W}rPr/{W}moveFrom") is None
-        label = self._numbering.count_paragraph(properties) if is_counted else ""
-        text = self._read_elements(paragraph, properties).strip()
-        self._fields = []  # Some writers omit the end of a field.
-        return text and f"\n{label} {text}\n"
+        is_deleted = HAS_DELETED_MARK(paragraph)
+        is_section_break = paragraph.find(f"{W}pPr/{W}sectPr") is not None and paragraph.find(f".//{W}t") is None
+        label = "" if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
+        text, self._pending_text = self._pending_text, ""
+        text += self._read_elements(paragraph, properties)
+        self._instructions = []  # Some writers omit the end of a field.
+        if is_deleted and next(paragraph.itersiblings(f"{W}p"), None) is not None:
+            text, self._pending_text = "", text
+        return f"\n{label} {text.strip()}\n" if text.strip() else ""
 
     def _filter_text(self, text: str, properties: Properties) -> str:
         """Returns "" if the markup shows that a reader cannot see `text`."""
-        if any(self._fields):
+        if self._instructions:
             return ""
         is_hidden = _is_marked_hidden(properties)
         if not is_hidden and text.strip():

@@ -14,6 +14,8 @@ from sparsemerge.documents.renderers import convert_with_libreoffice
 
 LEVEL_COUNT = 9
 PLACEHOLDER = re.compile("%([1-9])")
+LIST_FIELD = re.compile(r'\s*LISTNUM\s*"?([^"\\]*)', re.IGNORECASE)
+FIELD_SWITCH = re.compile(r"\\([ls])\s*(\d+)")
 # LibreOffice spells out this many consecutive numbers in one run.
 NUMBER_BATCH_SIZE = 200
 
@@ -29,9 +31,13 @@ class Numbering:
         self._levels: dict[str, dict[int, etree._Element]] = {}
         self._start_overrides: dict[tuple[str, int], int] = {}
         self._used_lists: set[str] = set()
+        # For LISTNUM fields. The name "" selects the list that was used last.
+        self._named_lists: dict[str, str] = {}
+        self._field_depth = 0
         for item in root.iter(f"{W}num"):
             list_id, definition = item.get(f"{W}numId"), definitions.get(get_value(item, "w:abstractNumId"), item)
             self._counters[list_id] = counters[definition]
+            self._named_lists.setdefault(get_value(definition, "w:name"), list_id)
             definition = styles.get(get_value(definition, "w:numStyleLink"), definition)
             levels = (*definition.iter(f"{W}lvl"), *item.iter(f"{W}lvl"))
             self._levels[list_id] = {int(level.get(f"{W}ilvl", 0)): level for level in levels}
@@ -46,18 +52,34 @@ class Numbering:
         linked = (index for index, item in levels.items() if get_value(item, "w:pStyle") == properties.get("pStyle"))
         if (depth := int(properties.get("ilvl") or next(linked, 0))) not in levels:
             return ""
-        counters, level = self._counters[list_id], levels[depth]
+        self._named_lists[""], self._field_depth = list_id, depth + 1
+        return self._count_item(list_id, depth, properties)
 
-        def get_start(index: int) -> int:
-            return self._start_overrides.get((list_id, index), int(get_value(levels.get(index, level), "w:start", "0")))
+    def count_field(self, instruction: str, properties: dict[str, str]) -> str:
+        """Returns the number of a LISTNUM field, whose result Word does not store, and "" for other fields."""
+        if not (match := LIST_FIELD.match(instruction)):
+            return ""
+        list_id, switches = self._named_lists.get(match[1].strip(), ""), dict(FIELD_SWITCH.findall(instruction))
+        if (depth := int(switches.get("l", self._field_depth + 1)) - 1) not in self._levels.get(list_id, {}):
+            return ""
+        if "s" in switches:
+            self._counters[list_id][depth] = int(switches["s"]) - 1
+        return self._count_item(list_id, depth, properties)
 
-        counters[depth] = counters[depth] + 1 if depth in counters else get_start(depth)
+    def _count_item(self, list_id: str, depth: int, properties: dict[str, str]) -> str:
+        counters, levels, level = self._counters[list_id], self._levels[list_id], self._levels[list_id][depth]
+
+        def take_start(index: int) -> int:
+            """Each w:startOverride applies once."""
+            return self._start_overrides.pop((list_id, index), int(get_value(levels.get(index, level), "w:start", "0")))
+
+        counters[depth] = counters[depth] + 1 if depth in counters else take_start(depth)
         if list_id not in self._used_lists:  # A w:startOverride restarts only the level of the list's first paragraph.
             self._used_lists.add(list_id)
-            counters[depth] = self._start_overrides.get((list_id, depth), counters[depth])
+            counters[depth] = self._start_overrides.pop((list_id, depth), counters[depth])
         for index in range(LEVEL_COUNT):
             if index <= depth:
-                counters.setdefault(index, get_start(index))
+                counters.setdefault(index, take_start(index))
             elif index in counters and depth < int(get_value(levels.get(index, level), "w:lvlRestart") or index):
                 del counters[index]
 
@@ -66,7 +88,7 @@ class Numbering:
             number_format = get_value(levels.get(index, level), ".//w:numFmt", "decimal")
             if level.find(f"{W}isLgl") is not None and number_format != "decimalZero":
                 number_format = "decimal"
-            return _format_number(counters.get(index, get_start(index)), number_format, properties.get("lang", "en-US"))
+            return _format_number(counters.get(index, 0), number_format, properties.get("lang", "en-US"))
 
         if get_value(level, "w:numFmt") == "bullet":
             return "-"
