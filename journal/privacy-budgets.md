@@ -29,3 +29,10 @@ The cost is that a later ordinary run exposes the same contracts; the trainer lo
 Waiting would deadlock, because the round needs the member's update. The member submits zeros, and the agent selects again
 from the residual. Doing so after every unsaved update was rejected without a measurement: at a quorum of 60% it would skip
 about 40% of the training, and a late delta is released by a later round anyway.
+
+## Runs with a duration
+
+A round's share follows the progress since the member's last charged round and the estimate of the remaining rounds, so an
+error in one estimate is spread over the rest. In one run of 40 s with three trainers and a tiny model, each spent epsilon 8.000
+in 20 rounds, with noise multipliers of 4.2 to 4.9 from round 2 on. Round 1 was planned for 60 s, longer than the whole run, so it
+spent half of the budget at 1.04. That loss is at most one planned round's share: 0.2% of a run of 8 hours, by calculation.
