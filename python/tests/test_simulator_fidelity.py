@@ -1,10 +1,12 @@
 """Real trainers and the simulator, each through its own cluster, learn the same adapter from the same batches."""
 
 import dataclasses
+import json
 import subprocess
 import sys
 
 import numpy as np
+import pytest
 import torch
 from consortium import TIMEOUT_SECONDS
 from transformers import AutoTokenizer
@@ -16,6 +18,7 @@ from sparsemerge.simulation.initial_version import create_adapter_directory
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import create_members
 from sparsemerge.simulation.runner import create_model
+from sparsemerge.training import rounds
 from sparsemerge.training.examples import Example
 from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
@@ -24,44 +27,83 @@ from sparsemerge.training.saved_adapter import read_plain_values
 # Relative to the distance that the adapter moves in the run. A learning rate that is 5% off gives 0.06.
 MAXIMUM_DISTANCE = 0.02
 # With a coarse grid, one value that rounds the other way would grow to a distance of 0.07.
-SETTINGS = {"learning.compression": 8, "learning.step_ratio": 0.05}
+SETTINGS = {"rounds": 6, "deadline_seconds": 86400, "learning.compression": 8, "learning.step_ratio": 0.05}
+# The real time of probes is negligible beside a step of this virtual length.
+STEP_SECONDS = 1e9
 
 
 def run_simulator(options):
     values = {field.name: getattr(options, field.name) for field in dataclasses.fields(options)}
-    flags = [f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value]
-    flags += [f"--set={key}={value}" for key, value in SETTINGS.items()]
-    subprocess.run([sys.executable, "-m", "sparsemerge.commands.simulate", *flags], check=True, timeout=TIMEOUT_SECONDS)
+    flags = [f"--set={item}" for item in values.pop("set")]
+    flags += [f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value]
+    command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json", *flags]
+    return json.loads(subprocess.check_output(command, timeout=TIMEOUT_SECONDS))
 
 
-def run_trainer(member_directory, options, simulated_member, tokens):
+class VirtualClock:
+    seconds = 0
+
+    def monotonic(self):
+        return self.seconds
+
+
+def replace_timing(step_counts):
+    """Each round has time for the simulator's steps, and its task and version arrive during the first of them."""
+
+    class SynchronousPipeline(rounds.Pipeline):
+        def receive_task(self, is_required=True):
+            super().receive_task()
+            self.wait_for_vectors(self.task.version)
+            return True
+
+        def get_remaining_seconds(self):
+            return STEP_SECONDS * sum(step_counts[: self.task.round]) + TIMEOUT_SECONDS - rounds.time.seconds
+
+    rounds.Pipeline, rounds.time = SynchronousPipeline, VirtualClock()
+    return rounds.time
+
+
+def run_trainer(member_directory, options, simulated_member, tokens, step_counts):
     """The model, optimizer and round loop of `sparsemerge-train`, on the simulated member's batches."""
+    clock = replace_timing(step_counts)
     with Member(member_directory) as member:
         model_options = ModelOptions(device="cpu", precision="float32")
         trainer, tokenizer = load_trainer(member.get_adapter_config(), member.get_trainer_settings(), model_options)
         for current_round in member.iterate_rounds(trainer.model, tokenizer):
             generator = np.random.default_rng([options.seed, simulated_member.index, current_round.number])
             for _ in current_round.iterate_steps():
+                clock.seconds += STEP_SECONDS
                 rows = generator.integers(simulated_member.rows.start, simulated_member.rows.stop, options.batch_size)
                 trainer.run_step([Example(row, row) for row in tokens[rows].tolist()], current_round.learning_rate)
 
 
-def test_trainers_and_simulator_learn_the_same_adapter(consortium, base_directory, contracts_directory, tmp_path):
+@pytest.mark.parametrize(
+    ("workload", "schedule"),
+    [
+        pytest.param({"members": 2, "local_steps": 12}, {"local_steps": 12}, id="blocking"),
+        # A modeled step outlasts the transfers, and a probe takes under 5% of a round, as it does in real time.
+        pytest.param({"members": 1, "batch_size": 32, "step_seconds": 4000}, {"training_seconds": 14000}, id="pipelined"),
+    ],
+)
+def test_trainers_and_simulator_learn_the_same_adapter(
+    consortium, base_directory, contracts_directory, tmp_path, workload, schedule
+):
+    member_count = workload["members"]
+    settings = {**SETTINGS, **schedule, "minimum_members": member_count, "minimum_updates": member_count}
     options = SimulationOptions(
         data=contracts_directory,
         base_model=str(base_directory),
         output_directory=tmp_path / "simulation",
         precision="float32",
         rank=8,
-        members=2,
-        rounds=6,
-        local_steps=12,
         compute_spread=1,
         sequence_length=32,
         evaluation_tokens=256,
         workers=1,
+        set=[f"{key}={value}" for key, value in settings.items()],
+        **workload,
     )
-    run_simulator(options)
+    step_counts = [point["step_count"] // member_count for point in run_simulator(options)["sparse"]["curve"]]
 
     tokenizer = AutoTokenizer.from_pretrained(base_directory)
     dataset = load_cached_dataset(options, tokenizer)
@@ -69,11 +111,12 @@ def test_trainers_and_simulator_learn_the_same_adapter(consortium, base_director
     create_adapter_directory(options, model, tokenizer, tmp_path / "initial")
     members = create_members(options, len(dataset.train))
     directories = {member: consortium.enroll_member(member.name, member.contract_count) for member in members}
-    consortium.create_run(
-        tmp_path / "initial", rounds=6, local_steps=12, minimum_members=2, minimum_updates=2, **SETTINGS
-    )
-    with create_process_pool(len(members)) as pool:
-        futures = [pool.submit(run_trainer, directories[item], options, item, dataset.train.tokens) for item in members]
+    consortium.create_run(tmp_path / "initial", **settings)
+    with create_process_pool(member_count) as pool:
+        futures = [
+            pool.submit(run_trainer, directories[member], options, member, dataset.train.tokens, step_counts)
+            for member in members
+        ]
         for future in futures:
             future.result(TIMEOUT_SECONDS)
 

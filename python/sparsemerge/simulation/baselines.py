@@ -97,7 +97,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     velocity, average, delta = (torch.zeros_like(version) for _ in range(3))
     version_path = experiment.directory / "baseline.f32"
     write_tensor(version_path, version)
-    experiment.workers.reset_optimizers()
+    experiment.workers.reset_members()
     curve = LearningCurve(experiment, name, schedule.round_count)
     is_quantized = name == "diloco-2bit"
     uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()

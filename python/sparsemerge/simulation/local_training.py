@@ -1,5 +1,6 @@
 """Runs the local steps of several members in one worker, with the trainer's MemberRecipe around each step."""
 
+import copy
 import dataclasses
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +16,7 @@ from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, Optimi
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
+from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.member_recipe import LOCAL_PASS_COUNT, MemberRecipe, Submission
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS
 
@@ -27,6 +29,7 @@ class TrainingJob:
         start_path: The round's start point, to which the member moves when `schedule` says so.
         step_ahead: If that is after the submission, the start point gains this multiple of the submitted delta.
         version_divergences: The divergence of each version that the member may probe from the version before it.
+        has_int8_delta: As in a pipelined trainer, the delta is rounded and its error stays in the next change.
     """
 
     member: SimulatedMember
@@ -37,6 +40,7 @@ class TrainingJob:
     result_path: Path
     step_ahead: float = 0
     version_divergences: dict[int, float] = dataclasses.field(default_factory=dict)
+    has_int8_delta: bool = False
     attack: str | None = None
     privacy: PrivateRound | None = None
     adam_betas: tuple[float, float] = ROUND_ADAM_BETAS
@@ -50,14 +54,16 @@ class TrainingResult:
     submission: Submission
     divergence: float | None
     pass_count: int
+    scale: float  # The value of one level of an int8 delta, or 0 for float32.
 
 
 @dataclasses.dataclass(frozen=True)
 class MemberTensors:
-    """A member's tensors between jobs, in shared memory. Only overlapped rounds use the last two."""
+    """A member's tensors between jobs, in shared memory. Only overlapped rounds use the last three."""
 
     optimizer: torch.Tensor
     adapter: torch.Tensor
+    rounding_error: torch.Tensor
     pending_start: torch.Tensor
 
 
@@ -93,6 +99,19 @@ class FlatWeights:
         self.adapter.sub_(self.start).add_(start)
         self.start.copy_(start)
 
+    def take_delta(self, factor: float, is_int8: bool) -> tuple[torch.Tensor, float]:
+        """Moves the change into the start point. Returns `factor` times it, and the scale of int8 levels or else 0."""
+        layout = copy.copy(self.trainer.layout)
+        layout.tensors, layout.sizes = [self.adapter], [len(self.adapter)]
+        start = self.start.cpu()
+        if is_int8 and (level_value := measure_change(layout, start)):
+            (levels,) = take_levels(layout, start, level_value)
+            self.start.copy_(start)
+            return levels, factor * level_value
+        delta = (self.adapter.cpu() - start).mul_(factor)
+        self.start.copy_(self.adapter)
+        return delta, 0
+
 
 @dataclasses.dataclass
 class LocalTraining:
@@ -106,8 +125,7 @@ class LocalTraining:
 
     def run_jobs(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         """`jobs` are in descending order of step count, so that the members with steps left are always a prefix."""
-        starts = torch.stack([self._read_first_values(job) for job in jobs])
-        adapters = starts.clone()
+        adapters, starts = map(torch.stack, zip(*map(self._read_adapter_and_start, jobs), strict=True))
         weights = [
             FlatWeights(self.trainer, *rows, self.get_probe_tokens, job.version_divergences, job.schedule.pass_seconds)
             for job, rows in zip(jobs, zip(adapters, starts, strict=True), strict=True)
@@ -126,10 +144,12 @@ class LocalTraining:
             self.tensors[job.member.index].optimizer.copy_(vector)  # On the CPU, both are the same tensor.
         return {job.member.index: self._finish_job(job, weights[row], generators[row]) for row, job in enumerate(jobs)}
 
-    def _read_first_values(self, job: TrainingJob) -> torch.Tensor:
+    def _read_adapter_and_start(self, job: TrainingJob) -> tuple[torch.Tensor, torch.Tensor]:
         if job.schedule.overlap_step_count:
-            return self.tensors[job.member.index].adapter.to(self.trainer.device)
-        return self.trainer.read_adapter(job.start_path)
+            tensors, device = self.tensors[job.member.index], self.trainer.device
+            return tensors.adapter.to(device), (tensors.adapter - tensors.rounding_error).to(device)
+        start = self.trainer.read_adapter(job.start_path)
+        return start, start
 
     def _run_step(
         self,
@@ -159,16 +179,18 @@ class LocalTraining:
 
     def _finish_job(self, job: TrainingJob, weights: FlatWeights, generator: np.random.Generator) -> TrainingResult:
         schedule, tensors = job.schedule, self.tensors[job.member.index]
-        submission = Submission()
+        submission, delta, scale = Submission(), torch.zeros(len(weights.start)), 0.0
         if schedule.step_count:
             version = job.round - 2 if schedule.submits_before_start else job.round - 1
             submission = job.recipe.finish_round(weights, schedule.step_count, version)
-        delta = (weights.adapter - weights.start).mul_(submission.factor).cpu()
+            delta, scale = weights.take_delta(submission.factor, job.has_int8_delta)
         if schedule.has_overlap:
             tensors.adapter.copy_(weights.adapter)
+            tensors.rounding_error.copy_(weights.adapter - weights.start)
         if schedule.submits_before_start:
-            tensors.pending_start.copy_(self.trainer.read_adapter(job.start_path)).add_(delta, alpha=job.step_ahead)
+            tensors.pending_start.copy_(self.trainer.read_adapter(job.start_path))
+            tensors.pending_start.add_(delta, alpha=job.step_ahead * (scale or 1))
         if job.attack:
             apply_attack(job.attack, delta, self.options.seed, int(generator.integers(2**63)))
         write_tensor(job.result_path, delta)
-        return TrainingResult(job.recipe, submission, weights.divergence, weights.pass_count)
+        return TrainingResult(job.recipe, submission, weights.divergence, weights.pass_count, scale)

@@ -65,6 +65,7 @@ class SimulatedTrainer:
             Path(task.result_path),
             plan["step_ahead"] * plan["anneal"],
             version_divergences,
+            schedule.has_overlap and task.overlap_seconds > 0 and uses_residual,
             attack,
             privacy,
         )
@@ -80,5 +81,6 @@ class SimulatedTrainer:
             task,
             job.schedule.step_count,
             divergence if task.version_divergence else 0,
+            scale=result.scale,
             step_seconds=0 if job.privacy else self.clock.step_seconds,
         )

@@ -87,7 +87,7 @@ class WorkerPool:
             pack_frozen_layers(model, self.dtype, pass_tokens)
 
         layout = AdapterLayout(model)
-        lengths = 2 * layout.parameter_count + 1, layout.parameter_count, layout.parameter_count
+        lengths = 2 * layout.parameter_count + 1, *[layout.parameter_count] * 3
         self._tensors = {member.index: MemberTensors(*map(_create_shared_vector, lengths)) for member in members}
         _state = _WorkerState(options, dataset, BatchedTrainer(model, layout), self._tensors, adapter_directory)
         self._executor = create_process_pool(self.worker_count, lambda: _initialize_worker(gpu_count))
@@ -103,10 +103,11 @@ class WorkerPool:
         view._uses_map = False
         return view
 
-    def reset_optimizers(self) -> None:
-        """Returns every member's AdamW state to zero."""
+    def reset_members(self) -> None:
+        """Returns every member's AdamW state and rounding error to zero."""
         for tensors in self._tensors.values():
             tensors.optimizer.zero_()
+            tensors.rounding_error.zero_()
 
     def get_adapter(self, member: SimulatedMember) -> torch.Tensor:
         """Returns the shared vector from which the member's next overlapped steps continue."""
