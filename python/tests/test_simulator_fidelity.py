@@ -82,7 +82,11 @@ def run_trainer(member_directory, options, simulated_member, tokens, step_counts
     [
         pytest.param({"members": 2, "local_steps": 12}, {"local_steps": 12}, id="blocking"),
         # A modeled step outlasts the transfers, and a probe takes under 5% of a round, as it does in real time.
-        pytest.param({"members": 1, "batch_size": 32, "step_seconds": 4000}, {"training_seconds": 14000}, id="pipelined"),
+        pytest.param(
+            {"members": 1, "batch_size": 32, "step_seconds": 4000},
+            {"training_seconds": 14000, "local_steps": 0},
+            id="pipelined",
+        ),
     ],
 )
 def test_trainers_and_simulator_learn_the_same_adapter(
