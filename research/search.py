@@ -7,9 +7,10 @@ value than the best case's have been tried. The best case then runs with the oth
 import argparse
 import itertools
 import math
+import statistics
 from pathlib import Path
 
-from research.cases import RESULTS_DIRECTORY, WORKLOADS, Case, Results, read_results
+from research.cases import RESULTS_DIRECTORY, TIMED_WORKLOADS, WORKLOADS, Case, Results, read_results
 
 SEEDS = (1, 2, 3)
 TUNING_SEED = 1
@@ -20,14 +21,22 @@ GRIDS: dict[str, list[float]] = {
     "baseline-anneal-fraction": [0, 0.1, 0.2, 0.4, 0.7, 1],
     "baseline-warmup-rounds": [0, 1, 4, 8, 16, 32],
     "baseline-local-divergence": [0, 0.1, 0.2],
+    "baseline-adam-beta1": [0, 0.5, 0.8, 0.9],
+    "local-steps": [1, 2, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128],
+    "baseline-own-delta-factor": [0, 0.5, 1, 1.5, 2, 3],
 }
-RATE, STEP, MOMENTUM, ANNEAL, WARMUP, _ = GRIDS
+RATE, STEP, MOMENTUM, ANNEAL, WARMUP, _, BETA1, LOCAL_STEPS, OWN_DELTA = GRIDS
 # The settings of a stage are searched once those of the stage before are bracketed.
 # dense-whitened takes the schedule of dense averaging.
 STAGES = {
     "dense": ([RATE, STEP], [ANNEAL, WARMUP]),
     "diloco": ([RATE, STEP, MOMENTUM], [ANNEAL, WARMUP]),
     "dense-whitened": ([RATE, STEP], []),
+}
+# On the clock, the round length is a setting too. These searches continue from the results, which were begun by hand.
+TIMED_STAGES = {
+    "diloco": ([RATE, STEP, MOMENTUM, LOCAL_STEPS], [ANNEAL, WARMUP, BETA1]),
+    "diloco-overlap": ([RATE, STEP, MOMENTUM, LOCAL_STEPS, OWN_DELTA], [ANNEAL, WARMUP, BETA1]),
 }
 # One case for each baseline of STAGES, in the order of GRIDS.
 INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
@@ -41,25 +50,40 @@ INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
 }
 
 
+def get_stages(workload: str) -> dict[str, tuple[list[str], list[str]]]:
+    """Returns the searched settings of each of the workload's baselines."""
+    return TIMED_STAGES if workload in TIMED_WORKLOADS else STAGES
+
+
 def get_validation_losses(results: Results, workload: str, baseline: str) -> dict[Case, float]:
-    """Returns the validation loss of each case of one search. That of a diverged run is infinite."""
-    return {
+    """Returns the validation loss of each case of one search. That of a diverged run is infinite.
+
+    The search is at the duration that has the most cases.
+    """
+    losses = {
         case: row["validation_loss"] or math.inf
         for case, row in results.items()
         if (case.workload, case.get_value("baseline"), case.get_value("seed")) == (workload, baseline, str(TUNING_SEED))
     }
+    duration = statistics.mode([case.get_value("duration-seconds") for case in losses] or [""])
+    return {case: loss for case, loss in losses.items() if case.get_value("duration-seconds") == duration}
+
+
+def list_edges(best: Case, losses: dict[Case, float], names: list[str]) -> list[tuple[str, float]]:
+    """Returns the name and next grid value for each side of a setting of `best` on which no value has been tried."""
+    edges = []
+    for name in names:
+        value = float(best.get_value(name))
+        for direction in (-1, 1):
+            beyond = [item for item in GRIDS[name][::direction] if direction * (item - value) > 0]
+            if beyond and all(direction * (float(case.get_value(name)) - value) <= 0 for case in losses):
+                edges.append((name, beyond[0]))
+    return edges
 
 
 def list_edge_cases(best: Case, losses: dict[Case, float], names: list[str]) -> list[Case]:
-    """Returns the neighbors of `best` on each side of a setting on which no value has been tried."""
-    cases = []
-    for name in names:
-        grid, value = GRIDS[name], float(best.get_value(name))
-        for direction in (-1, 1):
-            index = grid.index(value) + direction
-            if 0 <= index < len(grid) and all(direction * (float(c.get_value(name)) - value) <= 0 for c in losses):
-                cases.append(best.replace_value(name, grid[index]))
-    return cases
+    """Returns the neighbor of `best` for each result of list_edges."""
+    return [best.replace_value(name, value) for name, value in list_edges(best, losses, names)]
 
 
 def combine_improvements(best: Case, losses: dict[Case, float]) -> Case:
@@ -77,6 +101,8 @@ def combine_improvements(best: Case, losses: dict[Case, float]) -> Case:
 def list_next_cases(results: Results, workload: str, baseline: str) -> list[Case]:
     """Returns the cases of one search that can run next, independently of each other."""
     losses = get_validation_losses(results, workload, baseline)
+    if not losses and workload in TIMED_WORKLOADS:
+        return []
     if not losses:
         values = INITIAL_SETTINGS[workload][list(STAGES).index(baseline)]
         flags = " ".join(f"{name}={value}" for name, value in zip(GRIDS, values, strict=False))
@@ -84,9 +110,9 @@ def list_next_cases(results: Results, workload: str, baseline: str) -> list[Case
         return [initial, *list_edge_cases(initial, {}, STAGES[baseline][0])]
     best = min(losses, key=losses.__getitem__)
     repeats = [best.replace_value("seed", seed) for seed in SEEDS]
-    if baseline == "diloco":
+    if baseline == "diloco" and workload not in TIMED_WORKLOADS:
         repeats.append(best.replace_value("baseline", "diloco-2bit"))
-    step_sizes, schedules = (list_edge_cases(best, losses, names) for names in STAGES[baseline])
+    step_sizes, schedules = (list_edge_cases(best, losses, names) for names in get_stages(workload)[baseline])
     for cases in ([combine_improvements(best, losses), *step_sizes], schedules, repeats):
         if pending := [case for case in cases if case not in results]:
             return pending
@@ -102,7 +128,7 @@ def print_next_cases() -> None:
     arguments = parser.parse_args()
     results = read_results([arguments.results] if arguments.results.exists() else [])
     for workload, baseline in itertools.product(arguments.workloads, arguments.baselines):
-        for case in list_next_cases(results, workload, baseline):
+        for case in list_next_cases(results, workload, baseline) if baseline in get_stages(workload) else []:
             print(case)
 
 

@@ -12,7 +12,7 @@ from sparsemerge.simulation.quantization import BLOCK_SIZE, TwoBitChannel
 sys.path.append(str(REPOSITORY))
 
 from research.cases import Case, read_results
-from research.report import find_shortest_run, find_tuned_case
+from research.report import compute_speedups, find_times, find_tuned_case
 from research.search import GRIDS, SEEDS, list_next_cases
 
 
@@ -30,13 +30,21 @@ def test_search_finds_the_optimum_without_a_test_loss():
     assert all(best.replace_value("seed", seed) in results for seed in SEEDS)
 
 
-def test_shortest_run_needs_every_seed_and_the_loss_of_diloco():
-    results = {Case.from_text("few rounds=3 seed=1"): {"loss": 1, "modeled_seconds": 1}}
-    for seed in SEEDS:
-        results[Case.from_text(f"few baseline=diloco seed={seed}")] = {"validation_loss": 3, "loss": 3}
-        for count, loss in ((4, 3.01), (5, 2.99), (6, 2.9)):
-            results[Case.from_text(f"few rounds={count} seed={seed}")] = {"loss": loss, "modeled_seconds": 80 * count}
-    assert find_shortest_run(results, "few") == (5, 8 * 92 / 400)
+def test_duration_is_chosen_on_the_validation_split_and_checked_on_the_test_split():
+    def add_rows(flags, seconds, validation_loss, test_loss, seeds=SEEDS):
+        row = {"validation_loss": validation_loss, "loss": test_loss, "modeled_seconds": seconds}
+        results.update({Case.from_text(f"quick {flags} duration-seconds={seconds} seed={seed}"): row for seed in seeds})
+
+    results = {}
+    add_rows("baseline=diloco", 3000, 3, 3)
+    add_rows("baseline=diloco-overlap", 2000, 2.99, 2.99)
+    add_rows("", 100, 1, 1, seeds=[1])
+    add_rows("set=learning.gain=2", 200, 1, 1)
+    for seconds, validation_loss, test_loss in ((400, 3.01, 2.99), (500, 2.99, 3.01), (600, 2.9, 2.9)):
+        add_rows("", seconds, validation_loss, test_loss)
+    times = find_times(results, "quick")
+    assert compute_speedups(times) == {"DiLoCo": 6, "overlapped DiLoCo": 4}
+    assert [time.note for time in times.values()] == ["", "", " (not reached on the test split: 3.0100)"]
 
 
 def test_sweep_runs_each_case_once_and_reports_failures(base_directory, contracts_directory, tmp_path):
