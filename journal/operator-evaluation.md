@@ -12,4 +12,7 @@ All options below were decided by argument or on synthetic curves, not on measur
 | Which versions | At least 1% of the training time apart, and at least one evaluation's duration | Every version falls behind the retention on a slow machine, and gives thousands of points. |
 | The trend | A least-squares line through the last quarter of the time, against two standard errors and 1% of the improvement | Two points mistake noise for a trend. The last half still says "falling" long after a plateau has begun. A fitted power law would promise a future that annealing and overfitting both break. |
 
+With three real trainers on a two-layer model, the command evaluated 139 of the 198 versions of a 200 s run, and reported a falling loss at its end.
+The other trends were seen only on synthetic curves.
+
 The 1% is a judgement of what is not worth a further quarter of the time. The standard error covers the scatter between versions, not the choice of the held-out files.

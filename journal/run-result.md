@@ -9,6 +9,7 @@ downloads that version into a file of its own, so the version that it holds stay
 | Option | Why it was not taken |
 | --- | --- |
 | Always the best version | On a plateau the best is noise, and it can be old if few members evaluate. |
+| Only after a regression | With up to 4 members that needs a rise of 2% of the base loss. Two rounds of gradient ascent on a tiny model raised it by only about that much, and undid most of the gain. The result uses 0.4% at every size. |
 | The result in the finished task | The last version is evaluated only after that task, so damage in the last round would be delivered. |
 | The result in the view | A view shows only the newest run. `run continue` would take the result from a member that still downloads it. |
 | A command that fixes the result for ever | If the trainers are down when the run stops, their later reports of damage would be ignored. It also needs a format change. |

@@ -110,7 +110,7 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		}
 		fmt.Fprintln(output)
 	}
-	if run.LossRegression != nil && run.ResultVersion != run.Version {
+	if run.ResultVersion != run.Version {
 		fmt.Fprintf(output, "Result\tversion %d, because the last version is clearly worse\n", run.ResultVersion)
 	}
 	if merge := run.LastMerge; merge != nil {

@@ -75,6 +75,18 @@ func TestRunContinuesFromTheBestVersion(t *testing.T) {
 	require.EqualValues(t, 1, c.trainRound(firms...).Version)
 }
 
+func TestRiseBelowARegressionSelectsTheBestVersion(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.trainWithLosses(firms, 3)
+	require.EqualValues(t, 2, c.trainWithLosses(firms, 3.01).ResultVersion)
+	c.trainWithLosses(firms, 3.03)
+	require.Contains(t, c.runCommand("status", "--strict"), "version 0, because the last version is clearly worse")
+}
+
 func TestPrivateRunDeliversTheBestVersionOnlyAfterALargeRise(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)

@@ -57,7 +57,7 @@ func generateStatus() protocol.Status {
 	random := rand.New(rand.NewPCG(1, 1))
 	run := protocol.RunStatus{
 		Name: "contracts-2027", State: protocol.RunRunning, Settings: protocol.GetDefaultRunSettings(), ParameterCount: 40_000_000,
-		Version: version, TrainedRoundCount: version, BestVersion: new(uint32(version - 1)),
+		Version: version, ResultVersion: version, TrainedRoundCount: version, BestVersion: new(uint32(version - 1)),
 		Round: &protocol.RoundStatus{
 			Descriptor: protocol.Descriptor{Round: version + 1, RosterCount: 397, QuorumCount: 239, DeadlineSeconds: 600}, Open: true, ElapsedSeconds: 88,
 		},

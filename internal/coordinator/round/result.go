@@ -1,6 +1,9 @@
 package round
 
-import "sparsemerge/internal/format/protocol"
+import (
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/regression"
+)
 
 // publicTextTolerance is the noise of a private run's loss, as a fraction of it. All members evaluate one short text,
 // so more reports do not reduce it.
@@ -9,7 +12,8 @@ const publicTextTolerance = 0.02
 // GetResult selects the version that the run delivers; see journal/run-result.md.
 func (r *Run) GetResult() protocol.RunResult {
 	result, trend := protocol.RunResult{Version: r.GetVersion(), LastVersion: r.GetVersion()}, r.Losses.getRecentTrend()
-	if trend.BestVersion == nil || trend.Regression == (protocol.LossRegression{}) {
+	worseVersion := r.Losses.findWorseVersion(trend)
+	if trend.BestVersion == nil || worseVersion == 0 {
 		return result
 	}
 	points := map[uint32]protocol.LossPoint{}
@@ -21,10 +25,24 @@ func (r *Run) GetResult() protocol.RunResult {
 		tolerance = publicTextTolerance * best.Loss
 	}
 	// The reference of a regression can be far newer than the best version, if most members have stopped reporting.
-	if points[trend.Regression.Version].Change-best.Change > tolerance {
+	if points[worseVersion].Change-best.Change > tolerance {
 		result.Version = *trend.BestVersion
 	}
 	return result
+}
+
+// findWorseVersion returns the newest version of the recent trend if it is clearly worse than the reference, or else 0.
+func (l *Losses) findWorseVersion(trend regression.Trend) uint32 {
+	var newest uint32
+	for version, evaluations := range l.Reports {
+		if 2*len(evaluations) > l.RosterCount {
+			newest = max(newest, version)
+		}
+	}
+	if newest > 0 && trend.IsClearlyWorse(l.Reports[newest]) {
+		return newest
+	}
+	return trend.Regression.Version
 }
 
 // ListAwaitedEvaluators returns the members of a finished run that have evaluated an earlier version but not the last.

@@ -53,8 +53,8 @@ func (t Trend) AddVersion(version uint32, evaluations map[uint32]protocol.Evalua
 	if t.Regression.VersionCount > 0 && 2*len(evaluations) <= rosterCount {
 		return t
 	}
-	medianIncrease, noiseLimit := t.computeMedianIncrease(evaluations)
-	if 2*t.countIncreases(evaluations, t.getTolerance(len(evaluations))) > len(evaluations) && medianIncrease > noiseLimit {
+	medianIncrease, hasRisen := t.measureRise(evaluations, t.getTolerance(len(evaluations)))
+	if hasRisen {
 		t.Regression.FirstVersion = cmp.Or(t.Regression.FirstVersion, version)
 		t.Regression.Version, t.Regression.ReferenceVersion, t.Regression.Increase = version, t.ReferenceVersion, medianIncrease
 		if t.isConfirmed(evaluations, rosterCount) {
@@ -67,6 +67,18 @@ func (t Trend) AddVersion(version uint32, evaluations map[uint32]protocol.Evalua
 		return t.setReference(version, evaluations, rosterCount)
 	}
 	return t
+}
+
+// IsClearlyWorse reports whether evaluations are above the reference by more than the noise of a version. With few reports
+// that is less than a regression, because preferring the better of two versions by mistake costs less than a pause.
+func (t Trend) IsClearlyWorse(evaluations map[uint32]protocol.Evaluation) bool {
+	_, hasRisen := t.measureRise(evaluations, minimumTolerance)
+	return hasRisen
+}
+
+func (t Trend) measureRise(evaluations map[uint32]protocol.Evaluation, tolerance float64) (medianIncrease float64, hasRisen bool) {
+	medianIncrease, noiseLimit := t.computeMedianIncrease(evaluations)
+	return medianIncrease, 2*t.countIncreases(evaluations, tolerance) > len(evaluations) && medianIncrease > noiseLimit
 }
 
 func (t Trend) getTolerance(reportCount int) float64 {
