@@ -21,3 +21,6 @@ Complete uploads that wait for other members may take only 384 of the slots, or 
 
 The replica's peak memory was 0.56 to 0.61 GB in both. The two builds differ in more than this change, including the removal of
 the assembly; the slower first row was not attributed.
+
+With 4,000 members a replica had more than 384 such uploads, and refused the rest, which were sent again and again. The limits are now
+256 and 128, and further held uploads wait in temporary files; see [linear-growth.md](linear-growth.md).

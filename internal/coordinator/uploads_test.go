@@ -56,8 +56,9 @@ func TestAnyNumberOfHeldUploadsLeavesCapacityForOthers(t *testing.T) {
 			group.Go(func() {
 				defer slot.releaseSlot()
 				content := fmt.Append(nil, member)
-				assert.NoError(t, slot.holdContent(t.Context(), directory, &content, progress))
-				assert.Equal(t, fmt.Append(nil, member), content)
+				if assert.NoError(t, slot.holdContent(t.Context(), directory, &content, progress)) {
+					assert.Equal(t, fmt.Append(nil, member), content)
+				}
 			})
 		}
 		synctest.Wait()
