@@ -159,6 +159,10 @@ def test_texts_are_ambiguous_exactly_if_a_removal_changes_another_unit(tmp_path)
         texts = {" ".join(sorted(generator.sample(clauses, generator.randint(3, 7)))) for _ in range(10)}
         texts = sorted(texts, key=lambda text: (-len(text), text))
         before, is_ambiguous = group_texts(texts)
+        kept = [
+            text for text, first, flag in zip(texts, before, is_ambiguous, strict=True) if text == first or not flag
+        ]
+        assert not group_texts(kept)[1].any()
         is_local = True
         for index, text in enumerate(texts):
             after, _ = group_texts(texts[:index] + texts[index + 1 :])
@@ -173,8 +177,10 @@ def test_text_that_links_different_contracts_is_refused_for_privacy(tmp_path, da
     for name, text in {"a": f"{first} {shared}", "b": f"{shared} {last}", "bundle": f"{first} {shared} {last}"}.items():
         (tmp_path / f"{name}.txt").write_text(text)
     corpus = scan_corpus(database_path)
-    with pytest.raises(SparsemergeError, match=r"bundle\.txt.*--exclude"):
+    with pytest.raises(SparsemergeError, match=r"bundle\.txt.*--exclude.*/a\.txt"):
         list_private_texts(corpus)
+    corpus.scan_files(tmp_path, ["a.txt", "b.txt"])
+    assert list_private_texts(corpus) == list_private_texts(corpus, are_distinct=True)
     corpus.scan_files(tmp_path, ["bundle.txt"])
     assert list_private_texts(corpus) == {frozenset([f"{first} {shared}"]), frozenset([f"{shared} {last}"])}
 

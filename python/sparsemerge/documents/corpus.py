@@ -9,6 +9,7 @@ import hashlib
 import itertools
 import logging
 import os
+import shlex
 import sqlite3
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -62,9 +63,11 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, file, key, text FROM copi
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
+# Maps an SQL condition to the reason why its files prevent private training.
 UNIT_PROBLEMS = {
-    "group_key = digest AND contract_count > 1": 'lines may be of one contract; give each the field "contract"',
-    "is_ambiguous": "the text resembles contracts that do not resemble each other; --exclude these files",
+    "group_key = digest AND contract_count > 1": 'Lines of {} may be of one contract; give each the field "contract".',
+    "is_ambiguous AND unit = group_key": "The near-duplicates of {} link contracts that do not resemble each other.",
+    "is_ambiguous AND unit != group_key": "Remove or --exclude those near-duplicates, which are in {}.",
 }
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
@@ -163,14 +166,17 @@ class Corpus:
         Raises SparsemergeError if a contract may be several units or affect another one, unless `are_distinct` declares
         each document, each value of the field "contract" and each record without it a contract of its own.
         """
+        problems = []
         for condition, problem in {} if are_distinct else UNIT_PROBLEMS.items():
             query = f"""SELECT DISTINCT path FROM contracts JOIN copies ON contract = contracts.id
                 JOIN files ON files.id = file WHERE objective = ? AND {condition}"""
             if paths := [os.fsdecode(path) for (path,) in self._database.execute(query, [objective])]:
-                raise SparsemergeError(
-                    f"private training protects one contract at a time, but in {paths} {problem}. If each document, "
-                    '"contract" value and line without one is another contract, pass --distinct-contracts instead'
-                )
+                problems.append(problem.format(shlex.join(paths)))
+        if problems:
+            raise SparsemergeError(
+                f"private training must know which texts are one contract. {' '.join(problems)} If each document, "
+                '"contract" value and line without one is another contract, pass --distinct-contracts instead'
+            )
         # Unlike `is_held_out`, this split does not depend on other contracts.
         query = f"""SELECT DISTINCT group_key FROM contracts
             WHERE objective = ? AND group_key % {HELD_OUT_PERIOD} AND (unit = group_key OR ?) ORDER BY group_key"""

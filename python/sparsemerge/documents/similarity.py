@@ -47,10 +47,10 @@ def compute_sketch(text: str) -> bytes:
 def group_sketches(
     sketches: Iterable[bytes], count: int, directory: Path
 ) -> tuple[NDArray[numpy.int32], NDArray[numpy.bool_]]:
-    """Returns the index of each sketch's representative, and whether the sketch is ambiguous.
+    """Returns the index of each sketch's representative, and whether its group is ambiguous.
 
     A sketch is a representative unless an earlier representative is similar to it. Its successor is the first sketch
-    that no other representative is similar to. If no sketch is ambiguous, removing one leaves the representatives as
+    that no other representative is similar to. If no group is ambiguous, a removal leaves the representatives as
     they are, except that a removed representative is replaced by its successor.
     """
     representatives, successors = numpy.arange(count, dtype=numpy.int32), numpy.full(count, -1, numpy.int32)
@@ -75,7 +75,7 @@ def group_sketches(
             successors[representative] = index
         elif len(matches) == 1 and successors[representative] not in similar:
             is_ambiguous[representative] = True
-    return representatives, is_ambiguous
+    return representatives, numpy.isin(representatives, representatives[is_ambiguous])
 
 
 def _index_sketches(
