@@ -193,7 +193,7 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 
 	c.runCommand("export", "restored-adapter")
 	require.Equal(t, backedUp, c.readAdapter("restored-adapter"))
-	require.NotEqual(t, original.ID, c.createRun("restored-adapter").ID)
+	require.NotEqual(t, original.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue").ID)
 	require.Equal(t, backedUp, c.readVersion(firms[0]))
 	c.trainRound(firms...)
 	require.Contains(t, c.runCommand("audit"), protocol.EventRestored)
