@@ -1,17 +1,15 @@
 """What the readers of all formats share."""
 
 import dataclasses
-from collections.abc import Callable
 
 import chardet
-from lxml import etree
+from tinycss2.color3 import RGBA, parse_color
 
 # DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
 TEXT_ENCODINGS = ["ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"]
 TEXT_ENCODINGS += ["cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"]
 # Otherwise the only £ of a short English text can be taken for the Ł of Windows-1250.
 PRIOR_CONFIDENCES: dict[str | None, float] = {"Windows-1252": 0.05}
-POINTS_PER_UNIT = {"": 0.75, "px": 0.75, "pt": 1, "mm": 2.83, "cm": 28.3, "in": 72, "vw": 9.6, "vh": 6, "%": 9.6}
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
 MINIMUM_CONTRAST = 40
@@ -46,14 +44,10 @@ def describe_hidden_text(character_count: int) -> dict[str, str]:
     return {"partly hidden": detail} if character_count else {}
 
 
-def replace_own_text(element: etree._Element, convert: Callable[[str], str] = lambda _: "") -> int:
-    """Converts, or by default removes, the text that is not in a child of `element`. Returns its previous length."""
-    character_count = 0
-    for node, attribute in [(element, "text"), *((child, "tail") for child in element)]:
-        if (text := getattr(node, attribute) or "").strip():
-            character_count += len(text.strip())
-            setattr(node, attribute, convert(text))
-    return character_count
+def parse_opaque_color(value: str | None) -> list[float] | None:
+    """Returns the levels, of 255, of a color of CSS, HTML or Word. A hexadecimal color needs no number sign."""
+    color = parse_color(f"#{value}") or parse_color((value or "").replace("darkYellow", "olive"))
+    return [255 * channel for channel in color[:3]] if isinstance(color, RGBA) and color.alpha == 1 else None
 
 
 def detect_encoding(content: bytes) -> str:

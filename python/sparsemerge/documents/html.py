@@ -1,76 +1,93 @@
 """Reads HTML with inscriptis, after removing hidden text. A page whose layout matters is printed and read as PDF."""
 
-import functools
 import re
+import secrets
 from pathlib import Path
 from typing import Any
-from urllib.parse import unquote
-from urllib.request import DataHandler, Request
 
 import lxml.html
 from inscriptis.css_profiles import CSS_PROFILES
 from inscriptis.html_engine import Inscriptis
 from inscriptis.model.config import ParserConfig
+from lxml.html import HtmlElement, builder
 from turbohtml.etree import document_fromstring, to_lxml_html
 
-from sparsemerge.documents.extraction import (
-    Extraction,
-    decode_text,
-    describe_hidden_text,
-    format_list_number,
-    replace_own_text,
-)
-from sparsemerge.documents.html_layout import print_page
+from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_number
 from sparsemerge.documents.html_styles import Styles, compute_styles
-from sparsemerge.documents.html_visibility import remove_hidden_html_text
 from sparsemerge.documents.pdf import extract_pdf_text
+from sparsemerge.documents.renderers import print_with_chromium
 from sparsemerge.documents.symbol_fonts import decode_symbols
 
 LIST_MARKERS = {"a": "lower_alpha", "A": "upper_alpha", "i": "lower_roman", "I": "upper_roman"}
-MAXIMUM_RESOURCE_BYTES = 16 << 20
 EMPTY_XML_ELEMENT = re.compile(r"<(?!br\b)([\w:]++)([^<>]*)/>")
-REMOTE_URL = re.compile(r"//|[a-z][a-z0-9+.-]*:", re.IGNORECASE)
 DOCTYPE = re.compile(r"<!doctype[^<>]*>|$", re.IGNORECASE)
+HIDDEN_ELEMENTS = (
+    "//del | //s | //strike | //template | //noscript | //noembed | //iframe | //canvas | //video | //audio | //object"
+    " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //option[not(@selected)] | //xml"
+    " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
+)
+HIDING_DECLARATION = re.compile(
+    r"display:(none|table-column)|(content-)?visibility:(hidden|collapse)|text-decoration:.*line-through|mso-hide:all"
+)
+# The width equals that of Chromium's window.
+PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
+* { print-color-adjust: exact !important; font-variant-ligatures: none !important; transition: none !important;
+    animation-duration: 0s !important; animation-delay: 0s !important }"""
 
 
 def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     """Returns one line per paragraph or table row. Of what `markup` refers to, only files beside `path` are loaded."""
+    if markup.startswith("<?xml"):
+        markup = EMPTY_XML_ELEMENT.sub(r"<\1\2></\1>", re.sub(r"<!\[CDATA\[|\]\]>", "", markup))
     # lxml's own parser ends an inline element such as <s> at a paragraph inside it, and a browser's does not.
-    markup = EMPTY_XML_ELEMENT.sub(r"<\1\2></\1>", markup) if markup.startswith("<?xml") else markup
     root: Any = to_lxml_html(document_fromstring(markup))
-    linked_paths = []
-
-    def read_resource(url: str) -> str:
-        if (url := url.strip().replace("\\", "/")).startswith("data:"):
-            return decode_text(DataHandler().data_open(Request(url)).read())
-        if REMOTE_URL.match(url) or path is None:
-            return ""
-        linked_paths.append(linked_path := path.parent / unquote(re.split("[?#]", url)[0]))
-        if linked_path.is_file():  # A browser, too, displays the page without a missing file.
-            if linked_path.stat().st_size > MAXIMUM_RESOURCE_BYTES:
-                raise ValueError(f"{linked_path} exceeds {MAXIMUM_RESOURCE_BYTES >> 20} MiB")
-            return decode_text(linked_path.read_bytes())
-        return ""
-
-    styles = compute_styles(root, read_resource)
-    lxml.etree.strip_elements(root, "script", "style", "title", with_tail=False)
-    hidden_count, needs_layout = remove_hidden_html_text(root, styles)
-    if needs_layout:
-        pdf = print_page(to_lxml_html(document_fromstring(markup)), DOCTYPE.findall(markup)[0], path)
-        text = extract_pdf_text(pdf).text
-        # Text that is clipped or outside the page is not in the PDF, so the PDF reader cannot count it.
-        hidden_count += max(0, sum(map(len, root.text_content().split())) - sum(map(len, text.split())))
-    else:
-        text = _convert_to_text(root, styles)
-    return Extraction(text, describe_hidden_text(hidden_count), bool(linked_paths))
+    lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
+    hidden_count = sum(map(_remove_element, root.xpath(HIDDEN_ELEMENTS)))
+    if styles := compute_styles(root):
+        for element, style in styles.items():
+            if any(HIDING_DECLARATION.match(":".join(item)) for item in style.items()):
+                hidden_count += _remove_element(element)
+        return Extraction(_convert_to_text(root, styles), describe_hidden_text(hidden_count))
+    # Hidden and clipped text is not in the PDF, so the PDF reader cannot count it.
+    character_count = _count_characters(root)
+    text = extract_pdf_text(_print_page(root, DOCTYPE.findall(markup)[0], path)).text
+    hidden_count += max(0, character_count - sum(map(len, text.split())))
+    return Extraction(text, describe_hidden_text(hidden_count), bool(re.search("(?i)stylesheet|@import", markup)))
 
 
-def _convert_to_text(root: lxml.html.HtmlElement, styles: Styles) -> str:
+def _count_characters(element: HtmlElement) -> int:
+    return sum(len("".join(text.split())) for text in element.xpath(".//text()[not(parent::style)][ancestor::body]"))
+
+
+def _remove_element(element: HtmlElement) -> int:
+    """Returns the number of its characters, or 0 if an ancestor was removed before."""
+    character_count = _count_characters(element)
+    element.clear(keep_tail=True)
+    element.tag = "span"
+    return character_count
+
+
+def _print_page(root: HtmlElement, doctype: str, path: Path | None) -> bytes:
+    """Returns the page as PDF. It may load local styles, fonts and images, and only print_layout.js runs."""
+    lxml.etree.strip_attributes(root, "alt", "title", "placeholder")  # A blocked image would display the first two.
+    nonce = secrets.token_hex()
+    policy = f"default-src file: data: 'unsafe-inline'; script-src 'nonce-{nonce}'; frame-src 'none'; object-src 'none'"
+    root[:0] = [
+        builder.META({"http-equiv": "Content-Security-Policy"}, content=policy),
+        builder.BASE(href=path.absolute().as_uri() if path else "about:blank"),
+        builder.STYLE(PRINT_STYLE),
+        builder.SCRIPT(Path(__file__).with_name("print_layout.js").read_text(), nonce=nonce),
+    ]
+    return print_with_chromium(doctype + lxml.html.tostring(root, encoding="unicode"))
+
+
+def _convert_to_text(root: HtmlElement, styles: Styles) -> str:
     fonts = {None: ""}
     for element in root.iter("*"):
         font = styles[element].get("font-family", "").partition(",")[0].strip("\"' ")
         fonts[element] = font or fonts[element.getparent()]
-        replace_own_text(element, functools.partial(decode_symbols, fonts[element]))
+        element.text = decode_symbols(fonts[element], element.text or "")
+        element.tail = decode_symbols(fonts[element.getparent()], element.tail or "")
     for ordered_list in root.findall(".//ol"):
         number = _parse_number(ordered_list.get("start", ""), 1)
         list_style = styles[ordered_list].get("list-style", "").partition(" ")[0]

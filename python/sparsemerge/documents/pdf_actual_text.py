@@ -31,9 +31,8 @@ def remove_undisplayed_actual_text(page: pypdfium2.PdfPage, objects: PageObjects
         entries.append((handles, members, value))
     glyphs = _read_glyphs(page.get_textpage())
     for handles, members, value in entries:
-        actual = bytes(value).decode(
-            "utf-16" if bytes(value[:2]) in (b"\xfe\xff", b"\xff\xfe") else "latin-1", "ignore"
-        )
+        encoding = "utf-16" if bytes(value[:2]) in (b"\xfe\xff", b"\xff\xfe") else "latin-1"
+        actual = bytes(value).decode(encoding, "ignore")
         displayed = "".join(glyphs[member] for member in members)
         added = set(unicodedata.normalize("NFKD", actual)) - set(unicodedata.normalize("NFKD", displayed))
         if not any(map(str.isalnum, added)) or not displayed or "\0" in displayed:

@@ -43,6 +43,7 @@ CHROMIUM_FLAGS = [
     "--host-resolver-rules=MAP * ~NOTFOUND",  # It also applies to IP addresses.
     "--allow-file-access-from-files",  # print_layout.js reads the rules of local style sheets.
     "--window-size=1280,900",
+    "--blink-settings=minimumLogicalFontSize=0",  # Tiny text is not enlarged to 6 pixels.
     "--no-pdf-header-footer",
 ]
 

@@ -5,15 +5,14 @@ import re
 from collections.abc import Iterable
 
 from lxml import etree
-from tinycss2.color3 import RGBA, parse_color
 
 from sparsemerge.documents.alignment import remove_concealed_words
 from sparsemerge.documents.extraction import (
     MAXIMUM_TINY_POINTS,
     MINIMUM_CONTRAST,
-    POINTS_PER_UNIT,
     Extraction,
     describe_hidden_text,
+    parse_opaque_color,
 )
 from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, get_value
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -21,6 +20,7 @@ from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
 from sparsemerge.documents.word_numbering import Numbering
 
 MAXIMUM_STYLE_DEPTH = 32
+POINTS_PER_UNIT = {"pt": 1, "mm": 2.83, "cm": 28.3, "in": 72, "pc": 12, "pi": 12}
 FALSE_VALUES = ("0", "false", "off")
 PROPERTY_TAGS = (f"{W}tblPr", f"{W}tcPr", f"{W}pPr", f"{W}rPr")
 SKIPPED_TAGS = {*PROPERTY_TAGS, f"{W}del", f"{W}moveFrom", f"{W}sdtPr", f"{W}rt"}
@@ -219,19 +219,14 @@ def _is_marked_hidden(properties: Properties) -> bool:
 def _is_tiny(size: str, width_percent: str) -> bool:
     """`size` is in half-points, unless it has a unit."""
     number, unit = re.findall(r"([\d.]*)(\D*)$", size)[0]
-    size_points = float(number or 24) * (POINTS_PER_UNIT.get(unit, 1) if unit else 0.5)
+    size_points = float(number or 24) * POINTS_PER_UNIT.get(unit, 0.5)
     return size_points * (float(width_percent.rstrip("%")) / 100 or 1) <= MAXIMUM_TINY_POINTS
 
 
 @functools.lru_cache(maxsize=1024)
 def _lacks_contrast(*colors: str | None) -> bool:
     """The automatic text color is white in a dark paragraph or cell, but stays black under a highlight."""
-    text, highlight, character_shading, shading = map(_parse_color, colors)
-    background = highlight or character_shading or (text and shading) or (1, 1, 1)
+    text, highlight, character_shading, shading = map(parse_opaque_color, colors)
+    background = highlight or character_shading or (text and shading) or (255, 255, 255)
     contrast = max(abs(first - second) for first, second in zip(text or (0, 0, 0), background, strict=True))
-    return 255 * contrast < MINIMUM_CONTRAST
-
-
-def _parse_color(value: str | None) -> tuple[float, ...] | None:
-    color = parse_color(f"#{value}") or parse_color((value or "").replace("darkYellow", "olive"))
-    return color[:3] if isinstance(color, RGBA) and color.alpha else None
+    return contrast < MINIMUM_CONTRAST
