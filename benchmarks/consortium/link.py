@@ -9,15 +9,20 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 BYTES_PER_MEGABIT = 125_000
 # Connections take turns in packets of this transfer time, so that a download does not hold back a heartbeat.
-PACKET_SECONDS, LARGEST_PACKET_BYTES = 0.02, 1 << 20
+PACKET_SECONDS, LARGEST_MESSAGE_BYTES = 0.02, 1 << 20
+# Bytes that arrive within LATENCY_SECONDS are one message. Handshakes, views and receipts are not larger than this.
+LATENCY_SECONDS, CONTROL_MESSAGE_BYTES = 0.01, 4096
 
 
 class Link(ThreadingHTTPServer):
-    """Serves in the background. `mbit` may be changed at any time."""
+    """Serves in the background. `mbit` may be changed at any time.
 
-    def __init__(self) -> None:
+    Each byte of a larger message counts `scale` times, as if the adapter were that many times larger.
+    """
+
+    def __init__(self, scale: float) -> None:
         super().__init__(("127.0.0.1", 0), _TunnelHandler)
-        self.mbit = math.inf
+        self.mbit, self._scale = math.inf, scale
         self._lock, self._idle_time = threading.Lock(), 0.0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -25,14 +30,22 @@ class Link(ThreadingHTTPServer):
         """Copies until either side closes its connection."""
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(OSError):
-            while packet := source.recv(int(min(self.mbit * BYTES_PER_MEGABIT * PACKET_SECONDS, LARGEST_PACKET_BYTES))):
-                with self._lock:
-                    start_time = max(self._idle_time, time.monotonic() - PACKET_SECONDS)
-                    end_time = self._idle_time = start_time + len(packet) / (self.mbit * BYTES_PER_MEGABIT)
-                time.sleep(max(0, end_time - time.monotonic()))
-                destination.sendall(packet)
+            while source.recv(1, socket.MSG_PEEK):
+                time.sleep(LATENCY_SECONDS)
+                self._send_message(source.recv(LARGEST_MESSAGE_BYTES), destination)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
+
+    def _send_message(self, message: bytes, destination: socket.socket) -> None:
+        bytes_per_second = self.mbit * BYTES_PER_MEGABIT / (self._scale if len(message) > CONTROL_MESSAGE_BYTES else 1)
+        packet_size = math.ceil(min(bytes_per_second * PACKET_SECONDS, len(message)))
+        for start in range(0, len(message), packet_size):
+            packet = message[start : start + packet_size]
+            with self._lock:
+                start_time = max(self._idle_time, time.monotonic() - PACKET_SECONDS)
+                end_time = self._idle_time = start_time + len(packet) / bytes_per_second
+            time.sleep(max(0, end_time - time.monotonic()))
+            destination.sendall(packet)
 
 
 class _TunnelHandler(BaseHTTPRequestHandler):

@@ -77,7 +77,7 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
     step_seconds = log.sum_increments("training_seconds") / log.sum_increments("step_count")
     conditions = log.select_events("member")[0]
     return {
-        **{key: conditions[key] for key in ("index", "link_mbit", "attack")},
+        **{key: conditions[key] for key in ("index", "link_mbit", "link_scale", "attack")},
         "speed": round(conditions["speed"], 2),
         # The measured step time, as if the member had a speed of 1.
         "fastest_step_seconds": round(step_seconds * conditions["speed"], 3),
@@ -148,7 +148,7 @@ def create_report(directories: list[Path], target_loss: float) -> Record:
                 groups[name].append(row)
     times = {record["version"]: record["time"] - opening_time for record in publications}
     target_seconds = [round(times[version], 1) for version in times if losses.get(version, math.inf) <= target_loss]
-    link_bytes_per_second = min(row["link_mbit"] for row in rows) * BYTES_PER_MEGABIT
+    link_bytes_per_second = min(row["link_mbit"] / row["link_scale"] for row in rows) * BYTES_PER_MEGABIT
     return {
         "verify_exit_codes": [record["code"] for record in operator.select_events("verify")],
         "opening_seconds": round(opening_time - creation_time, 1),

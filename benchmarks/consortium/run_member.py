@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, required=True, help="member directory")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs and measurements")
     parser.add_argument("--link-mbit", type=float, required=True, help="limit of uploads and downloads together")
+    parser.add_argument("--link-scale", type=float, default=1, help="emulated adapter size over the real one")
     parser.add_argument(
         "--step-seconds",
         type=float,
@@ -53,7 +54,7 @@ class MemberLimits:
     """Limits the member's link, and chooses its share of processor time."""
 
     def __init__(self, arguments: argparse.Namespace, speed: float) -> None:
-        self._arguments, self._link = arguments, Link()
+        self._arguments, self._link = arguments, Link(arguments.link_scale)
         self._step_seconds = arguments.step_seconds and arguments.step_seconds / speed
         self._share = speed
         self._record = self.read_record()
@@ -87,7 +88,8 @@ class MemberLimits:
 def run_member(arguments: argparse.Namespace) -> int:
     """Returns the trainer's exit code."""
     member = json.loads((arguments.workload / "members.json").read_text())[arguments.index]
-    append_event(arguments.output, "member", index=arguments.index, link_mbit=arguments.link_mbit, **member)
+    conditions = {name: getattr(arguments, name) for name in ("index", "link_mbit", "link_scale")}
+    append_event(arguments.output, "member", **conditions, **member)
     if not (arguments.directory / "tensorboard").exists():
         enrol_member(arguments)
     trainer_command = [sys.executable, Path(__file__).with_name("trainer.py"), "--directory", arguments.directory]

@@ -25,6 +25,14 @@ func (m *testMember) readMemoryMegabytes(field string) float64 {
 	return kibibytes * 1024 / 1e6
 }
 
+func (m *testMember) readWrittenBytes() float64 {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", m.agent.GetPID()))
+	require.NoError(m.t, err)
+	count, err := strconv.ParseFloat(string(regexp.MustCompile(`\nwrite_bytes: (\d+)`).FindSubmatch(content)[1]), 64)
+	require.NoError(m.t, err)
+	return count
+}
+
 func (m *testMember) measureIdleCPUPercent() float64 {
 	readCPUTime := func() (total time.Duration) {
 		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", m.agent.GetPID()))
@@ -49,11 +57,12 @@ func BenchmarkAgentProcess(b *testing.B) {
 	for _, parameterCount := range []int{2_360_000, 40_000_000, 400_000_000} {
 		b.Run(fmt.Sprintf("parameters=%d", parameterCount), func(b *testing.B) {
 			cluster := startCluster(b)
-			cluster.parameterCount = parameterCount
+			cluster.parameterCount, cluster.coordinateMap = parameterCount, []byte("map")
 			m := cluster.joinMember("firm", "")
 			cluster.createRun(func(settings *protocol.RunSettings) {
-				settings.Learning.Compression, settings.CheckpointInterval = 300, 1000
+				settings.Learning.Compression, settings.CheckpointInterval, settings.Overlap = 100, 1000, true
 			})
+			m.trainer.Mode = member.ModePipelined
 			m.startAgent()
 			samples := map[string][]float64{}
 			measure := func(name string, action func()) {
@@ -68,12 +77,15 @@ func BenchmarkAgentProcess(b *testing.B) {
 				require.NoError(b, err)
 			}
 			task = m.waitForTask()
+			initialBytes := m.readWrittenBytes()
 			for b.Loop() {
-				m.writeDelta(task, 0)
-				measure("accept", func() { require.NoError(b, m.trainer.SubmitDelta(b.Context(), task, 1)) })
+				request := m.writeInt8Delta(task)
+				measure("accept", func() { require.NoError(b, m.trainer.SubmitDeltaRequest(b.Context(), request)) })
 				m.waitForStatus("the next version is held", func(status member.Status) bool { return status.Version == task.Round })
 				measure("task", getTask)
+				measure("start", func() { m.getVector(task.Version, true) })
 			}
+			b.ReportMetric((m.readWrittenBytes()-initialBytes)/1e6/float64(b.N), "written-MB/round")
 			b.ReportMetric(m.readMemoryMegabytes("VmHWM"), "peak-MB")
 			b.ReportMetric(m.measureIdleCPUPercent(), "idle-cpu-percent")
 			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/weights"
@@ -22,10 +23,12 @@ const (
 
 // allocateVector returns a vector of zeros.
 func allocateVector(length int) []float32 {
-	values := make([]float32, length)
-	if length >= batchLength {
-		adviseHugePages(weights.ViewBytes(values))
+	if length < batchLength {
+		return make([]float32, length)
 	}
+	runtime.GC() // The vector then reuses the memory of an obsolete one. The heap has few pointers, so this is quick.
+	values := make([]float32, length)
+	adviseHugePages(weights.ViewBytes(values))
 	return values
 }
 

@@ -9,7 +9,7 @@ type StateMark struct {
 	Generation uint64 `json:"generation"`
 	// Nonce is random. It differs between two copies of a disk that reach one Generation separately.
 	Nonce uint32 `json:"nonce"`
-	// PrivacySequence is the count of hand-overs that the privacy ledger must have, or 0.
+	// PrivacySequence is the count of deltas that the privacy ledger must have, or 0.
 	PrivacySequence uint64 `json:"privacy_sequence"`
 	// ExclusionCount is the count of exclusion patterns that the member has ever added.
 	ExclusionCount uint64 `json:"exclusion_count,omitempty"`

@@ -2,13 +2,16 @@
 
 import contextlib
 import dataclasses
-import logging
+import json
+import socket
 import subprocess
 from collections.abc import Callable, Iterator
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
 from typing import IO, Any, TypeVar
+from urllib.parse import urlencode
 
-import httpx2
 import numpy
 
 from sparsemerge.agent.binary import find_binary
@@ -19,9 +22,6 @@ REQUEST_TIMEOUT_SECONDS = 300
 ANNOUNCEMENT_TIMEOUT_SECONDS = 0.2
 # Declares that the trainer honours the run's coordinate map, privacy and objective, or refuses to train.
 PROTOCOL_HEADERS = {"Sparsemerge-Protocol": "2"}
-
-# At the level INFO, every poll of the agent would be logged.
-logging.getLogger("httpx2").addFilter(lambda record: " http://agent/" not in record.getMessage())
 
 
 class AgentUnavailableError(SparsemergeError):
@@ -112,80 +112,87 @@ class AgentClient:
 
     def get_result(self, run_id: str) -> dict[str, Any]:
         """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
-        return self._send_request("GET", "/v1/result", params={"run_id": run_id}, timeout=None).json()
+        return self._send_request("GET", "/v1/result", query={"run_id": run_id}, timeout=None)
 
     def get_status(self) -> dict[str, Any]:
         """Returns the agent's view of the round, and its counters."""
-        return self._send_request("GET", "/v1/status").json()
+        return self._send_request("GET", "/v1/status")
 
     def get_vector(
         self, name: str, run_id: str, minimum_version: int, is_needed: Callable[[int], bool]
     ) -> Vector | None:
         """Returns the held "version" or its "start", or None after the long poll. It is empty unless `is_needed`."""
         query = {"run_id": run_id, "minimum_version": minimum_version}
-        with self._open_response("GET", f"/v1/{name}", params=query) as response:
-            if response.status_code == httpx2.codes.NO_CONTENT:
+        with self._open_response("GET", f"/v1/{name}", query=query) as response:
+            if response.status == HTTPStatus.NO_CONTENT:
                 return None
             if not is_needed(version := int(response.headers["Sparsemerge-Version"])):
                 return Vector(version, numpy.empty(0))
-            content, offset = numpy.empty(int(response.headers["Content-Length"]), numpy.uint8), 0
-            for chunk in response.iter_raw():
-                content.data[offset : (offset := offset + len(chunk))] = chunk
+            content = numpy.empty(int(response.headers["Content-Length"]), numpy.uint8)
+            if response.readinto(content.data) < content.size:
+                raise HTTPException("the response is truncated")
         return Vector(version, content.view(numpy.float32))
 
     def submit_delta(self, task: Task, step_count: int, version_divergence: float = 0, **fields: float) -> None:
         """Submits the file at `task.result_path`. The agent accepts it once, however often this is called."""
         body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
-        self._send_request("POST", "/v1/delta", json={**body, "version_divergence": version_divergence, **fields})
+        self._send_request("POST", "/v1/delta", body={**body, "version_divergence": version_divergence, **fields})
 
     def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
         """Reports the held-out loss of `task.version` and of the base model."""
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
-        self._send_request("POST", "/v1/evaluation", json=body)
+        self._send_request("POST", "/v1/evaluation", body=body)
 
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Returns once the cluster has taken the member out of the roster of the run's later rounds."""
-        self._send_request("POST", "/v1/withdrawal", json={"run_id": run_id, "reason": reason})
+        self._send_request("POST", "/v1/withdrawal", body={"run_id": run_id, "reason": reason})
 
     def get_update(self) -> dict[str, Any]:
         """Returns the `round`, `indices` and `values` of the current or last saved update."""
-        return self._send_request("GET", "/v1/update").json()
+        return self._send_request("GET", "/v1/update")
 
     def _poll_message(self, message_type: type[Message], path: str, previous_id: str, *modes: str) -> Message | None:
-        response = self._send_request("GET", path, params={"after": previous_id, **dict.fromkeys(modes, "")})
-        if response.status_code == httpx2.codes.NO_CONTENT:
-            return None
+        message = self._send_request("GET", path, query={"after": previous_id, **dict.fromkeys(modes, "")})
         names = {field.name for field in dataclasses.fields(message_type)}
-        return message_type(**{name: value for name, value in response.json().items() if name in names})
+        return message and message_type(**{name: value for name, value in message.items() if name in names})
 
-    def _send_request(self, method: str, path: str, **options: Any) -> httpx2.Response:
+    def _send_request(self, method: str, path: str, **options: Any) -> Any:
+        """Returns the decoded JSON response, or None if it has no content."""
         with self._open_response(method, path, **options) as response:
-            response.read()
-        return response
+            return json.loads(response.read() or "null")
 
     @contextlib.contextmanager
-    def _open_response(self, method: str, path: str, **options: Any) -> Iterator[httpx2.Response]:
+    def _open_response(
+        self,
+        method: str,
+        path: str,
+        query: dict[str, Any] | None = None,
+        body: dict[str, Any] | None = None,
+        timeout: float | None = REQUEST_TIMEOUT_SECONDS,
+    ) -> Iterator[HTTPResponse]:
+        """Uses http.client, which reads a large body into its destination without holding the interpreter lock."""
         try:
-            # A restarted agent can listen at another path. The socket carries plain HTTP, so no CA bundle is loaded.
-            socket_path = (self.member_directory / "agent.address").read_text().strip()
-            transport = httpx2.HTTPTransport(uds=socket_path, verify=False)
-            with (
-                httpx2.Client(transport=transport, timeout=REQUEST_TIMEOUT_SECONDS, trust_env=False) as client,
-                client.stream(method, f"http://agent{path}", headers=PROTOCOL_HEADERS, **options) as response,
-            ):
-                if response.is_success:
-                    yield response
-                    return
-                response.read()
-        except (FileNotFoundError, httpx2.TransportError) as error:
+            with contextlib.closing(HTTPConnection("agent")) as connection:
+                connection.sock = socket.socket(socket.AF_UNIX)
+                connection.sock.settimeout(timeout)
+                # A restarted agent can listen at another path.
+                connection.sock.connect((self.member_directory / "agent.address").read_text().strip())
+                content = json.dumps(body) if body else None
+                connection.request(method, f"{path}?{urlencode(query or {})}", content, PROTOCOL_HEADERS)
+                with connection.getresponse() as response:
+                    if response.status < HTTPStatus.BAD_REQUEST:
+                        yield response
+                        return
+                    refusal = response.read()
+        except (OSError, HTTPException) as error:
             raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
-        if response.status_code == httpx2.codes.NOT_FOUND:
+        if response.status == HTTPStatus.NOT_FOUND:
             raise SparsemergeError(f"the agent of {self.member_directory} is of an older release; restart it")
-        message = f"the agent of {self.member_directory} refused {path}: {response.json()['message']}"
-        if response.is_server_error:
+        message = f"the agent of {self.member_directory} refused {path}: {json.loads(refusal)['message']}"
+        if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
             raise AgentUnavailableError(message)
-        if response.status_code == httpx2.codes.CONFLICT:
+        if response.status == HTTPStatus.CONFLICT:
             raise ObsoleteTaskError(message)
-        if response.status_code == httpx2.codes.FORBIDDEN:
+        if response.status == HTTPStatus.FORBIDDEN:
             raise RevokedError(message)
         raise SparsemergeError(message)

@@ -1,6 +1,6 @@
-"""Times the trainer's side of a round's hand-over, beside one plain copy of the adapter.
+"""Times what interrupts training in a pipelined round, beside one plain copy of the adapter.
 
-Usage: python python/benchmarks/hand_over.py PARAMETER_COUNT [DIRECTORY]
+Usage: python python/benchmarks/submission.py PARAMETER_COUNT [DIRECTORY]
 """
 
 import statistics
@@ -13,7 +13,8 @@ from pathlib import Path
 import torch
 from peft import LoraConfig, get_peft_model
 
-from sparsemerge.agent.tensor_files import map_tensor, write_tensor, write_tensors
+from sparsemerge.agent.tensor_files import write_tensors
+from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.layout import AdapterLayout
 
 WIDTH, RANK, REPETITION_COUNT = 4096, 64, 5
@@ -33,21 +34,20 @@ def main() -> None:
     layout = create_layout(int(sys.argv[1]))
     values, copy = torch.rand(layout.parameter_count), torch.zeros(layout.parameter_count)
     with tempfile.TemporaryDirectory(dir=sys.argv[2] if len(sys.argv) > 2 else None) as directory:
-        start_path, result_path = Path(directory, "start"), Path(directory, "result")
-        write_tensor(start_path, values)
+        result_path = Path(directory, "result")
         stages: dict[str, Callable[[], object]] = {
             "one copy": lambda: copy.copy_(values),
-            "load the start point": lambda: (
-                layout.load_values(map_tensor(start_path, len(values))),
-                layout.store_values(values),
+            "move to a start point": lambda: layout.rebase_changes(values, copy),
+            "write the delta": lambda: write_tensors(
+                result_path, take_levels(layout, values, measure_change(layout, values))
             ),
-            "write the delta": lambda: write_tensors(result_path, layout.iterate_changes(values)),
         }
         print(f"{layout.parameter_count} parameters, {torch.get_num_threads()} threads")
         for name, run_stage in stages.items():
             durations = []
             for _ in range(REPETITION_COUNT):
                 result_path.unlink(missing_ok=True)
+                values.uniform_()
                 start_time = time.perf_counter()
                 run_stage()
                 durations.append(time.perf_counter() - start_time)
