@@ -73,6 +73,7 @@ type agent struct {
 	verifiedVersion atomic.Pointer[heldVersion]
 	// verifiedMapRun is the run whose coordinate map this process has verified.
 	verifiedMapRun atomic.Pointer[protocol.RunID]
+	isFarBehind    atomic.Bool
 	// needsLongerRounds makes rounds wait for a member that is still catching up.
 	needsLongerRounds atomic.Bool
 	download          atomic.Pointer[DownloadProgress]

@@ -114,8 +114,7 @@ func (a *agent) getReadiness() protocol.Readiness {
 		return protocol.ReadinessReady
 	}
 	readiness := a.trainer.getReadiness()
-	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.hasCoordinateMap(run) &&
-		run.Version != nil && view.Version <= run.Version.Number+maximumReadyLag
+	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.hasCoordinateMap(run) && a.hasCaughtUp(run, view)
 	if readiness == protocol.ReadinessReady && !canTrain {
 		return protocol.ReadinessPreparing
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -54,6 +55,16 @@ type linkSample struct {
 	time                     time.Time
 	newestVersion            uint32
 	receivedBytes, deltaSize int64
+}
+
+// hasCaughtUp is false from a lag above maximumReadyLag until the member can get a task again.
+func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
+	if held := run.Version; held == nil || view.Version > held.Number+maximumReadyLag {
+		a.isFarBehind.Store(true)
+	} else if view.Version <= held.Number+schedule.MaximumVersionLag {
+		a.isFarBehind.Store(false)
+	}
+	return !a.isFarBehind.Load()
 }
 
 // checkLink is called with each manifest that a download needs. If the download does not gain on the run, it makes rounds

@@ -42,3 +42,12 @@ func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {
 		})
 	}
 }
+
+func TestRoundsWaitOnlyForAMemberThatHasCaughtUp(t *testing.T) {
+	a, view := new(agent), new(timedView)
+	var actual []bool
+	for _, view.Version = range []uint32{0, 3, 4, 3, 2, 1, 2} {
+		actual = append(actual, a.hasCaughtUp(&runState{Version: new(heldVersion)}, view))
+	}
+	require.Equal(t, []bool{true, true, false, false, false, true, true}, actual)
+}
