@@ -9,7 +9,7 @@ import re
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 from link import Link
 from supervise import append_event, supervise_command
@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
         "--step-seconds",
         type=float,
         help="limit the trainer's whole processor time so that the fastest member's step takes this long, and apply "
-        "both limits only from the opening of round 1 (default: the fastest member has all processors)",
+        "both limits only while the run is running (default: the fastest member has all processors)",
     )
     arguments, trainer_flags = parser.parse_known_args()
     arguments.trainer_flags = trainer_flags
@@ -53,10 +53,11 @@ def enrol_member(arguments: argparse.Namespace) -> None:
 class MemberLimits:
     """Limits the member's link, and chooses its share of processor time."""
 
-    def __init__(self, arguments: argparse.Namespace, speed: float) -> None:
+    def __init__(self, arguments: argparse.Namespace, speed: float, agent_log: TextIO) -> None:
         self._arguments, self._link = arguments, Link(arguments.link_scale)
         self._step_seconds = arguments.step_seconds and arguments.step_seconds / speed
-        self._share = speed
+        self._share = 0 if self._step_seconds else speed
+        self._agent_log, self._run_state = agent_log, ""
         self._record = self.read_record()
         config_path = arguments.directory / "member.toml"
         proxy_line = f'proxy = "http://127.0.0.1:{self._link.server_port}"'
@@ -72,17 +73,17 @@ class MemberLimits:
 
     def choose_share(self) -> float:
         """Returns the share for the next time slice."""
-        if self._link.mbit != self._arguments.link_mbit:
-            if self._step_seconds:
-                path, log_path = (self._arguments.output / name for name in (CALIBRATION_FILE_NAME, "agent.log"))
-                if not (path.exists() and path.read_text() and '"run_state":"running"' in log_path.read_text()):
-                    return 1
-                self._share = float(path.read_text()) / self._step_seconds
-            self._link.mbit = self._arguments.link_mbit
+        if self._step_seconds:
+            self._run_state = [self._run_state, *re.findall(r'"run_state":"(\w+)"', self._agent_log.read())][-1]
+            path = self._arguments.output / CALIBRATION_FILE_NAME
+            if self._run_state != "running" or not path.exists():
+                return 1
+            self._share = self._share or float(path.read_text() or 0) / self._step_seconds
+        self._link.mbit = self._arguments.link_mbit
         if self._step_seconds and (record := self.read_record())["step_count"] > self._record["step_count"]:
             step_count, seconds = (record[key] - self._record[key] for key in ("step_count", "training_seconds"))
             self._share, self._record = self._share * (seconds / step_count / self._step_seconds) ** 0.5, record
-        return self._share
+        return self._share or 1
 
 
 def run_member(arguments: argparse.Namespace) -> int:
@@ -100,8 +101,9 @@ def run_member(arguments: argparse.Namespace) -> int:
         trainer_command += ["--calibration-file", arguments.output / CALIBRATION_FILE_NAME]
     # An agent that the trainer starts logs only warnings, and the report needs its transfer times.
     agent_command = ["sparsemerge", "member", "agent", "--exit-with-stdin", "--log-format=json"]
-    with (arguments.output / "agent.log").open("a") as log:
-        limits = MemberLimits(arguments, member["speed"])
+    log_path = arguments.output / "agent.log"
+    with log_path.open("a") as log, log_path.open() as log_reader:
+        limits = MemberLimits(arguments, member["speed"], log_reader)
         with subprocess.Popen([*agent_command, "--directory", arguments.directory], stdin=subprocess.PIPE, stderr=log):
             return supervise_command(trainer_command, arguments.output, limits.choose_share, limits.read_record)
 

@@ -17,6 +17,8 @@ from sparsemerge.training import contract_training
 from sparsemerge.training.examples import Example
 
 TIMED_STEP_COUNT = 3
+# A virtual machine's first accesses to pages are slow, and the limit would multiply that. The allocator keeps them.
+PREFAULTED_BYTES = 300 << 20
 
 
 def install_attack(attack: str) -> None:
@@ -47,6 +49,7 @@ def install_calibration(path: Path) -> None:
 
     def load_timed_trainer(config: Any, settings: Any, options: Any) -> Any:
         trainer, tokenizer = load_trainer(config, settings, options)
+        torch.ones(PREFAULTED_BYTES, dtype=torch.uint8)
         tokens = list(range(settings.sequence_length + 1))
         for _ in range(TIMED_STEP_COUNT):
             start_time = time.process_time()

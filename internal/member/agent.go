@@ -26,7 +26,8 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-const collectionDelay = time.Second
+// A pipelined round soon needs the memory again, and faulting it in would add over half to its CPU time.
+const collectionDelay, pipelinedCollectionDelay = time.Second, time.Minute
 
 // AgentOptions configure RunAgent.
 type AgentOptions struct {
@@ -219,7 +220,11 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 		}
 	}
 	a.changes.NotifySubscribers()
-	a.collectionTimer.Reset(collectionDelay)
+	if a.trainer.readsFiles.Load() {
+		a.collectionTimer.Reset(collectionDelay)
+	} else {
+		a.collectionTimer.Reset(pipelinedCollectionDelay)
+	}
 	return nil
 }
 

@@ -161,8 +161,9 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) error {
 	}
 	isClosed := m.waitUntil(trainingContext, func(view *timedView) bool { return !view.RoundOpen || view.Round.Round != descriptor.Round }) != nil
 	m.recordOverlap(startTime)
-	m.workload.recorder.recordTrainingTime(m.id, startTime, min(trainingTime, time.Since(startTime)))
-	if m.submissionTime = time.Now(); m.isScheduled {
+	m.submissionTime = startTime.Add(min(trainingTime, time.Since(startTime)))
+	m.workload.recorder.recordTrainingTime(m.id, startTime, m.submissionTime.Sub(startTime))
+	if m.isScheduled {
 		m.pauseTime = m.submissionTime.Add(schedule.GetOverlapLimit(descriptor))
 	}
 	if isClosed || ctx.Err() != nil {
