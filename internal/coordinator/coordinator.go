@@ -30,9 +30,9 @@ import (
 
 const (
 	// garbageCollectionPercent is low because the heap is mostly weights and payloads, which cost nothing to scan.
-	garbageCollectionPercent = 40
-	manifestCacheSize        = 8
-	handoverTimeout          = 2 * time.Second
+	garbageCollectionPercent  = 40
+	manifestCacheSize         = 8
+	leadershipTransferTimeout = 2 * time.Second
 )
 
 // Config configures one replica.
@@ -76,7 +76,7 @@ func RunService(ctx context.Context, settings Config) error {
 	if err != nil {
 		return err
 	}
-	// The replica outlives ctx until it has handed over its leadership.
+	// The replica outlives ctx until it has transferred its leadership.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serving := errgroup.WithContext(serving)
@@ -89,9 +89,9 @@ func RunService(ctx context.Context, settings Config) error {
 	select {
 	case <-serving.Done():
 	case <-ctx.Done():
-		handover, cancel := context.WithTimeout(serving, handoverTimeout)
+		transferContext, cancel := context.WithTimeout(serving, leadershipTransferTimeout)
 		defer cancel()
-		if err := c.node.TransferLeadership(handover); err != nil {
+		if err := c.node.TransferLeadership(transferContext); err != nil {
 			c.Logger.Info("stopping without a leadership transfer", "error", err)
 		}
 		stopServing()

@@ -14,7 +14,7 @@ const (
 	// blobFailureTicks is how long a replica reports a disk error after it failed to store or to repair a blob.
 	blobFailureTicks = 100
 
-	// A leader hands over if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
+	// A leader transfers its leadership if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
 	slowDiskFactor = 4
 	slowDiskMargin = 30 * time.Millisecond
 	// A proposal or a write that has waited for slowWriteThreshold makes the replicas measure their disks.

@@ -14,30 +14,30 @@ WORD = re.compile(rf"\d+|[{UNSPACED_SCRIPTS}]|[^\W\d_{UNSPACED_SCRIPTS}]+")
 CONTEXT_WORD_COUNT = 16
 
 
-def remove_concealed_words(text: str, pdf: bytes) -> tuple[str, int]:
-    """Returns `text` without the words that its rendering `pdf` conceals, and the number of removed characters.
+def remove_hidden_words(text: str, pdf: bytes) -> tuple[str, int]:
+    """Returns `text` without the words that its rendering `pdf` hides, and the number of removed characters.
 
     The PDF adds headers and orders text boxes and notes differently. The counterpart of a word is therefore the
     occurrence in the PDF with the most similar context.
     """
     rendered_words, flags = [], []
-    for characters, concealed_indices in iterate_page_characters(pdf):
+    for characters, hidden_indices in iterate_page_characters(pdf):
         for match in WORD.finditer(characters):
             rendered_words.append(match[0])
-            flags.append(not concealed_indices.isdisjoint(range(*match.span())))
+            flags.append(not hidden_indices.isdisjoint(range(*match.span())))
     if not any(flags):
         return text, 0
-    rendered_contexts, is_concealed = _list_contexts(rendered_words), numpy.array(flags)
+    rendered_contexts, is_hidden = _list_contexts(rendered_words), numpy.array(flags)
     rendered_hashes = rendered_contexts[:, CONTEXT_WORD_COUNT]
-    concealed_hashes, contexts = set(rendered_hashes[is_concealed]), iter(_list_contexts(WORD.findall(text)))
+    hidden_hashes, contexts = set(rendered_hashes[is_hidden]), iter(_list_contexts(WORD.findall(text)))
 
     def filter_word(match: re.Match[str]) -> str:
         context = next(contexts)
-        if context[CONTEXT_WORD_COUNT] not in concealed_hashes:
+        if context[CONTEXT_WORD_COUNT] not in hidden_hashes:
             return match[0]
         (indices,) = (rendered_hashes == context[CONTEXT_WORD_COUNT]).nonzero()
         similarities = (rendered_contexts[indices] == context).sum(axis=1)
-        return "" if is_concealed[indices[similarities == similarities.max()]].any() else match[0]
+        return "" if is_hidden[indices[similarities == similarities.max()]].any() else match[0]
 
     visible_text = WORD.sub(filter_word, text)
     return visible_text, len(text) - len(visible_text)

@@ -62,14 +62,14 @@ def compute_styles(root: HtmlElement) -> Styles | None:
         generated = [item[1:] for *_, pseudo_element, items in matches if pseudo_element for item in items]
         if any(OVERLAY_DECLARATION.match(":".join(item)) for item in [*values.items(), *generated]):
             return None
-        if any(_may_conceal_text(*item) for item in values.items()) and element.text_content().strip():
+        if any(_may_hide_text(*item) for item in values.items()) and element.text_content().strip():
             return None
         styles[element] = values
     return styles
 
 
 @functools.lru_cache(maxsize=1024)
-def _may_conceal_text(name: str, value: str) -> bool:
+def _may_hide_text(name: str, value: str) -> bool:
     if name not in ("color", "background") or value in ("inherit", "none", "initial"):
         return bool(LAYOUT_DECLARATION.match(f"{name}:{value}"))
     if name == "color":

@@ -17,7 +17,7 @@ from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remov
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
 from sparsemerge.documents.pdf_forms import FlattenedForm, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each
-from sparsemerge.documents.redaction import find_concealed_characters
+from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
@@ -32,7 +32,7 @@ MAXIMUM_STAMP_LENGTH = 400
 
 def extract_pdf_text(content: bytes) -> Extraction:
     """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
-    pages, scanned_indices, words_on_images, concealed_count = [], set(), set(), 0
+    pages, scanned_indices, words_on_images, hidden_count = [], set(), set(), 0
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
             document.init_forms()
@@ -44,23 +44,23 @@ def extract_pdf_text(content: bytes) -> Extraction:
                     words_on_images.update(re.findall(r"[^\W\d]+", text.text))
                     if len(text.text) <= MAXIMUM_STAMP_LENGTH:
                         scanned_indices.add(index)
-                concealed = find_concealed_characters(pdf_page, objects, text)
-                concealed_count += len(concealed)
-                pages.append(_read_page(pdf_page, text, direction, concealed))
+                hidden = find_hidden_characters(pdf_page, objects, text)
+                hidden_count += len(hidden)
+                pages.append(_read_page(pdf_page, text, direction, hidden))
                 if not (fields := list_text_fields(pdf_page)):
                     continue
                 form = FlattenedForm(pdf_page, fields)
             with contextlib.closing(document[index]) as pdf_page:
                 objects, text, _ = _load_page(pdf_page)
-                own, concealed = form.classify_characters(pdf_page, objects, text)
-                concealed_count += len(concealed - own)
-                for fragment in _read_page(pdf_page, text, direction, own | concealed).fragments:
+                own, hidden = form.classify_characters(pdf_page, objects, text)
+                hidden_count += len(hidden - own)
+                for fragment in _read_page(pdf_page, text, direction, own | hidden).fragments:
                     pages[-1].insert_fragment(fragment)
     omissions = {}
     if scanned_indices:
         omissions["scanned"] = f"{len(scanned_indices)} of {len(pages)} pages are images; run OCR on it"
-    if concealed_count:
-        omissions["partly redacted"] = f"{concealed_count} redacted, covered or struck-through characters are skipped"
+    if hidden_count:
+        omissions["partly redacted"] = f"{hidden_count} redacted, covered or struck-through characters are skipped"
     # Stamps repeat their words on every page. With more distinct words, the images are a letterhead or a background.
     if sum(map(len, words_on_images)) <= MAXIMUM_STAMP_LENGTH:
         pages = [page for index, page in enumerate(pages) if index not in scanned_indices]
@@ -75,7 +75,7 @@ def iterate_page_characters(content: bytes) -> Iterator[tuple[str, set[int]]]:
         for page in document:
             with contextlib.closing(page):
                 objects, text, _ = _load_page(page)
-                yield text.text, find_concealed_characters(page, objects, text)
+                yield text.text, find_hidden_characters(page, objects, text)
 
 
 def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText, complex]:

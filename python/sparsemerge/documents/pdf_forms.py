@@ -6,7 +6,7 @@ from pypdfium2 import raw
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
 from sparsemerge.documents.pdf_objects import PageObjects, PageText
 from sparsemerge.documents.pdf_visibility import render_page, sample_pixels
-from sparsemerge.documents.redaction import find_concealed_characters, find_marked_areas, iterate_annotations
+from sparsemerge.documents.redaction import find_hidden_characters, find_marked_areas, iterate_annotations
 
 TEXT_FIELD_TYPES = (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX)
 
@@ -53,4 +53,4 @@ class FlattenedForm:
         is_hidden = abs(with_fields - without_fields).max(axis=(0, 2, 3)) < MINIMUM_CONTRAST
         hidden = text.glyph_indices[is_hidden | text.select_glyphs(self._marked_areas)]
         own = text.glyph_indices[objects.find_owners(text) < self._object_count]
-        return set(own.tolist()), set(hidden.tolist()) | find_concealed_characters(page, objects, text)
+        return set(own.tolist()), set(hidden.tolist()) | find_hidden_characters(page, objects, text)

@@ -30,16 +30,16 @@ def iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, in
             raw.FPDFPage_CloseAnnot(annotation)
 
 
-def find_concealed_characters(page: PdfPage, objects: PageObjects, text: PageText) -> set[int]:
+def find_hidden_characters(page: PdfPage, objects: PageObjects, text: PageText) -> set[int]:
     """Returns indices into `text.text`."""
     areas = [*find_marked_areas(page), *_find_struck_areas(objects, text.text_page)]
     undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
     annotations = [box[1:] for _, subtype, box in iterate_annotations(page) if subtype not in undrawn_subtypes]
-    is_concealed = text.select_glyphs(area[1:] for area in areas)
-    is_concealed |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
+    is_hidden = text.select_glyphs(area[1:] for area in areas)
+    is_hidden |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
     if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
-        is_concealed |= _is_tiny(text.read_line_boxes(text.glyph_indices))
-    return set(text.glyph_indices[is_concealed].tolist())
+        is_hidden |= _is_tiny(text.read_line_boxes(text.glyph_indices))
+    return set(text.glyph_indices[is_hidden].tolist())
 
 
 def _is_tiny(boxes: numpy.ndarray) -> numpy.ndarray:

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from lxml import etree
 
-from sparsemerge.documents.alignment import remove_concealed_words
+from sparsemerge.documents.alignment import remove_hidden_words
 from sparsemerge.documents.extraction import (
     MAXIMUM_TINY_POINTS,
     MINIMUM_CONTRAST,
@@ -49,7 +49,7 @@ def extract_word_text(package: Package, hidden_count: int = 0) -> Extraction:
     text = reader.read_document()
     if reader.needs_layout and text.strip():
         pdf = convert_with_libreoffice(package.content, "pdf", "check whether its drawings or colors hide text")
-        text, covered_count = remove_concealed_words(text, pdf)
+        text, covered_count = remove_hidden_words(text, pdf)
         hidden_count += covered_count
     omissions = describe_hidden_text(hidden_count + reader.hidden_count)
     if not text.strip() and not omissions and reader.has_drawings:
