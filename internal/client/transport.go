@@ -52,8 +52,8 @@ func NewHTTPClient(tlsConfig *tls.Config, options TransportOptions) *http.Client
 
 // NewMemberHTTP returns Config.HTTP and Config.CacheHTTP for the member with the given key.
 func NewMemberHTTP(key ed25519.PrivateKey, authority digest.Digest, revocations *identity.RevocationList, options TransportOptions) (coordinators, caches *http.Client, err error) {
-	coordinatorTLS, coordinatorError := identity.NewMemberTLS(key, authority)
-	cacheTLS, cacheError := identity.NewMemberTLSForRole(key, authority, identity.RoleAggregator)
+	coordinatorTLS, coordinatorError := identity.NewMemberTLS(key, authority, identity.RoleCoordinator)
+	cacheTLS, cacheError := identity.NewMemberTLS(key, authority, identity.RoleAggregator)
 	if err := errors.Join(coordinatorError, cacheError); err != nil {
 		return nil, nil, err
 	}

@@ -55,7 +55,7 @@ func (f *fixture) createMember() *testMember {
 
 func (f *fixture) connectMember(key ed25519.PrivateKey, wrapTransport func(http.RoundTripper) http.RoundTripper) *testMember {
 	credentials := f.cluster.Operator.Credentials
-	tlsConfig, err := identity.NewMemberTLS(key, credentials.AuthorityDigest)
+	tlsConfig, err := identity.NewMemberTLS(key, credentials.AuthorityDigest, identity.RoleCoordinator)
 	require.NoError(f, err)
 	httpClient := client.NewHTTPClient(tlsConfig, client.TransportOptions{})
 	httpClient.Transport = wrapTransport(httpClient.Transport)

@@ -17,7 +17,7 @@ import (
 // startRequest sends a request to the first coordinator on a connection of its own, with a body that may be shorter than
 // contentLength. statuses receives the response's status code, or 0 if the connection ends without one.
 func (f *fixture) startRequest(member *testMember, requestLine string, contentLength int, body []byte, statuses chan<- int) {
-	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest)
+	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest, identity.RoleCoordinator)
 	require.NoError(f, err)
 	address := f.cluster.Coordinators[0].Address
 	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(f.getContext(), "tcp", address)

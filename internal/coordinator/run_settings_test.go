@@ -18,7 +18,7 @@ import (
 
 // sendPlainRequest makes one attempt at a protocol level without heartbeats, and returns its refusal or the zero value.
 func (f *fixture) sendPlainRequest(level string, member *testMember, route protocol.Route, body []byte) (refusal protocol.Refusal) {
-	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest)
+	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest, identity.RoleCoordinator)
 	require.NoError(f, err)
 	address := "https://" + f.cluster.Coordinators[0].Address + route.FormatPath(f.run)
 	request, err := http.NewRequestWithContext(f.getContext(), route.GetMethod(), address, bytes.NewReader(body))

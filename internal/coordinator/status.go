@@ -30,12 +30,9 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
 			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
 		},
-		Aggregators: []protocol.AggregatorStatus{},
+		Aggregators: c.pool.ListAggregators(),
 	}
 	report.ContactSeconds, report.RequiredLinkMbit = c.members.getActivity()
-	for _, health := range c.pool.ListAggregators() {
-		report.Aggregators = append(report.Aggregators, protocol.AggregatorStatus(health))
-	}
 	return report
 }
 

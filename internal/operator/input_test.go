@@ -63,7 +63,7 @@ func TestAmbiguousInviteesAreRefused(t *testing.T) {
 
 func TestRunSettingsOverrideInOrder(t *testing.T) {
 	path := writeTestFile(t, "rounds = 5\ndeadline_seconds = 90\n[learning]\ngain = 3\n")
-	actual, err := LoadRunSettings(path, []string{"rounds=7", "learning.decay=1"})
+	actual, err := OverrideRunSettings(protocol.GetDefaultRunSettings(), path, []string{"rounds=7", "learning.decay=1"})
 	require.NoError(t, err)
 	expected := protocol.GetDefaultRunSettings()
 	expected.Rounds, expected.DeadlineSeconds, expected.Learning.Gain, expected.Learning.Decay = 7, 90, 3, 1
@@ -72,7 +72,7 @@ func TestRunSettingsOverrideInOrder(t *testing.T) {
 	for assignment, expectedMessage := range map[string]string{
 		"gain=3": `unknown key "gain"`, "rounds": "expected KEY=VALUE", "quorum_percent=101": "quorum_percent is 101",
 	} {
-		_, err := LoadRunSettings("", []string{assignment})
+		_, err := OverrideRunSettings(protocol.GetDefaultRunSettings(), "", []string{assignment})
 		require.ErrorContains(t, err, expectedMessage)
 		require.Empty(t, protocol.GetCode(err), "a local error is not a refusal by the cluster")
 	}

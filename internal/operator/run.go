@@ -18,11 +18,6 @@ import (
 	"sparsemerge/internal/platform/config"
 )
 
-// LoadRunSettings returns the default settings with the overrides of OverrideRunSettings.
-func LoadRunSettings(path string, assignments []string) (protocol.RunSettings, error) {
-	return OverrideRunSettings(protocol.GetDefaultRunSettings(), path, assignments)
-}
-
 // OverrideRunSettings returns settings, overridden by the TOML file at path (if any) and then by each KEY=VALUE assignment.
 func OverrideRunSettings(settings protocol.RunSettings, path string, assignments []string) (protocol.RunSettings, error) {
 	if path != "" {

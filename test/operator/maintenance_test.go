@@ -27,7 +27,7 @@ func TestRenewalReachesRunningNodes(t *testing.T) {
 	renewCertificates := func(dayCount int) {
 		definition := c.cluster.Operator.Cluster
 		definition.CertificateDays = dayCount
-		require.NoError(t, config.WriteCluster(c.getPath("cluster", provision.ClusterFile), definition))
+		require.NoError(t, config.WriteTOML(c.getPath("cluster", provision.ClusterFile), definition))
 		c.runCommand("cluster", "renew")
 		for _, node := range c.cluster.ListNodes() {
 			c.waitUntil(func(t *assert.CollectT) {

@@ -43,7 +43,7 @@ func (c *consortium) newMemberClient(enrolled *firm) *http.Client {
 	block, _ := pem.Decode(content)
 	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	require.NoError(c.t, err)
-	tlsConfig, err := identity.NewMemberTLS(key.(ed25519.PrivateKey), c.cluster.Operator.Credentials.AuthorityDigest)
+	tlsConfig, err := identity.NewMemberTLS(key.(ed25519.PrivateKey), c.cluster.Operator.Credentials.AuthorityDigest, identity.RoleCoordinator)
 	require.NoError(c.t, err)
 	trusting := c.cluster.Operator.Credentials.GetClientTLS()
 	trusting.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &tlsConfig.Certificates[0], nil }

@@ -18,6 +18,7 @@ import (
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 const (
@@ -135,13 +136,13 @@ func runServer(t *testing.T, server *aggregator.Server) (stop func()) {
 	return stop
 }
 
-func (c *testCluster) getHealth(worker *testAggregator) Health {
+func (c *testCluster) getHealth(worker *testAggregator) protocol.AggregatorStatus {
 	for _, health := range c.pool.ListAggregators() {
 		if health.Address == worker.address {
 			return health
 		}
 	}
-	return Health{}
+	return protocol.AggregatorStatus{}
 }
 
 func (c *testCluster) waitForHealth(worker *testAggregator, expected bool) {

@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/parallel"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 )
 
@@ -105,7 +106,7 @@ func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request
 }
 
 // ListAggregators returns the aggregators that have sent heartbeats to this coordinator, by address.
-func (p *Pool) ListAggregators() []Health {
+func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 	return p.registry.listHealth(p.timeouts.liveness)
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 )
 
@@ -17,14 +18,6 @@ const (
 	// exclusionPeriod is how long an aggregator that returned wrong sums receives no shard, unless it restarts.
 	exclusionPeriod = time.Hour
 )
-
-// Health is one coordinator's view of an aggregator.
-type Health struct {
-	Address string `json:"address"`
-	Healthy bool   `json:"healthy"`
-	// Problem says why the aggregator is not healthy.
-	Problem string `json:"problem,omitempty"`
-}
 
 // registry tracks the aggregators that send heartbeats to this coordinator.
 type registry struct {
@@ -76,18 +69,18 @@ func (r *registry) getLastHeartbeat(address string) time.Time {
 }
 
 // listHealth returns the aggregators by address; a healthy one sent a heartbeat within timeout.
-func (r *registry) listHealth(timeout time.Duration) []Health {
+func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(r.records, func(_ string, record aggregatorRecord) bool {
 		return time.Since(record.lastHeartbeat) > retentionPeriod
 	})
-	list := make([]Health, 0, len(r.records))
+	list := make([]protocol.AggregatorStatus, 0, len(r.records))
 	for address, record := range r.records {
 		problem := record.getProblem(timeout)
-		list = append(list, Health{Address: address, Healthy: problem == "", Problem: problem})
+		list = append(list, protocol.AggregatorStatus{Address: address, Healthy: problem == "", Problem: problem})
 	}
-	slices.SortFunc(list, func(left, right Health) int { return cmp.Compare(left.Address, right.Address) })
+	slices.SortFunc(list, func(left, right protocol.AggregatorStatus) int { return cmp.Compare(left.Address, right.Address) })
 	return list
 }
 

@@ -96,7 +96,7 @@ func saveCluster(directory string, cluster config.Cluster) error {
 }
 
 func writeClusterFile(directory string, cluster config.Cluster) error {
-	return config.WriteCluster(filepath.Join(directory, ClusterFile), cluster)
+	return config.WriteTOML(filepath.Join(directory, ClusterFile), cluster)
 }
 
 // WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.

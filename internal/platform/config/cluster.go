@@ -57,11 +57,6 @@ func LoadCluster(path string) (Cluster, error) {
 	return cluster, nil
 }
 
-// WriteCluster replaces a cluster file.
-func WriteCluster(path string, cluster Cluster) error {
-	return WriteTOML(path, cluster)
-}
-
 // ValidateFields names the first setting that is missing, out of range or repeated.
 func (c Cluster) ValidateFields() error {
 	if err := durable.CheckFormatVersion(c.FormatVersion, formatVersion); err != nil {

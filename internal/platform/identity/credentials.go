@@ -21,8 +21,7 @@ const reloadInterval = time.Second
 // Credentials are the keys and certificates of a node, the operator or a monitor.
 type Credentials struct {
 	RevocationList
-	Role         Role
-	AuthorityPEM []byte
+	Role Role
 	// AuthorityDigest is the digest of the authority certificate's DER form, which invitations pin.
 	AuthorityDigest digest.Digest
 	ClusterKey      ed25519.PublicKey
@@ -47,7 +46,6 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
 	credentials := &Credentials{
-		AuthorityPEM:    encodePEM(certificateBlock, authority.Raw),
 		AuthorityDigest: digest.ComputeSHA256(authority.Raw),
 		identityPath:    filepath.Join(directory, IdentityFile),
 		roots:           x509.NewCertPool(),

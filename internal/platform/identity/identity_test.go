@@ -88,7 +88,7 @@ func TestMemberAcceptsOnlyCoordinatorsOfItsCluster(t *testing.T) {
 	coordinator := issueTestCredentials(t, authority, RoleCoordinator, "node.example")
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	member, err := NewMemberTLS(key, coordinator.AuthorityDigest)
+	member, err := NewMemberTLS(key, coordinator.AuthorityDigest, RoleCoordinator)
 	require.NoError(t, err)
 
 	peer, err := performHandshake(t, coordinator, member, "node.example")

@@ -17,17 +17,12 @@ import (
 var ErrWrongAuthority = errors.New("the server's certificate is not from the cluster's authority; " +
 	"check the address, and that no proxy intercepts TLS")
 
-// NewMemberTLS returns a member's client configuration. It accepts only coordinators whose chain contains the
+// NewMemberTLS returns a member's client configuration. It accepts only servers of role whose chain contains the
 // authority with the given digest. Verification errors are of type *tls.CertificateVerificationError.
 //
 // crypto/tls reports no server name for an IP address, so only DNS names are compared with the certificate.
-// The pinned authority and the role authenticate a coordinator in both cases.
-func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest) (*tls.Config, error) {
-	return NewMemberTLSForRole(key, authorityDigest, RoleCoordinator)
-}
-
-// NewMemberTLSForRole is NewMemberTLS for servers of the given role.
-func NewMemberTLSForRole(key ed25519.PrivateKey, authorityDigest digest.Digest, role Role) (*tls.Config, error) {
+// The pinned authority and the role authenticate the server in both cases.
+func NewMemberTLS(key ed25519.PrivateKey, authorityDigest digest.Digest, role Role) (*tls.Config, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "sparsemerge member"},
 		NotBefore:   GetWallTime().Add(-ClockTolerance),
