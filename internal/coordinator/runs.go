@@ -36,12 +36,16 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		return nil, err
 	}
 	if specification.HasCoordinateMap() {
-		coordinateMap, release, err := c.pinCoordinateMap(ctx, specification.CoordinateMap)
+		coordinateMap, release, err := c.pinStagedBlobs(specification.CoordinateMap.Digest)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
-		blobs = append(blobs, coordinateMap)
+		if size := c.node.GetStore().GetSize(specification.CoordinateMap.Digest); size != specification.CoordinateMap.Size {
+			return nil, protocol.NewRefusal(protocol.CodeMalformed,
+				"the coordinate map has %d bytes, but the specification states %d", size, specification.CoordinateMap.Size)
+		}
+		blobs = append(blobs, coordinateMap...)
 	}
 	partitioning, err := c.getPartitioning(specification.ParameterCount)
 	if err != nil {
