@@ -3,7 +3,6 @@ package aggregator
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -46,10 +45,7 @@ func newDownloadCache(credentials *identity.Credentials, origin *client.Client) 
 func (c *downloadCache) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Type", "application/json")
 	if err := c.serveMember(writer, request); err != nil {
-		refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
-		if !isRefusal {
-			refusal = protocol.NewRefusal(protocol.CodeUnavailable, "%v", err)
-		}
+		refusal := protocol.ConvertToRefusal(err)
 		writer.WriteHeader(refusal.Code.GetHTTPStatus())
 		_ = json.NewEncoder(writer).Encode(refusal) // The member continues with a coordinator in any case.
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"errors"
 	"net/http"
 	"time"
 
@@ -40,10 +39,8 @@ func newRequestDurations() *prometheus.HistogramVec {
 
 func (c *coordinator) observeRequest(request *http.Request, start time.Time, err error) {
 	result := "ok"
-	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
-		result = string(refusal.Code)
-	} else if err != nil {
-		result = string(protocol.CodeUnavailable)
+	if err != nil {
+		result = string(protocol.ConvertToRefusal(err).Code)
 	}
 	c.requestDurations.WithLabelValues(request.Pattern, result).Observe(time.Since(start).Seconds())
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -154,10 +153,7 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 
 // writeRefusal answers with the refusal in err. Any other error is this replica's own, and another one may succeed.
 func (c *coordinator) writeRefusal(call *apiCall, err error) {
-	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
-	if !isRefusal {
-		refusal = protocol.NewRefusal(protocol.CodeUnavailable, "%v", err)
-	}
+	refusal := protocol.ConvertToRefusal(err)
 	switch refusal.Code {
 	case protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation:
 		c.counts.addRefusal(refusal.Code)

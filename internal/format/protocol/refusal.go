@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -99,4 +100,10 @@ func (c Code) GetHTTPStatus() int {
 	default:
 		return http.StatusUnprocessableEntity
 	}
+}
+
+// ConvertToRefusal returns the refusal in err's chain. Any other error is the server's own, so a retry may succeed.
+func ConvertToRefusal(err error) *Refusal {
+	refusal, _ := errors.AsType[*Refusal](err)
+	return cmp.Or(refusal, NewRefusal(CodeUnavailable, "%v", err))
 }
