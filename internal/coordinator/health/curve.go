@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/stat"
+
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -80,18 +82,11 @@ func (c Curve) listRecentPoints() []CurvePoint {
 
 // fitLine returns the least-squares slope of the loss per second.
 func fitLine(points []CurvePoint) (slope, standardError float64) {
-	count := float64(len(points))
-	var meanSeconds, meanLoss, secondsSquares, lossSquares, products float64
+	var seconds, losses []float64
 	for _, point := range points {
-		meanSeconds += point.TrainedSeconds / count
-		meanLoss += point.Loss / count
+		seconds, losses = append(seconds, point.TrainedSeconds), append(losses, point.Loss)
 	}
-	for _, point := range points {
-		seconds, loss := point.TrainedSeconds-meanSeconds, point.Loss-meanLoss
-		secondsSquares += seconds * seconds
-		lossSquares += loss * loss
-		products += seconds * loss
-	}
-	slope = products / secondsSquares
-	return slope, math.Sqrt(max(0, lossSquares-slope*products) / (count - 2) / secondsSquares)
+	_, slope = stat.LinearRegression(seconds, losses, nil, false)
+	varianceRatio := stat.Variance(losses, nil) / stat.Variance(seconds, nil)
+	return slope, math.Sqrt(max(0, varianceRatio-slope*slope) / float64(len(points)-2))
 }
