@@ -21,8 +21,6 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-const frameLengthSize = 4
-
 // ServeWrongSums kills an aggregator and, with its address and credentials, serves one that omits an update from each
 // batch. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process.
 func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal func() error, err error) {
@@ -68,7 +66,7 @@ func omitFirstUpdate(request *http.Request) error {
 		return err
 	}
 	empty, err := codec.EncodeUpdate(partitioning, codec.Entries{})
-	body = slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(empty))), empty, body[frameLengthSize+binary.LittleEndian.Uint32(body):])
+	body = slices.Concat(shard.AppendFrame(nil, empty), body[shard.FrameLengthSize+binary.LittleEndian.Uint32(body):])
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+
+	"sparsemerge/internal/testbed/loadgen"
 )
 
 // Role selects the target of a fault at the moment of injection.
@@ -22,7 +24,7 @@ const (
 // injection is the input of one fault.
 type injection struct {
 	*Testbed
-	load           Load
+	load           *loadgen.Workload
 	random         *rand.Rand
 	target, leader *Target
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/loadgen"
 )
 
 const (
@@ -19,16 +20,6 @@ const (
 	// A fault that blocks rounds lasts long enough for elections and client timeouts.
 	blockingFaultDuration = 3 * time.Second
 )
-
-// Load is the workload under which faults are injected. The waits return early when ctx ends.
-type Load interface {
-	// WaitForPeak waits until many uploads are in flight.
-	WaitForPeak(ctx context.Context)
-	// WaitForRound waits until a round that is still open has been published, and its uploads have their replies.
-	WaitForRound(ctx context.Context)
-	// TakeLongestPause returns the longest pause in acknowledgements and publication since the last call.
-	TakeLongestPause() time.Duration
-}
 
 type fault struct {
 	*kind
@@ -40,7 +31,7 @@ func (f fault) String() string { return f.name + "/" + string(f.role) }
 // Schedule injects every available fault in turn, in a seeded order, one at a time, and starts over.
 type Schedule struct {
 	testbed *Testbed
-	load    Load
+	load    *loadgen.Workload
 	random  *rand.Rand
 	faults  []fault
 
@@ -49,7 +40,7 @@ type Schedule struct {
 }
 
 // NewSchedule returns the schedule of seed. The seed fixes the faults and their order; the timing varies between runs.
-func NewSchedule(testbed *Testbed, load Load, seed uint64) *Schedule {
+func NewSchedule(testbed *Testbed, load *loadgen.Workload, seed uint64) *Schedule {
 	s := &Schedule{testbed: testbed, load: load, random: rand.New(rand.NewPCG(seed, 0)), report: bench.FaultReport{Faults: map[string]bench.FaultOutcome{}}}
 	if testbed.DiskError != nil {
 		s.report.FaultsUnavailable = fmt.Sprintf("power_loss and full_disk need root on Linux, mkfs.ext4 and a loop device: %v", testbed.DiskError)

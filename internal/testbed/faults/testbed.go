@@ -13,6 +13,7 @@ import (
 
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/testbed/loadgen"
 )
 
 const (
@@ -29,19 +30,9 @@ type Target struct {
 	DataDirectory, RuntimeDirectory string
 	// Node is set for a coordinator or aggregator, and Trainer for an agent.
 	Node    *localcluster.Node
-	Trainer Trainer
+	Trainer *loadgen.Trainer
 
 	disk *loopDisk
-}
-
-// Trainer is the simulated trainer of an agent.
-type Trainer interface {
-	// SimulateCrash abandons the trainer's current step and its memory. It starts again when the returned function is called.
-	SimulateCrash() (restart func())
-	// PauseTraining stops the trainer before its next step until the returned function is called.
-	PauseTraining() (resume func())
-	// ExpectStateLoss announces that the stopped agent's disk is about to be emptied or rolled back.
-	ExpectStateLoss()
 }
 
 // Testbed is a local cluster whose links and disks are under the control of this process.
