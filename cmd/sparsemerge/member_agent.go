@@ -34,19 +34,15 @@ With --json, it prints one line with the path of its socket once the trainer can
 		Args:    cobra.NoArgs,
 	}
 	directory := addMemberDirectoryFlag(command)
-	exitsWithStdin := command.Flags().Bool("exit-with-stdin", false, "exit when standard input closes, as it does when the parent process dies")
+	getContext := addExitWithStdinFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		ctx := command.Context()
-		if *exitsWithStdin {
-			ctx = withStdinCancellation(ctx)
-		}
 		options := member.AgentOptions{Directory: *directory, Logger: slog.Default()}
 		if isJSONOutput(command) {
 			options.OnListen = func(socketPath string) {
 				_ = json.NewEncoder(command.OutOrStdout()).Encode(map[string]string{"socket": socketPath}) // A closed output must not stop the agent.
 			}
 		}
-		return member.RunAgent(ctx, options)
+		return member.RunAgent(getContext(), options)
 	}
 	return command
 }
