@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"io"
 	"path/filepath"
 
 	"sparsemerge/internal/client"
@@ -22,12 +21,10 @@ func (a *agent) setVersionProgress(version uint32, receivedBytes, totalBytes int
 	a.download.Store(&DownloadProgress{Name: fmt.Sprintf("version %d", version), ReceivedBytes: receivedBytes, TotalBytes: totalBytes})
 }
 
-// versionSource is a model.CatchUpSource that reports the progress of deltas, and remembers its last manifest, which
-// three steps of an ordinary round need.
+// versionSource is a model.CatchUpSource that remembers its last manifest, which three steps of an ordinary round need.
 type versionSource struct {
 	*client.Client
-	member     uint32
-	onProgress func(version uint32, receivedBytes, totalBytes int64)
+	member uint32
 	// checkLink, if set, can end a download at each new manifest.
 	checkLink func(protocol.Manifest) error
 	manifest  protocol.Manifest
@@ -46,21 +43,6 @@ func (s *versionSource) GetManifest(ctx context.Context, run protocol.RunID, ver
 		s.manifest, s.digest = manifest, manifestDigest
 	}
 	return s.manifest, s.digest, nil
-}
-
-func (s *versionSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	delta, err := s.Client.OpenDelta(ctx, manifest)
-	if err != nil {
-		return nil, err
-	}
-	var receivedBytes int64
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.TeeReader(delta, client.ByteCounter(func(count int) {
-		receivedBytes += int64(count)
-		s.onProgress(manifest.Version, receivedBytes, manifest.Delta.Size)
-	})), delta}, nil
 }
 
 // getCoordinateMapPath returns "" for a run without a map.

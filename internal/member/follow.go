@@ -156,7 +156,7 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil {
 		return nil
 	}
-	source := &versionSource{Client: a.cluster, member: view.Member.ID, onProgress: a.setVersionProgress, checkLink: a.checkLink}
+	source := &versionSource{Client: a.cluster, member: view.Member.ID, checkLink: a.checkLink}
 	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
 	if cause, isLinkSlow := errors.AsType[*slowLinkError](err); isLinkSlow {
 		a.pauseDownloads(ctx, cause)

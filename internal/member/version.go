@@ -40,7 +40,7 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 			return a.storeVersion(run, *held, weights.Values, nil)
 		}
 	}
-	recorder := &deltaRecorder{CatchUpSource: source, deltas: map[uint32]*bytes.Buffer{}}
+	recorder := &deltaRecorder{CatchUpSource: source, deltas: map[uint32]*bytes.Buffer{}, onProgress: a.setVersionProgress}
 	next, err := a.downloadVersion(ctx, recorder, weights, run, view)
 	if err != nil {
 		a.verifiedVersion.Store(nil) // The stored file may be the cause.

@@ -6,15 +6,17 @@ import (
 	"io"
 	"os"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 )
 
-// deltaRecorder keeps a copy of each delta that is read through it, by version.
+// deltaRecorder keeps a copy of each delta that is read through it, by version, and reports its progress.
 type deltaRecorder struct {
 	model.CatchUpSource
-	deltas map[uint32]*bytes.Buffer
+	deltas     map[uint32]*bytes.Buffer
+	onProgress func(version uint32, receivedBytes, totalBytes int64)
 }
 
 func (r *deltaRecorder) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
@@ -22,11 +24,13 @@ func (r *deltaRecorder) OpenDelta(ctx context.Context, manifest protocol.Manifes
 	if err != nil {
 		return nil, err
 	}
-	r.deltas[manifest.Version] = new(bytes.Buffer)
+	content := new(bytes.Buffer)
+	r.deltas[manifest.Version] = content
+	progress := client.ByteCounter(func(int) { r.onProgress(manifest.Version, int64(content.Len()), manifest.Delta.Size) })
 	return struct {
 		io.Reader
 		io.Closer
-	}{io.TeeReader(delta, r.deltas[manifest.Version]), delta}, nil
+	}{io.TeeReader(delta, io.MultiWriter(content, progress)), delta}, nil
 }
 
 // isCheckpointDue reports whether the log of version is too long, or the trainer needs the version in one file.
