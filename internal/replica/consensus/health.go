@@ -94,7 +94,7 @@ func (c *Core) receiveHealth(from uint64, health Health) {
 	}
 }
 
-// checkLeaderDisk hands the leadership over if the leader's disk is full, hung or much slower than a
+// checkLeaderDisk transfers the leadership if the leader's disk is full, hung or much slower than a
 // follower's, because every command waits for the leader's copy of its blobs.
 func (c *Core) checkLeaderDisk() {
 	if held := c.requests.held; len(held) > 0 && c.tickCount%healthTicks == 0 && c.getDurationSince(held[0].startTick) >= slowWriteThreshold {
@@ -136,7 +136,7 @@ func (c *Core) selectSuccessor() (successor uint64) {
 	return successor
 }
 
-// TransferLeadership starts to hand the leadership to the best follower, if this replica is the leader.
+// TransferLeadership starts to transfer the leadership to the best follower, if this replica is the leader.
 func (c *Core) TransferLeadership() {
 	if c.role != raft.StateLeader || c.node.BasicStatus().LeadTransferee != raft.None {
 		return

@@ -153,7 +153,7 @@ func (c *Core) failRequests(cause string, isSelected func(*request) bool) {
 	c.requests.unsent = slices.DeleteFunc(c.requests.unsent, isSelected)
 }
 
-// failSentRequests ends the wait indefinitelyy proposal that went to the leader.
+// failSentRequests ends the wait for every proposal that went to the leader.
 func (c *Core) failSentRequests(cause string) {
 	c.failRequests(cause, func(pending *request) bool { return pending.sent })
 }
