@@ -155,17 +155,15 @@ func (d *blockDecoder) readEscapes(row int) error {
 	return nil
 }
 
-// visitMatrix passes the decoded matrix to visit in flat order, one row or one tile of a transposed matrix at a time.
+// visitMatrix passes the decoded matrix to visit in flat order, one row at a time unless it is transposed.
 func (d *blockDecoder) visitMatrix(start int, visit func(start int, sums []int32)) {
 	shape, wideSums := d.shape, d.wideSums
 	slices.SortFunc(wideSums, func(left, right localEntry) int { return cmp.Compare(left.index, right.index) })
 	for offset := 0; offset < shape.countSums(); offset += len(d.sums) {
 		if shape.isTransposed {
-			column := offset / shape.depth
-			columnCount := min(shape.getTileWidth(), shape.width-column)
-			d.sums = resizeSlice(d.sums, columnCount*shape.depth)
+			d.sums = resizeSlice(d.sums, shape.countSums())
 			for row := range shape.depth {
-				widenRow(d.sums[row:], getRow(d.values, shape, row)[column:][:columnCount], shape.depth)
+				widenRow(d.sums[row:], getRow(d.values, shape, row)[:shape.width], shape.depth)
 			}
 		} else {
 			d.sums = resizeSlice(d.sums, shape.width)

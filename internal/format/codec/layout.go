@@ -36,14 +36,6 @@ func (s matrixShape) locateRow(row int) (start, step int) {
 	return row * s.width, 1
 }
 
-// getTileWidth returns how many columns to convert at a time, so that a transposition stays in the first-level cache.
-func (s matrixShape) getTileWidth() int {
-	if s.isTransposed {
-		return 4096 / s.depth
-	}
-	return s.width
-}
-
 // planMatrices covers length sums with rows of one stripe, each of which gets its own scale.
 func planMatrices(length int) (matrices []matrixShape) {
 	for length > 0 {

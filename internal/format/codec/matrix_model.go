@@ -7,8 +7,7 @@ import (
 
 const (
 	// coefficientBits is the number of fractional bits of a coefficient and of a prediction.
-	coefficientBits    = 4
-	maximumCoefficient = 127
+	coefficientBits = 4
 	// activityBits is the number of fractional bits of a column's activity.
 	activityBits = 3
 
@@ -88,22 +87,27 @@ type matrixBuffers struct {
 	values []int16
 	// activities has one element per column: the prior plus the magnitudes of the rows so far.
 	activities []uint16
-	// magnitudeBound bounds the absolute values of the rows from which a row has been predicted.
-	magnitudeBound int
 }
 
 func (b *matrixBuffers) resizeBuffers(shape matrixShape) {
-	b.shape, b.magnitudeBound = shape, 1
+	b.shape = shape
 	b.values = resizeSlice(b.values, shape.depth*shape.getStride())
 	b.activities = resizeSlice(b.activities, shape.getPaddedWidth())
 }
 
-// predictNextRow must be called for the rows in order. coefficients has one element per earlier row, or none.
+// predictNextRow combines the first len(coefficients) rows. It returns predictions, or nil without coefficients.
+// Only stored deltas of denseDeltaFormatVersion have any, so the loop is not optimized.
 func (b *matrixBuffers) predictNextRow(predictions, coefficients []int16) []int16 {
-	if len(coefficients) > 0 {
-		b.magnitudeBound = max(b.magnitudeBound, boundMagnitudes(getRow(b.values, b.shape, len(coefficients)-1)))
+	if len(coefficients) == 0 {
+		return nil
 	}
-	return predictRow(predictions, b.values, b.shape.getStride(), coefficients, b.magnitudeBound)
+	clear(predictions)
+	for row, coefficient := range coefficients {
+		for column, value := range getRow(b.values, b.shape, row)[:len(predictions)] {
+			predictions[column] += coefficient * value
+		}
+	}
+	return predictions
 }
 
 // getRow returns the coded columns of one row of buffer.

@@ -27,64 +27,6 @@ func saturateSum(sum int32) int16 {
 	return int16(sum)
 }
 
-// boundMagnitudes returns at least the largest absolute value, and at most twice that.
-func boundMagnitudes(values []int16) int {
-	var union packed
-	for _, value := range viewPacked(values) {
-		union |= value ^ value.getBit(15).expandMask()
-	}
-	return int(uint16(union|union>>16|union>>32|union>>48)) + 1
-}
-
-// predictRow combines the first len(coefficients) rows of values, whose absolute values are at most magnitudeBound.
-// It returns predictions, or nil if all coefficients are zero.
-func predictRow(predictions, values []int16, stride int, coefficients []int16, magnitudeBound int) []int16 {
-	const groupSize = 4
-	var starts [maximumDepth + groupSize]int
-	var factors [maximumDepth + groupSize]packed
-	count, coefficientTotal := 0, 0
-	for row, coefficient := range coefficients {
-		if coefficient != 0 {
-			starts[count], factors[count] = row*stride, packed(coefficient)
-			count, coefficientTotal = count+1, coefficientTotal+int(computeMagnitude(int32(coefficient)))
-		}
-	}
-	if count == 0 {
-		return nil
-	}
-	clear(predictions)
-	if coefficientTotal > math.MaxInt16/magnitudeBound {
-		for index, start := range starts[:count] {
-			for column, value := range values[start:][:len(predictions)] {
-				predictions[column] += int16(factors[index]) * value
-			}
-		}
-		return predictions
-	}
-	// With its sign bits flipped, a packed word is a linear function of its elements. So whole words can be multiplied
-	// and added: the carries between elements cancel, because no prediction overflows.
-	totals, bias := viewPacked(predictions), packedSigns
-	for index := 0; index < count; index += groupSize {
-		addScaledRows(totals, viewPacked(values), (*[groupSize]int)(starts[index:]), (*[groupSize]packed)(factors[index:]))
-	}
-	for _, factor := range factors[:count] {
-		bias -= factor * packedSigns
-	}
-	for index, total := range totals {
-		totals[index] = (total + bias) ^ packedSigns
-	}
-	return predictions
-}
-
-func addScaledRows(totals, values []packed, starts *[4]int, factors *[4]packed) {
-	row0, row1 := values[starts[0]/packedLength:][:len(totals)], values[starts[1]/packedLength:][:len(totals)]
-	row2, row3 := values[starts[2]/packedLength:][:len(totals)], values[starts[3]/packedLength:][:len(totals)]
-	for index := range totals {
-		totals[index] += (row0[index]^packedSigns)*factors[0] + (row1[index]^packedSigns)*factors[1] +
-			(row2[index]^packedSigns)*factors[2] + (row3[index]^packedSigns)*factors[3]
-	}
-}
-
 // splitPredictions returns the sign bits and the absolute values rounded to halves.
 func splitPredictions(predictions packed) (signs, halves packed) {
 	signs = predictions.getBit(15)

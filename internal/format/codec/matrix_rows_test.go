@@ -57,7 +57,7 @@ func TestPackedRowsMatchTheSpecification(t *testing.T) {
 	})
 }
 
-func TestPackedProductsAreExact(t *testing.T) {
+func TestPredictionsWrapAt16Bits(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shape := matrixShape{depth: rapid.IntRange(1, maximumDepth).Draw(t, "depth"), width: laneCount * rapid.IntRange(1, 10).Draw(t, "groupCount")}
 		buffers := matrixBuffers{values: drawIntegers[int16](t, shape.depth*shape.getStride())}
