@@ -3,13 +3,11 @@ package member
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -72,9 +70,6 @@ func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource,
 	err := weights.CatchUp(ctx, source, filepath.Join(a.tensorDirectory, run.getPartialVersionName()), func(version uint32, valueCount int) {
 		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
 	})
-	if errors.Is(err, client.ErrUnknownRoute) {
-		err = weights.SynchronizeVersion(ctx, source, view.Version)
-	}
 	if err != nil {
 		return nil, err
 	}
