@@ -82,9 +82,8 @@ type operation interface {
 
 // getOperation returns the pointer field that is set, or nil.
 func (c *Command) getOperation() operation {
-	fields := reflect.ValueOf(c).Elem()
-	for index := range fields.NumField() {
-		if field := fields.Field(index); field.Kind() == reflect.Pointer && !field.IsNil() {
+	for _, field := range reflect.ValueOf(c).Elem().Fields() {
+		if field.Kind() == reflect.Pointer && !field.IsNil() {
 			return field.Interface().(operation)
 		}
 	}
