@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -70,7 +71,7 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 	fixture.source.manifest.Run = initial.Run.ID
 	require.NoError(t, createDatabase(directory, initial))
 	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), weights.ViewBytes(fixture.values), 0o600))
-	fixture.agent.collectionTimer = time.NewTimer(collectionDelay)
+	fixture.agent.collectionTimer, fixture.agent.cluster = time.NewTimer(collectionDelay), client.NewClient(client.Config{})
 	fixture.agent.state.Store(&initial)
 	fixture.agent.verifiedVersion.Store(held)
 	return fixture
@@ -85,6 +86,7 @@ func (f *versionFixture) publishVersion(t testing.TB) *timedView {
 	require.NoError(t, err)
 	view := new(timedView)
 	view.Run, view.Version, view.Manifest = f.agent.state.Load().Run.ID, manifest.Version, getManifestDigest(manifest.Version)
+	f.agent.view.Store(view)
 	return view
 }
 
