@@ -1,0 +1,68 @@
+# The size of the source
+
+**Problem.** The source without tests grew from 32,000 to 47,266 lines in two releases, and 0.4.0 was to be no larger.
+Only deleting mechanisms counts: not denser lines, fewer comments, moved files, or the loss of a documented behaviour or a check.
+
+    git ls-files cmd internal python/sparsemerge | grep -E '\.(go|py)$' | grep -v _test.go | xargs cat | wc -l
+
+**The goal is missed by 3,727 lines:** commit `e5ee47b` has 50,993.
+
+## Lines per feature
+
+Net lines of the commits since 0.3.0, each counted under its main subject.
+
+| Feature | Lines |
+| --- | --- |
+| Pipelined rounds in the agent, the trainer and the load generator | +1,090 |
+| Rounds that the leader decides, their derived length, and a run's duration | +576 |
+| Evaluation on the operator's files | +550 |
+| Download caches, manifest excerpts, slow links, and benchmarks on several machines | +550 |
+| The simulator's clock, overlapped DiLoCo, and the trainer's recipe in the simulator | +542 |
+| A run's result, loss reports and the status page | +535 |
+| Privacy budgets per run, and discarding the residual | +256 |
+| Training on every passage, and grouping drafts | +190 |
+| Revocations on nodes that have lost their disk | +142 |
+| Correct attention gradients, and the check of the fast kernels | +78 |
+| Documents: renderers in place of layout estimates | -158 |
+| The deletions below | -194 |
+| Deleting protocol level 1, the old recipes and the encoder of delta format 1 | -432 |
+| Other changes | +2 |
+
+## Deleted
+
+| Mechanism | Lines | Cost |
+| --- | --- | --- |
+| Packed prediction and tiled transposition, which only stored deltas of format 1 still used | 64 | At rank 32 their prediction takes 9.2 to 9.9 ns per sum instead of 1.8 to 2.8, about 0.3 s more for 40M parameters. Format 2 decodes in 5.1 to 6.1 against 4.7 to 5.7. Three alternating runs, one core, busy machine |
+| A second list of the 26 operations of a log entry | 28 | Reflection, once per decision; not measured |
+| Opening a staged coordinate map for a size that the blob store knows | 26 | |
+| Unused declarations, forwarding functions, and a copy of `AggregatorStatus` | 26 | |
+| Two interfaces of the fault injector with one implementation each | 18 | |
+| One of two wrappers around the agent's delta downloads | 14 | |
+| Second copies of the conversion of an error to a refusal, and of `--exit-with-stdin` | 8 | |
+| Own least squares, for gonum's | 5 | |
+| The agent's catch-up from a coordinator of 0.1.0 | 5 | Servers are upgraded first, and the error says so |
+
+**Wrong guess:** that two releases of growth had left thousands of dead or repeated lines. `deadcode` found four functions that the binary
+with fault injection does not reach, and none that tests do not reach either. `vulture` found only callbacks and fields that libraries or `getattr` use.
+The largest runs of similar lines outside tests were import lists, struct fields and command declarations. The load generator already uses the
+client, the planner and the encoder of the agent, and the simulator uses the trainer's recipe.
+
+## Rejected
+
+Sizes are estimates from the files' lengths. None of these was measured again.
+
+| Candidate | Lines | Why it stays |
+| --- | --- | --- |
+| Moving the fault injector, the history checker and the `*test` packages to `test/` | 2,700 | It deletes nothing, and `bench` needs the first two |
+| Replaying the logs of formats 1 to 3, and rounds during a rolling upgrade | 450 | Stored data must open whole, and the upgrade is documented. Only about 30 of these lines propose old entries |
+| Catch-up from the newest weights, in favour of checkpoints | 500 | It is what lets a slow link catch up ([catch-up](catch-up.md)) |
+| Fused layers and the factor cache | 240 | Without them the trainer reaches 46 to 61 tokens/s instead of 78 ([trainer throughput](trainer-throughput.md)) |
+| One implementation of the sums for `verify` and the history checker | 100 | The checker has to be independent of the product, and `verify` is part of the product |
+| The quorum gate | 75 | It gains 20% of the median acknowledgement and some CPU time, which is at its limit ([coordinator speed](coordinator-speed.md)) |
+| The limit on concurrent TLS handshakes | 65 | Heartbeats would wait for a burst of handshakes ([handshake limit](handshake-limit.md)) |
+| Lockstep rounds and plain coordinates in the load generator | 120 | They are the default and a released flag of `bench` |
+| Flushing large blobs in chunks | 40 | A checkpoint would delay a write by up to 330 ms instead of 27 ([blob write path](blob-write-path.md)) |
+| One query between coordinators for both readiness and status | 40 | Coordinators of 0.3.0 use both during an upgrade |
+| Five methods of the agent's Go client that only tests call | 30 | They would move to a test file |
+
+Reaching the goal takes the removal of documented features, which is a decision about the product.
