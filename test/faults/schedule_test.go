@@ -37,3 +37,11 @@ func TestSeededFaultsWithCoordinateMap(t *testing.T) {
 	options.Seed, options.HostileCount, options.ParameterCount, options.HasCoordinateMap = 3, 1, 400_000, true
 	injectFaults(t, options, 0.2)
 }
+
+// The leader derives the round length and minimum_updates, as it does in a run with default settings.
+func TestSeededFaultsWithDerivedSettings(t *testing.T) {
+	options := getAsynchronousOptions(12)
+	options.TrainingSeconds, options.MinimumUpdates, options.StepSeconds, options.ScheduledPercent = 0, 0, 0.1, 100
+	options.Seed, options.HostileCount, options.HasCoordinateMap = 4, 1, true
+	injectFaults(t, options, 0.2)
+}

@@ -38,9 +38,15 @@ type simulation struct {
 
 // newSimulation opens round 1 of a run with at least three honest members and any number of hostile ones.
 func newSimulation(seed uint64) *simulation {
+	settings := protocol.GetDefaultRunSettings()
+	settings.TrainingSeconds, settings.Overlap, settings.MinimumUpdates = 60, false, 3
+	return newSimulationWithSettings(seed, settings, 3)
+}
+
+func newSimulationWithSettings(seed uint64, settings protocol.RunSettings, minimumMemberCount int) *simulation {
 	s := &simulation{state: round.NewState(), random: rand.New(rand.NewPCG(seed, 0))}
 	s.state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
-	memberCount := 3 + s.random.IntN(30)
+	memberCount := minimumMemberCount + s.random.IntN(30)
 	honestCount := 3 + s.random.IntN(memberCount-2)
 	for index, position := range s.random.Perm(memberCount) {
 		if s.behaviours = append(s.behaviours, behaviourHonest); position >= honestCount {
@@ -50,9 +56,7 @@ func newSimulation(seed uint64) *simulation {
 		s.state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, ContractCount: 100, TokenDigest: computeDigest(name)}}}})
 		s.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
 	}
-	settings := protocol.GetDefaultRunSettings()
-	settings.TrainingSeconds, settings.Overlap = 60, false
-	settings.Rounds, settings.MinimumUpdates, settings.QuorumPercent = 1000, 3, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
+	settings.Rounds, settings.QuorumPercent = 1000, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
 	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
 	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.Opening{Next: planRound(s.state, s.state.GetLastRun(), 0)}}})
 	s.run = s.state.GetLastRun()
@@ -210,6 +214,46 @@ func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
 				expected = test.extended
 			}
 			require.InDelta(t, expected.Seconds(), current.Elapsed.Seconds(), 0.001, "%s, round %d", name, number)
+		}
+	}
+}
+
+// Members with uneven contract counts upload in random subsets, so rounds end at their quorum or at their deadline.
+// The round length, the weights and minimum_updates have their defaults. Member 1 always uploads last, but on time.
+func TestDerivedSettingsSaveFourEqualWeightsAndIncludeAPunctualMember(t *testing.T) {
+	for seed := range uint64(300) {
+		s := newSimulationWithSettings(seed, protocol.GetDefaultRunSettings(), protocol.LeastDerivedRoster)
+		for _, member := range s.state.Members {
+			member.ContractCount = []uint32{50_000, 100_000, 1_000_000, 2_000_000}[s.random.IntN(4)]
+		}
+		missedCount := 0
+		for range 30 {
+			current, entryCounts := s.run.Round, map[uint32]int{1: testPlan.EntryLimit}
+			var members []uint32
+			for _, index := range s.random.Perm(len(s.behaviours) - 1)[:s.random.IntN(len(s.behaviours))] {
+				members, entryCounts[uint32(index+2)] = append(members, uint32(index+2)), testPlan.EntryLimit
+			}
+			s.submitAt(time.Millisecond, members, entryCounts)
+			members = append(members, 1)
+			length := protocol.ConvertSeconds(current.Descriptor.RoundSeconds)
+			s.submitAt(length, members, entryCounts)
+			s.submitAt(length*11/10, members, entryCounts)
+			require.Equal(t, len(members) >= current.Descriptor.QuorumCount, current.Closed, "seed %d", seed)
+			s.submitAt(current.GetDeadline()*9/10, members, entryCounts)
+			s.submitAt(current.GetDeadline(), nil, nil)
+			updates := current.ListUpdates()
+			require.Equal(t, len(members) >= current.Descriptor.MinimumUpdates, len(updates) > 0, "seed %d", seed)
+			for _, update := range updates {
+				require.GreaterOrEqual(t, len(updates), max(4, current.Descriptor.QuorumCount/2), "seed %d", seed)
+				require.Equal(t, updates[0].Weight, update.Weight, "seed %d", seed)
+			}
+			if _, isSaved := current.Saved[1]; isSaved {
+				missedCount = 0
+			} else if len(updates) > 0 {
+				missedCount++
+			}
+			require.Less(t, missedCount, 10, "seed %d", seed)
+			s.publishRound()
 		}
 	}
 }
