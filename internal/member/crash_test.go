@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 )
 
@@ -91,6 +92,42 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	entries, err := os.ReadDir(filepath.Join(m.directory, "tensors"))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(entries), 5, "expected at most a specification, a residual, two versions and a start: %v", entries)
+}
+
+// A pipelined agent stores its residual and its version as logs. Round 3 appends to both; a checkpoint replaces the
+// version's log in round 33, and the residual's in round 34.
+func TestPipelinedAgentKilledAtEveryWriteOfItsLogsConservesMass(t *testing.T) {
+	t.Parallel()
+	const roundCount = 35
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	m.trainer.Mode = member.ModePipelined
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Overlap = true })
+	m.startAgent()
+	for round := uint32(1); round <= roundCount; round++ {
+		crashAtSteps := func(action func(), steps ...string) {
+			if round != 3 && round != 33 && round != 34 {
+				return
+			}
+			m.agent.KillProcess()
+			for _, step := range steps {
+				m.startCrashingAgent(step)
+				waitUntil(t, "the agent crashes at "+step, func() bool { action(); return !m.agent.IsRunning() })
+				require.Equal(t, syscall.SIGKILL, m.agent.GetExitState().Sys().(syscall.WaitStatus).Signal())
+			}
+			m.startAgent()
+		}
+		crashAtSteps(func() { m.pollTask(pollInterval) }, "task.before_commit", "task.after_commit")
+		request := m.writeInt8Delta(m.waitForTask())
+		crashAtSteps(func() { _ = m.trainer.SubmitDeltaRequest(t.Context(), request) },
+			"residual.before_write", "delta.before_commit", "delta.after_commit", "version.before_write", "version.before_commit", "version.after_commit")
+		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+		require.NoError(t, m.trainer.SubmitDeltaRequest(t.Context(), request))
+		values := m.getVector(round, false)
+		require.Equal(t, m.getManifest(round).Weights, weights.ComputeDigest(m.getPartitioning(), values))
+	}
+	m.waitForTask()
+	m.checkInt8Conservation(roundCount)
 }
 
 // trainUntil delivers deltas until condition holds. It returns the task whose delta the agent did not confirm, if any.

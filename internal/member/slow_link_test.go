@@ -23,6 +23,20 @@ func TestOutagesDoNotMakeALinkSlow(t *testing.T) {
 	})
 }
 
+func TestJitterDoesNotMakeALinkSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, view := new(agent), new(timedView)
+		a.view.Store(view)
+		for _, deltaSize := range []int64{800, 800, 700, 500, 1100, 800, 900, 700, 800} {
+			time.Sleep(10 * time.Second)
+			a.bytesReceived.Add(1000)
+			view.Version++
+			require.NoError(t, a.checkLink(protocol.Manifest{Delta: protocol.BlobReference{Size: deltaSize}}))
+		}
+		require.False(t, a.needsLongerRounds.Load())
+	})
+}
+
 func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {
 	for _, deltaShare := range []float64{0.5, 0.8, 1, 1.05, 2, 30} {
 		synctest.Test(t, func(t *testing.T) {
