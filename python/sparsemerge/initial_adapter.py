@@ -23,6 +23,7 @@ def save_initial_adapter(
     batch_size: int = TrainerSettings.batch_size,
     objective: str = "text",
     calibrate: bool = True,
+    public_text: str | None = None,
 ) -> None:
     """Saves the active adapter as a PEFT directory, with the base model's commit and fingerprints.
 
@@ -34,8 +35,9 @@ def save_initial_adapter(
         batch_size: Sequences per step in `sparsemerge-train`.
         objective: What every member trains: "text", "completion", "chat", or the name of an objective of your own.
         calibrate: Whether to add a coordinate map, calibrated on public text. The model's weights are not changed.
+        public_text: Replaces the text that the base model writes for the calibration. Members receive its statistics.
     """
     check_output_directory(Path(output_directory))
     settings = create_settings(model, tokenizer, TrainerSettings(sequence_length, batch_size, objective=objective))
-    calibration = calibrate_model(model, tokenizer, sequence_length) if calibrate else None
+    calibration = calibrate_model(model, tokenizer, sequence_length, public_text) if calibrate else None
     write_adapter(model, Path(output_directory), settings, calibration)

@@ -23,8 +23,8 @@ ADAPTER_OPTIONS = {
 
 def test_whitening_equalizes_scales_and_correlated_directions():
     torch.manual_seed(0)
-    samples = (torch.randn(4000, 96) + 10 * torch.randn(4000, 5) @ torch.randn(5, 96)) * torch.logspace(0, 1, 96)
-    moment = SecondMoment(96, samples.device)
+    samples = (torch.randn(4000, 96) + 0.6 * torch.randn(4000, 5) @ torch.randn(5, 96)) * torch.logspace(0, 1, 96)
+    moment = SecondMoment(96, 32, samples.device)
     for pass_index in range(3):
         if pass_index:
             moment.start_next_pass()
@@ -32,8 +32,8 @@ def test_whitening_equalizes_scales_and_correlated_directions():
             moment.add_samples(batch)
     whitened = moment.compute_whitening().whiten_rows(samples)
     assert whitened.square().mean().item() == pytest.approx(1, rel=0.05)
-    assert torch.linalg.cond(samples) > 300
-    assert torch.linalg.cond(whitened) < 5
+    assert torch.linalg.cond(samples) > 25
+    assert torch.linalg.cond(whitened) < 2.5
 
 
 @pytest.mark.parametrize("name", ADAPTER_OPTIONS)

@@ -49,10 +49,13 @@ func ReadVersion(directory string) (Version, error) {
 	if err != nil {
 		return Version{}, fmt.Errorf("read %s: %w", path, err)
 	}
-	for index := range tensorMaps {
-		specification.Tensors[index].Name += protocol.MappedTensorSuffix
-	}
 	specification.FormatVersion = protocol.MappedSpecificationFormatVersion
+	for index, item := range tensorMaps {
+		specification.Tensors[index].Name += protocol.MappedTensorSuffix
+		if item.factors != nil {
+			specification.FormatVersion = protocol.FactoredSpecificationFormatVersion
+		}
+	}
 	specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
 	return Version{Specification: specification, Values: values, CoordinateMap: content}, nil
 }
@@ -108,7 +111,11 @@ func convertTensors(tensors []protocol.Tensor, values []float32, tensorMaps map[
 		if tensorMaps[index] == nil || len(parts[index]) == 0 {
 			return nil
 		}
-		if err := convert(tensorMaps[index], parts[index]); err != nil {
+		expanded, err := tensorMaps[index].expandFactors()
+		if err == nil {
+			err = convert(expanded, parts[index])
+		}
+		if err != nil {
 			return fmt.Errorf("tensor %q: %w", tensors[index].Name, err)
 		}
 		return nil
@@ -135,7 +142,11 @@ func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*ten
 	for index, tensor := range tensors {
 		var found []mapEntry
 		var missingNames []string
-		for _, name := range []string{tensor.Name + ".diagonal", tensor.Name + ".vectors", tensor.Name + ".coefficients"} {
+		names := []string{tensor.Name + ".diagonal", tensor.Name + ".vectors", tensor.Name + ".coefficients"}
+		if _, exists := entries[tensor.Name+factorsSuffix]; exists {
+			names = []string{names[0], tensor.Name + factorsSuffix}
+		}
+		for _, name := range names {
 			if entry, exists := entries[name]; exists {
 				found = append(found, entry)
 				delete(entries, name)
@@ -149,7 +160,7 @@ func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*ten
 		if len(missingNames) > 0 {
 			return nil, fmt.Errorf("entry %q is missing", missingNames[0])
 		}
-		if tensorMaps[index], err = newTensorMap(tensor, found[0], found[1], found[2]); err != nil {
+		if tensorMaps[index], err = newTensorMap(tensor, found[0], found[1:]); err != nil {
 			return nil, fmt.Errorf("tensor %q with shape %v: %w", tensor.Name, tensor.Shape, err)
 		}
 	}
@@ -159,19 +170,29 @@ func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*ten
 	return tensorMaps, nil
 }
 
-func newTensorMap(tensor protocol.Tensor, diagonal, vectors, coefficients mapEntry) (*tensorMap, error) {
+// newTensorMap takes as lowRankTerm either the factors, or the vectors and the coefficients.
+func newTensorMap(tensor protocol.Tensor, diagonal mapEntry, lowRankTerm []mapEntry) (*tensorMap, error) {
 	rowLength, isTransposed := getRowLayout(tensor)
-	switch vectorCount := len(coefficients.values); {
+	result := &tensorMap{rowLength: rowLength, isTransposed: isTransposed, diagonal: diagonal.values}
+	switch {
 	case !slices.Equal(diagonal.shape, []int{rowLength}):
 		return nil, fmt.Errorf("diagonal has shape %v, expected [%d]", diagonal.shape, rowLength)
+	case slices.Contains(diagonal.values, 0):
+		return nil, fmt.Errorf("the map is not invertible: diagonal[%d] is 0", slices.Index(diagonal.values, 0))
+	case len(lowRankTerm) == 1:
+		result.factors = make([]byte, len(lowRankTerm[0].values))
+		for index, value := range lowRankTerm[0].values {
+			result.factors[index] = byte(value)
+		}
+		return result, nil
+	}
+	vectors, coefficients := lowRankTerm[0], lowRankTerm[1]
+	switch vectorCount := len(coefficients.values); {
 	case len(coefficients.shape) != 1 || vectorCount > rowLength:
 		return nil, fmt.Errorf("coefficients has shape %v, expected one dimension of at most %d", coefficients.shape, rowLength)
 	case !slices.Equal(vectors.shape, []int{rowLength, vectorCount}):
 		return nil, fmt.Errorf("vectors has shape %v, expected [%d %d]", vectors.shape, rowLength, vectorCount)
-	case slices.Contains(diagonal.values, 0):
-		return nil, fmt.Errorf("the map is not invertible: diagonal[%d] is 0", slices.Index(diagonal.values, 0))
 	}
-	return &tensorMap{
-		rowLength: rowLength, isTransposed: isTransposed, diagonal: diagonal.values, vectors: vectors.values, coefficients: coefficients.values,
-	}, nil
+	result.vectors, result.coefficients = vectors.values, coefficients.values
+	return result, nil
 }

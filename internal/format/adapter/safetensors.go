@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/x448/float16"
 
@@ -25,7 +26,10 @@ const (
 	chunkLength           = 1 << 16
 )
 
-var elementSizes = map[string]int64{"F32": 4, "F16": 2, "BF16": 2}
+var (
+	elementSizes = map[string]int64{"F32": 4, "F16": 2, "BF16": 2, "U8": 1}
+	floatDTypes  = []string{"F32", "F16", "BF16"}
+)
 
 type headerEntry struct {
 	DType   string   `json:"dtype"`
@@ -106,8 +110,8 @@ func checkEntries(entries map[string]headerEntry, dataSize int64) (int, error) {
 	var parameterCount, offset int64
 	for _, name := range names {
 		entry := entries[name]
-		elementSize, supported := elementSizes[entry.DType]
-		if !supported {
+		elementSize, isFactors := elementSizes[entry.DType], entry.DType == "U8" && strings.HasSuffix(name, factorsSuffix)
+		if !isFactors && !slices.Contains(floatDTypes, entry.DType) {
 			return 0, fmt.Errorf("tensor %q has dtype %q, expected F32, F16 or BF16", name, entry.DType)
 		}
 		elementCount, err := countElements(name, entry.Shape)
@@ -150,6 +154,10 @@ func appendValues(values []float32, dtype string, content []byte) []float32 {
 	case "F32":
 		for ; len(content) >= 4; content = content[4:] {
 			values = append(values, math.Float32frombits(binary.LittleEndian.Uint32(content)))
+		}
+	case "U8":
+		for _, value := range content {
+			values = append(values, float32(value))
 		}
 	case "F16":
 		for ; len(content) >= 2; content = content[2:] {

@@ -31,6 +31,8 @@ type tensorMap struct {
 	diagonal     []float32
 	vectors      []float32 // rowLength by len(coefficients), row-major
 	coefficients []float32
+	// factors is the compressed form of vectors and coefficients, or nil.
+	factors []byte
 }
 
 // getRowLayout returns the length of the rows on which the map of tensor acts, and whether they are its columns.

@@ -12,8 +12,10 @@ type Tensor struct {
 // Format versions of stored specifications.
 const (
 	SpecificationFormatVersion = 1
-	// MappedSpecificationFormatVersion is the version of exactly those specifications that have a coordinate map.
+	// MappedSpecificationFormatVersion is the lowest version of a specification that has a coordinate map.
 	MappedSpecificationFormatVersion = 2
+	// FactoredSpecificationFormatVersion is the version if that map has compressed factors.
+	FactoredSpecificationFormatVersion = 3
 )
 
 // MappedTensorSuffix ends the name of each tensor that the coordinate map covers, so that a client that ignores the
@@ -40,7 +42,7 @@ func (s Specification) HasCoordinateMap() bool { return !s.CoordinateMap.Digest.
 func (s Specification) ValidateFields() error {
 	expectedVersion := SpecificationFormatVersion
 	if s.HasCoordinateMap() {
-		expectedVersion = MappedSpecificationFormatVersion
+		expectedVersion = min(max(s.FormatVersion, MappedSpecificationFormatVersion), FactoredSpecificationFormatVersion)
 	}
 	if s.FormatVersion != expectedVersion {
 		return NewRefusal(CodeMalformed, "specification has format version %d, expected %d", s.FormatVersion, expectedVersion)

@@ -1,16 +1,23 @@
 """`sparsemerge-create-adapter`: writes the adapter directory from which an operator starts a run."""
 
 import argparse
+import itertools
+import logging
 from pathlib import Path
 
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.commands.train import add_hardware_arguments
+from sparsemerge.documents.contracts import Problem, read_contracts
 from sparsemerge.initial_adapter import save_initial_adapter
 from sparsemerge.training.adapter_creation import check_output_directory
 from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
+
+logger = logging.getLogger(__name__)
+
+DOCUMENT_LIMIT = 256
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -32,8 +39,22 @@ def create_parser() -> argparse.ArgumentParser:
     ):
         parser.add_argument(flag, type=parse_positive_integer, default=default, help=f"{description} ({default})")
     parser.add_argument("--no-calibration", action="store_true", help="train in plain coordinates, which learns slower")
+    parser.add_argument(
+        "--public-text", type=Path, help="public documents to calibrate on (default: text that the base model writes)"
+    )
     add_hardware_arguments(parser)
     return parser
+
+
+def read_documents(path: Path) -> str:
+    """Returns the text of the first DOCUMENT_LIMIT documents in `path`."""
+    texts = []
+    for item in itertools.islice(read_contracts(path), DOCUMENT_LIMIT):
+        if isinstance(item, Problem):
+            logger.warning("%s", item)
+        else:
+            texts.append(item.text)
+    return "\n\n".join(texts)
 
 
 def create_adapter() -> None:
@@ -53,6 +74,7 @@ def create_adapter() -> None:
         batch_size=arguments.batch_size,
         objective=arguments.objective,
         calibrate=not arguments.no_calibration,
+        public_text=read_documents(arguments.public_text) if arguments.public_text else None,
     )
     print(f"Wrote an adapter of {AdapterLayout(model).parameter_count} parameters to {arguments.output}.")
     print(f"Next: sparsemerge run create --adapter {arguments.output}")

@@ -6,27 +6,24 @@ import shutil
 import tempfile
 from pathlib import Path
 
-import torch
 from peft import PeftModel
 from safetensors.torch import save_file
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import coordinate_map
-from sparsemerge.training.calibration import Calibration, calibrate_coordinates
-from sparsemerge.training.examples import encode_public_text
+from sparsemerge.training.calibration import Calibration, calibrate_coordinates, count_calibration_tokens
+from sparsemerge.training.calibration_text import create_calibration_tokens, encode_packaged_text
 from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model, select_output_settings
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable
 from sparsemerge.training.predictions import accepts_text
-from sparsemerge.training.probes import PROBE_LENGTH, select_probe_tokens
+from sparsemerge.training.probes import select_probe_tokens
 from sparsemerge.training.revisions import check_checkpoint, find_commit
 from sparsemerge.training.settings import TrainerSettings
 from sparsemerge.training.validation import check_initialization
 
 logger = logging.getLogger(__name__)
-
-CALIBRATION_LENGTH, CALIBRATION_TOKEN_COUNT = 128, 4096
 
 
 def check_output_directory(directory: Path) -> None:
@@ -62,19 +59,22 @@ def create_probe_tokens(
     """Returns the public tokens on which step sizes are measured; none without a tokenizer or a text model."""
     if tokenizer is None or not accepts_text(model):
         return []
-    return select_probe_tokens(_encode_calibration_text(model, tokenizer, sequence_length)).tolist()
+    return select_probe_tokens(encode_packaged_text(model, tokenizer, sequence_length)).tolist()
 
 
-def calibrate_model(model: PeftModel, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> Calibration | None:
+def calibrate_model(
+    model: PeftModel, tokenizer: PreTrainedTokenizerBase, sequence_length: int, public_text: str | None = None
+) -> Calibration | None:
     """Returns the calibration on public text, or None for a model that does not read text."""
     if not accepts_text(model):
         logger.warning("the model does not read text, so the run has no coordinate map and no step-size control")
         return None
     logger.info("calibrating the coordinates on public text")
     keep_quantized_layers_differentiable(model)
-    return calibrate_coordinates(
-        model, AdapterLayout(model), _encode_calibration_text(model, tokenizer, sequence_length)
-    )
+    layout = AdapterLayout(model)
+    token_count = count_calibration_tokens(model, layout)
+    tokens = create_calibration_tokens(model, tokenizer, sequence_length, token_count, public_text)
+    return calibrate_coordinates(model, layout, tokens)
 
 
 def write_adapter(
@@ -98,11 +98,3 @@ def write_adapter(
         )
         calibration.coordinate_map.write_file(directory / coordinate_map.FILE_NAME)
     settings.write_file(directory)
-
-
-def _encode_calibration_text(
-    model: PeftModel, tokenizer: PreTrainedTokenizerBase, sequence_length: int
-) -> torch.Tensor:
-    # A model without a language-modeling head makes one prediction per sequence, so it needs more sequences.
-    length = PROBE_LENGTH if model.get_output_embeddings() is None else CALIBRATION_LENGTH
-    return encode_public_text(tokenizer, min(sequence_length, length), CALIBRATION_TOKEN_COUNT)

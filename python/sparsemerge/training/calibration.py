@@ -15,20 +15,24 @@ from peft.tuners.lora import LoraLayer
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.map_factors import compress_levels
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.second_moments import SecondMoment, Whitening
 
 PASS_COUNT = 3
 TOKENS_PER_BATCH = 256
+# The map of a tensor has at most this many times its elements, which bounds the download and a member's memory.
+FACTORS_PER_RANK = 8
+MAXIMUM_FACTOR_COUNT, TOKENS_PER_FACTOR = 256, 128
 # The trace of the divergence's curvature over the run's vector, at version 0.
 TOTAL_SENSITIVITY = 333.0
-# The mean square of A x, as with PEFT's initialization and inputs of unit variance.
-PROJECTION_VARIANCE = 1 / 3
+# The root mean square of A in the run's coordinates, at any width. Training diverges once B has grown beyond A.
+PROJECTION_SIZE = 0.035
+# Attention has the sharpest directions, which limit the gain. Its layers get this share of the others' sensitivity.
+ATTENTION_SHARE = 0.25
 # A new head needs larger steps than a trained layer. As it grows, it amplifies every change to the layers below it.
 NEW_HEAD_FACTOR = 3.0
 BELOW_NEW_HEAD_FACTOR = 0.03
-# The step of the layers that read the embeddings, whose attention sharpens most in training (journal/oscillation.md).
-FIRST_LAYER_STEP = 0.5
 # The root mean square, in the run's coordinates, of a tensor that has no effect until its other factor has grown.
 INACTIVE_FACTOR_SIZE = 0.02
 
@@ -50,13 +54,20 @@ class _Layer:
         self.scaling = scaling
         self.is_untrained_lora = len(factors) == 2 and not factors[1].any()
         first = factors[0]
-        self.inputs = SecondMoment(first.shape[1], first.device, len(first) if self.is_untrained_lora else 0)
-        self.gradients = SecondMoment(len(factors[-1]), first.device)
+        widths = first.shape[1], len(factors[-1])
+        self.factor_limit = limit = min(FACTORS_PER_RANK * len(first), MAXIMUM_FACTOR_COUNT, max(widths) // 2)
+        self.inputs = SecondMoment(widths[0], limit, first.device, len(first) if self.is_untrained_lora else 0)
+        self.gradients = SecondMoment(widths[1], limit if len(factors) == 2 else 1, first.device)
 
     def record_call(self, _: torch.nn.Module, arguments: tuple[torch.Tensor, ...], output: torch.Tensor) -> None:
         if output.requires_grad:
             self.inputs.add_samples(arguments[0])
             output.register_hook(lambda gradient: self.gradients.add_samples(gradient * self.scaling))
+
+
+def count_calibration_tokens(model: PeftModel, layout: AdapterLayout) -> int:
+    """Returns the number of tokens that the largest map of a layer needs."""
+    return TOKENS_PER_FACTOR * max((layer.factor_limit for layer in _list_layers(model, layout)), default=1)
 
 
 def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch.Tensor) -> Calibration:
@@ -70,31 +81,33 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
     maps: dict[torch.Tensor, TensorMap] = {}
 
     def add_map(tensor: torch.Tensor, whitening: Whitening, scale: float) -> None:
-        parts = whitening.diagonal * scale, whitening.vectors, whitening.coefficients
-        maps[tensor] = TensorMap(names[tensor], tensor.shape, *(part.cpu() for part in parts))
+        diagonal, factors = (whitening.diagonal * scale).bfloat16().cpu(), compress_levels(whitening.levels.cpu())
+        maps[tensor] = TensorMap.from_entries(names[tensor], tensor.shape, {"diagonal": diagonal, "factors": factors})
 
     shares = {layer: _compute_share(layer) for layer in layers}
     total_share = sum(shares.values())
+    attention = {part for item in model.modules() if "Attention" in type(item).__name__ for part in item.modules()}
     for layer in layers:
         first, last = layer.factors[0], layer.factors[-1]
         inputs, gradients = layer.inputs.compute_whitening(), layer.gradients.compute_whitening()
         variance = TOTAL_SENSITIVITY * shares[layer] / total_share / last.numel()
+        if layer.module in attention:
+            variance *= ATTENTION_SHARE
         if model.get_output_embeddings() is None and any(len(item.factors) == 1 for item in layers):
             variance *= NEW_HEAD_FACTOR if first is last else BELOW_NEW_HEAD_FACTOR
         if first is last:
             add_map(first, inputs, math.sqrt(variance / layer.gradients.compute_mean_square()))
             continue
         add_map(first, inputs, 1)
+        balance = 1.0
         if layer.is_untrained_lora:
             projection = _create_projection(inputs.whiten_rows(layer.inputs.combinations))
             plain_tensors[first].copy_(maps[first](projection.cpu().double()))
-            balance = 1.0
         else:
-            squared_norm = maps[first].invert_values(plain_tensors[first]).square().sum(1).mean().item()
-            balance = math.sqrt(squared_norm / PROJECTION_VARIANCE) or 1.0
-        step = FIRST_LAYER_STEP if layer.inputs.has_same_samples(layers[0].inputs) else 1
-        add_map(first, inputs, step * balance)
-        add_map(last, gradients, step * math.sqrt(variance / PROJECTION_VARIANCE) / balance)
+            size = maps[first].invert_values(plain_tensors[first]).square().mean().sqrt().item()
+            balance = size / PROJECTION_SIZE or 1.0
+            add_map(first, inputs, balance)
+        add_map(last, gradients, math.sqrt(variance / first.shape[1]) / (PROJECTION_SIZE * balance))
 
     for tensor, sensitivity in sensitivities.items():
         if tensor not in maps:
@@ -155,7 +168,7 @@ def _create_projection(rows: torch.Tensor) -> torch.Tensor:
     """Returns a new A that spans `rows`. Its few distinct values, exact in bfloat16, let version 0 compress."""
     left, _, right = torch.linalg.svd(rows, full_matrices=False)
     orthogonal = left @ right
-    mantissa, exponent = math.frexp(math.sqrt(PROJECTION_VARIANCE / rows.shape[1]))
+    mantissa, exponent = math.frexp(PROJECTION_SIZE)
     levels = (orthogonal / orthogonal.square().mean().sqrt()).floor().clamp(-4, 3) + 0.5
     return levels * math.ldexp(round(32 * mantissa) / 32, exponent)
 

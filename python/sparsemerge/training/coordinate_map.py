@@ -12,6 +12,7 @@ from safetensors.torch import load_file, save_file
 from torch.nn.utils import parametrize
 
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.map_factors import decompress_levels, expand_levels
 
 FILE_NAME = "coordinate_map.safetensors"
 PART_NAMES = ("diagonal", "vectors", "coefficients")
@@ -23,7 +24,10 @@ def is_output_factor(name: str) -> bool:
 
 
 class TensorMap(torch.nn.Module):
-    """Maps each row x of one tensor to (x + (x @ vectors * coefficients) @ vectors.T) * diagonal."""
+    """Maps each row x of one tensor to (x + (x @ vectors * coefficients) @ vectors.T) * diagonal.
+
+    `parts` are those three or, if that needs fewer multiplications, the one matrix that has the same effect.
+    """
 
     def __init__(self, name: str, shape: torch.Size, *parts: torch.Tensor) -> None:
         super().__init__()
@@ -31,6 +35,20 @@ class TensorMap(torch.nn.Module):
         self.maps_columns = is_output_factor(name) and len(shape) > 1
         # Unlike buffers, attributes stay out of the state dict and are not rounded by a cast of the model.
         self.parts = [part.float() for part in parts]
+        self.file_entries = dict(zip(PART_NAMES, parts, strict=True))
+        diagonal, vectors, coefficients = (part.double() for part in parts)
+        if 2 * len(coefficients) >= len(diagonal):
+            self.parts = [(diagonal.diag() + (vectors * coefficients) @ vectors.T * diagonal).float()]
+
+    @classmethod
+    def from_entries(cls, name: str, shape: torch.Size, entries: dict[str, torch.Tensor]) -> "TensorMap":
+        """Returns the map of a file's "diagonal" with either "factors", or "vectors" and "coefficients"."""
+        if "factors" not in entries:
+            return cls(name, shape, *(entries[part_name] for part_name in PART_NAMES))
+        diagonal = entries["diagonal"]
+        tensor_map = cls(name, shape, diagonal, *expand_levels(decompress_levels(entries["factors"], len(diagonal))))
+        tensor_map.file_entries = entries
+        return tensor_map
 
     @classmethod
     def from_scale(cls, name: str, shape: torch.Size, scale: float) -> "TensorMap":
@@ -40,24 +58,32 @@ class TensorMap(torch.nn.Module):
 
     def invert_values(self, plain: torch.Tensor) -> torch.Tensor:
         """Returns the run's coordinates of a plain tensor."""
-        diagonal, vectors, coefficients = (part.to(plain.device, torch.float64) for part in self.parts)
-        rows = (plain.flatten(1).T if self.maps_columns else plain.reshape(-1, len(diagonal))) / diagonal
-        inner = torch.eye(len(coefficients)).to(vectors) + vectors.T @ vectors * coefficients
-        rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
+        parts = [part.to(plain.device, torch.float64) for part in self.parts]
+        rows = (plain.flatten(1).T if self.maps_columns else plain.reshape(-1, len(parts[0]))).double()
+        if len(parts) == 1:
+            rows = torch.linalg.solve(parts[0], rows, left=False)
+        else:
+            diagonal, vectors, coefficients = parts
+            inner = torch.eye(len(coefficients)).to(vectors) + vectors.T @ vectors * coefficients
+            rows = rows / diagonal
+            rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
         return (rows.T if self.maps_columns else rows).reshape(plain.shape).to(plain.dtype)
 
     def forward(self, values: torch.Tensor) -> torch.Tensor:
         """Returns the plain tensor. Leading dimensions of `values` are preserved."""
         self.parts = [part.to(values.device) for part in self.parts]
-        diagonal, vectors, coefficients = (part.to(values.dtype) for part in self.parts)
+        parts = [part.to(values.dtype) for part in self.parts]
+        width = len(parts[0])
+        # One product over the rows of all leading dimensions reads the parts only once.
+        stack = values.reshape(-1, width, math.prod(self.shape[1:])).mT if self.maps_columns else values
+        rows = stack.reshape(-1, width)
         with torch.autocast(values.device.type, enabled=False):
-            if self.maps_columns:
-                columns = values.reshape(-1, len(diagonal), math.prod(self.shape[1:]))
-                plain = (columns + vectors @ (coefficients[:, None] * (vectors.T @ columns))) * diagonal[:, None]
+            if len(parts) == 1:
+                plain = rows @ parts[0]
             else:
-                rows = values.reshape(-1, len(diagonal))
+                diagonal, vectors, coefficients = parts
                 plain = torch.addmm(rows, rows @ vectors * coefficients, vectors.T) * diagonal
-        return plain.reshape(values.shape)
+        return (plain.view(stack.shape).mT.contiguous() if self.maps_columns else plain).reshape(values.shape)
 
 
 class CoordinateMap:
@@ -69,21 +95,24 @@ class CoordinateMap:
     @classmethod
     def read_file(cls, path: str | Path, layout: AdapterLayout) -> "CoordinateMap":
         """Reads the map of an adapter with the given layout."""
-        tensors = load_file(path)
+        entries: dict[str, dict[str, torch.Tensor]] = {}
+        for key, part in load_file(path).items():
+            name, _, part_name = key.rpartition(".")
+            entries.setdefault(name, {})[part_name] = part
         return cls(
             {
-                name: TensorMap(name, tensor.shape, *(tensors.pop(f"{name}.{part}") for part in PART_NAMES))
+                name: TensorMap.from_entries(name, tensor.shape, entries[name])
                 for name, tensor in zip(layout.names, layout.tensors, strict=True)
-                if f"{name}.diagonal" in tensors
+                if name in entries
             }
         )
 
     def write_file(self, path: Path) -> None:
-        """Writes the map. Its vectors, which are nearly all of the file, must be exact in float16."""
+        """Writes the map."""
         tensors = {
-            f"{name}.{part_name}": (part.half() if part_name == "vectors" else part).cpu().contiguous()
+            f"{name}.{part_name}": part.contiguous()
             for name, tensor_map in self.tensor_maps.items()
-            for part_name, part in zip(PART_NAMES, tensor_map.parts, strict=True)
+            for part_name, part in tensor_map.file_entries.items()
         }
         save_file(tensors, path)
 

@@ -48,7 +48,7 @@ def _split_batches(modules: list[Any]) -> Iterator[list[Any]]:
     for module in modules:
         match list(module.parametrizations.weight) if parametrize.is_parametrized(module, "weight") else []:
             case [TensorMap() as item]:
-                groups[item.shape, item.parts[1].shape, item.maps_columns].append(module)
+                groups[item.shape, item.parts[-1].shape, item.maps_columns].append(module)
             case _:
                 yield [module]
     for group in groups.values():

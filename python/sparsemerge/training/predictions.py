@@ -40,7 +40,9 @@ class Predictions:
         """Returns the summed loss for random targets. Its gradient's second moment is the divergence's curvature."""
         losses = []
         if self.logits is not None:
-            targets = torch.distributions.Categorical(logits=self.logits.detach().float()).sample()
+            # torch.multinomial draws a random number for each class, which takes longer than a small model's pass.
+            sums = self.logits.detach().softmax(-1, torch.float32).cumsum(-1)
+            targets = torch.searchsorted(sums, torch.rand_like(sums[:, -1:]) * sums[:, -1:])[:, 0]
             losses.append(torch.nn.functional.cross_entropy(self.logits.float(), targets, reduction="sum"))
         if self.features is not None:
             scaled = self.features.float() * (2 * FEATURE_DIVERGENCE) ** 0.5 / _compute_feature_size(self.features)

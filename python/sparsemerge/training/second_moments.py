@@ -4,25 +4,29 @@ import dataclasses
 
 import torch
 
-EIGENVECTOR_COUNT = 32
+from sparsemerge.training.map_factors import expand_levels, quantize_factors, restore_factors
+
 OVERSAMPLING = 8
-SAMPLES_PER_EIGENVECTOR = 8
+# Maps with equal factor counts are multiplied in one batch.
+FACTOR_MULTIPLE = 16
+MINIMUM_SAMPLES_PER_FACTOR = 32
+# Eigenvalues below this share of their mean are not equalized: that would cost more time than it saves.
+MINIMUM_RELATIVE_EIGENVALUE = 0.3
 # A feature that the public text hardly uses may be common in contracts.
 MINIMUM_RELATIVE_VARIANCE = 0.1
 
 
 @dataclasses.dataclass(frozen=True)
 class Whitening:
-    """W = (I + vectors diag(coefficients) vectors^T) diag(diagonal). W x has a mean square of 1 over the samples x."""
+    """W = (I + F.T @ F)^(-1/2) diag(diagonal), for the factors F of `levels`. W x has a mean square of about 1."""
 
     diagonal: torch.Tensor
-    vectors: torch.Tensor
-    coefficients: torch.Tensor
+    levels: torch.Tensor
 
     def whiten_rows(self, rows: torch.Tensor) -> torch.Tensor:
         """Returns W x for each row x."""
-        rows = rows * self.diagonal
-        return rows + (rows @ self.vectors * self.coefficients) @ self.vectors.T
+        rows, (vectors, coefficients) = rows * self.diagonal, expand_levels(self.levels)
+        return rows + (rows @ vectors * coefficients) @ vectors.T
 
 
 class SecondMoment:
@@ -32,20 +36,18 @@ class SecondMoment:
         combinations: Random linear combinations of the samples, as `combination_count` rows.
     """
 
-    def __init__(self, width: int, device: torch.device, combination_count: int = 0) -> None:
+    def __init__(self, width: int, factor_limit: int, device: torch.device, combination_count: int = 0) -> None:
         self.combinations = torch.zeros(combination_count, width, device=device)
+        # A narrow layer's map is one dense matrix, so further factors add no multiplications.
+        self._factor_limit = factor_limit if width > 2 * factor_limit else width
         self._sample_count = 0
         self._squares = torch.zeros(width, device=device)
-        self._product = torch.zeros(width, min(width, EIGENVECTOR_COUNT + OVERSAMPLING), device=device)
+        self._product = torch.zeros(width, min(width, self._factor_limit + OVERSAMPLING), device=device)
         self._basis: torch.Tensor | None = None
 
     def has_samples(self) -> bool:
         """Returns whether any sample was not zero."""
         return bool(self._squares.any())
-
-    def has_same_samples(self, other: "SecondMoment") -> bool:
-        """Returns whether both have the same sum of squares in every feature."""
-        return torch.equal(self._squares.cpu(), other._squares.cpu())
 
     def compute_mean_square(self) -> float:
         """Returns the mean square of the samples' elements."""
@@ -73,17 +75,18 @@ class SecondMoment:
         """Returns the whitening, which shrinks the largest eigenvalues to the last one. It needs two passes."""
         diagonal = self._compute_diagonal()
         vectors, eigenvalues, _ = torch.linalg.svd(diagonal[:, None] * self._product, full_matrices=False)
-        count = max(1, min(EIGENVECTOR_COUNT, len(diagonal) // 2, self._sample_count // SAMPLES_PER_EIGENVECTOR))
+        count = max(1, min(self._factor_limit, self._sample_count // MINIMUM_SAMPLES_PER_FACTOR))
         vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
         total = (self._squares * diagonal**2).sum()
-        # The samples may span fewer than `count` dimensions.
-        threshold = eigenvalues[-1].clamp(min=MINIMUM_RELATIVE_VARIANCE**2 * total / len(diagonal))
+        threshold = eigenvalues[-1].clamp(min=MINIMUM_RELATIVE_EIGENVALUE * total / len(diagonal))
+        # Smaller factors would round to mostly zeros, which still cost a bit each.
+        count = FACTOR_MULTIPLE * (int((eigenvalues > 2 * threshold).sum()) // FACTOR_MULTIPLE + 1)
+        vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
         remaining = (total - eigenvalues.sum()).clamp(min=0) + eigenvalues.clamp(max=threshold).sum()
-        return Whitening(
-            diagonal * (remaining / (self._sample_count * len(diagonal))).rsqrt(),
-            vectors.half().float(),
-            (eigenvalues.clamp(min=threshold) / threshold).rsqrt() - 1,
-        )
+        factors = (vectors * (eigenvalues / threshold - 1).clamp(min=0).sqrt()).T
+        levels = quantize_factors(factors)
+        remaining += threshold * (factors - restore_factors(levels)).square().sum()
+        return Whitening(diagonal * (remaining / (self._sample_count * len(diagonal))).rsqrt(), levels)
 
     def _compute_diagonal(self) -> torch.Tensor:
         typical = self._squares[self._squares != 0].median()

@@ -1,0 +1,48 @@
+package adapter
+
+import (
+	"bytes"
+	"compress/zlib"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+)
+
+func createFactoredDirectory(t *testing.T, levels ...int8) string {
+	t.Helper()
+	var compressed bytes.Buffer
+	writer := zlib.NewWriter(&compressed)
+	for _, level := range levels {
+		_, err := writer.Write([]byte{byte(level)})
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Close())
+	return createMappedDirectory(t, map[string]mapEntry{"lora_A": {[]int{2, 4}, []float32{2, -2, 0, 0, 2, 2, 4, 6}}}, map[string]mapEntry{
+		"lora_A.diagonal": {[]int{4}, []float32{2, 2, 2, 2}},
+		"lora_A.factors":  {[]int{compressed.Len()}, appendValues(nil, "U8", compressed.Bytes())},
+	})
+}
+
+// The factor (2, -2, 0, 0) raises the second moment in its direction to 9, so the map divides that direction by 3.
+func TestFactorsShrinkOnlyTheirOwnDirections(t *testing.T) {
+	version, err := ReadVersion(createFactoredDirectory(t, 2, -2, 0, 0, 0, 0, 0, 0))
+	require.NoError(t, err)
+	require.InDeltaSlice(t, []float32{3, -3, 0, 0, 1, 1, 2, 3}, version.Values, 1e-6)
+	require.Equal(t, protocol.FactoredSpecificationFormatVersion, version.Specification.FormatVersion)
+
+	directory := t.TempDir()
+	require.NoError(t, WriteVersion(durable.WriteWithDirectory, directory, version))
+	_, values, err := ReadDirectory(directory)
+	require.NoError(t, err)
+	require.InDeltaSlice(t, []float32{2, -2, 0, 0, 2, 2, 4, 6}, values, 1e-6)
+}
+
+func TestFactorsOfAnotherSizeAreRefused(t *testing.T) {
+	for _, levelCount := range []int{0, 3, 20} {
+		_, err := ReadVersion(createFactoredDirectory(t, make([]int8, levelCount)...))
+		require.ErrorContains(t, err, "expected 1 to 4 rows of 4")
+	}
+}

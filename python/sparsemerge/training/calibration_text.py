@@ -1,0 +1,71 @@
+"""The public tokens on which a coordinate map is calibrated."""
+
+import math
+from typing import Any
+
+import torch
+from tqdm import tqdm
+from transformers import PreTrainedTokenizerBase
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.examples import encode_public_text, get_prefix
+from sparsemerge.training.predictions import disable_dropout
+from sparsemerge.training.probes import PROBE_LENGTH
+
+CALIBRATION_LENGTH, PACKAGED_TOKEN_COUNT = 128, 4096
+# The share of a sampled sequence that is the package's own text, which keeps the model on the subject of contracts.
+PROMPT_SHARE = 0.25
+SEQUENCES_PER_BATCH = 32
+
+
+def encode_packaged_text(model: Any, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> torch.Tensor:
+    """Returns the package's own text as tokens [sequence, position]."""
+    return encode_public_text(tokenizer, _choose_length(model, sequence_length), PACKAGED_TOKEN_COUNT)
+
+
+def create_calibration_tokens(
+    model: Any, tokenizer: PreTrainedTokenizerBase, sequence_length: int, token_count: int, text: str | None
+) -> torch.Tensor:
+    """Returns about `token_count` tokens of `text` or, without it, of text that a language model writes."""
+    length = _choose_length(model, sequence_length)
+    sequence_count = math.ceil(token_count / length)
+    if text is not None:
+        return _select_sequences(tokenizer, text, sequence_count, length)
+    tokens = encode_packaged_text(model, tokenizer, sequence_length)
+    if sequence_count <= len(tokens) or not model.can_generate() or model.config.is_encoder_decoder:
+        return tokens
+    prompt_length = len(get_prefix(tokenizer)) + math.ceil(PROMPT_SHARE * length)
+    prompts = encode_public_text(tokenizer, prompt_length, PACKAGED_TOKEN_COUNT)
+    batches = prompts[torch.linspace(0, len(prompts) - 1, sequence_count).long()].split(SEQUENCES_PER_BATCH)
+    return torch.cat([_sample_sequences(model, batch, length) for batch in tqdm(batches, "sampling", disable=None)])
+
+
+def _choose_length(model: Any, sequence_length: int) -> int:
+    # A model without a language-modeling head makes one prediction per sequence, so it needs more sequences.
+    return min(sequence_length, PROBE_LENGTH if model.get_output_embeddings() is None else CALIBRATION_LENGTH)
+
+
+def _select_sequences(tokenizer: PreTrainedTokenizerBase, text: str, count: int, length: int) -> torch.Tensor:
+    """Returns `count` evenly spaced sequences of `text`."""
+    prefix, tokens = get_prefix(tokenizer), tokenizer(text, add_special_tokens=False, verbose=False)["input_ids"]
+    if len(tokens) < count * length:
+        raise SparsemergeError(
+            f"the public text has {len(tokens)} tokens, expected at least {count * length}; add text, or omit it"
+        )
+    starts = (index * len(tokens) // count for index in range(count))
+    return torch.tensor([prefix + tokens[start : start + length - len(prefix)] for start in starts])
+
+
+def _sample_sequences(model: Any, prompts: torch.Tensor, length: int) -> torch.Tensor:
+    """Samples from the model's own distribution, whatever its generation_config.json prefers."""
+    prompts, count = prompts.to(model.device), max(1, length - prompts.shape[1])
+    options = {"do_sample": True, "num_beams": 1, "temperature": 1.0, "top_k": 0, "top_p": 1.0, "use_cache": True}
+    with disable_dropout(model):
+        return model.generate(
+            input_ids=prompts,
+            attention_mask=torch.ones_like(prompts),
+            min_new_tokens=count,
+            max_new_tokens=count,
+            pad_token_id=0,  # No sequence ends early, so it is never used.
+            **options,
+        ).cpu()
