@@ -16,7 +16,7 @@ from sparsemerge.simulation.population import create_members
 # A member's text is stored as sections, each of which counts as a contract, so that every member can hold some out.
 SECTION_SEQUENCE_COUNT = 8
 SIZE_SPREAD = 4
-ATTACKS = ("flip", "noise", "wide-spike", "inflate", "report-high")
+ATTACKS = ("flip", "noise", "wide-spike", "inflate")
 
 
 def write_workload(options: SimulationOptions, directory: Path) -> None:

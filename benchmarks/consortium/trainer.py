@@ -12,7 +12,7 @@ import torch
 
 from sparsemerge.agent.client import AgentClient, Task
 from sparsemerge.commands.train import main
-from sparsemerge.simulation.attacks import FALSE_REPORTS, apply_attack
+from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.training import contract_training
 from sparsemerge.training.examples import Example
 
@@ -22,7 +22,7 @@ PREFAULTED_BYTES = 300 << 20
 
 
 def install_attack(attack: str) -> None:
-    """Makes every submission replace the delta or the reported divergence."""
+    """Makes every submission replace the delta."""
     submit_delta, get_vector = AgentClient.submit_delta, AgentClient.get_vector
     replaced_ids = set()
 
@@ -37,7 +37,6 @@ def install_attack(attack: str) -> None:
             delta = torch.from_numpy(values).float() * (scale or 1)
             apply_attack(attack, delta, run_seed=0, member_seed=int.from_bytes(os.urandom(4)))
             delta.numpy().tofile(task.result_path)
-        fields["version_divergence"] = FALSE_REPORTS.get(attack, fields["version_divergence"])
         submit_delta(client, task, **fields)
 
     AgentClient.submit_delta, AgentClient.get_vector = submit_hostile_delta, get_version

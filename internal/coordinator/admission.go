@@ -76,7 +76,7 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
 		Update: round.SavedUpdate{Digest: digest.ComputeSHA256(a.content), Size: len(a.content)},
 		Statistics: round.Statistics{
-			Magnitude: a.header.Magnitude, Norm: a.header.Norm, CycleSeconds: a.header.CycleSeconds, VersionDivergence: a.header.VersionDivergence,
+			Magnitude: a.header.Magnitude, Norm: a.header.Norm, CycleSeconds: a.header.CycleSeconds,
 			StepSeconds: a.header.StepSeconds,
 		},
 	}

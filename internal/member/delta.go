@@ -20,7 +20,7 @@ type DeltaRequest struct {
 	Scale float32 `json:"scale,omitempty"`
 	// StepSeconds is the mean time of the steps, or 0 if the member does not report it.
 	StepSeconds float32 `json:"step_seconds,omitempty"`
-	// VersionDivergence is the divergence of the trainer's newest version from its predecessor, or 0 if it was not measured.
+	// VersionDivergence is a released field, which is ignored.
 	VersionDivergence float32 `json:"version_divergence,omitempty"`
 }
 
@@ -32,7 +32,7 @@ type DeltaResponse struct {
 // acceptDelta adds a delta to the residual exactly once. Unless its round has closed or has an update already, the same
 // commit fills the outbox.
 func (a *agent) acceptDelta(request DeltaRequest) error {
-	for name, value := range map[string]float32{"scale": request.Scale, "step_seconds": request.StepSeconds, "version_divergence": request.VersionDivergence} {
+	for name, value := range map[string]float32{"scale": request.Scale, "step_seconds": request.StepSeconds} {
 		if value < 0 {
 			return protocol.NewRefusal(protocol.CodeMalformed, "%s is %g, expected at least 0", name, value)
 		}
@@ -77,7 +77,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	var update *updateRequest
 	if view := a.view.Load(); next.Run.LastUpdateRound < request.Round {
 		if view == nil || (view.Run == run.ID && view.Version == task.Descriptor.BaseVersion && view.RoundOpen) {
-			update = &updateRequest{&task.Descriptor, task.Weight, request.VersionDivergence}
+			update = &updateRequest{&task.Descriptor, task.Weight}
 		} else {
 			next.Run.MissedCount++
 		}

@@ -170,17 +170,17 @@ func TestMappedRunDecaysOnlyAfterASaveAndSignsTheReportedDivergence(t *testing.T
 
 	task := m.waitForTask()
 	require.Positive(t, task.LocalDivergence)
-	require.Positive(t, task.DivergencePerToken)
-	require.Positive(t, task.VersionDivergence)
+	require.Positive(t, task.RoundChange)
+	require.Positive(t, task.NoiseTokens)
 	m.deltaSeeds[task.Round] = m.writeDelta(task, 0)
-	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, VersionDivergence: -1}
-	require.ErrorContains(t, m.trainer.SubmitDeltaRequest(t.Context(), request), "version_divergence is -1")
-	request.VersionDivergence = 0.125
+	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepSeconds: -1}
+	require.ErrorContains(t, m.trainer.SubmitDeltaRequest(t.Context(), request), "step_seconds is -1")
+	request.StepSeconds = 0.125
 	require.NoError(t, m.trainer.SubmitDeltaRequest(t.Context(), request))
 	m.trainRounds(1)
 	m.checkConservation()
 	header, _ := m.readUpdate(m.getManifest(task.Round).Updates[0])
-	require.InDelta(t, 0.125, header.VersionDivergence, 0)
+	require.InDelta(t, 0.125, header.StepSeconds, 0)
 	var decays []float64
 	for _, record := range m.readLedger().Records {
 		if record.Event == member.EventAccepted {

@@ -58,10 +58,12 @@ type Task struct {
 	OverlapSeconds  float64 `json:"overlap_seconds"`
 	LocalSteps      int     `json:"local_steps"`
 	LearningRate    float64 `json:"learning_rate"`
-	// LocalDivergence is 0 for a fixed learning rate, and VersionDivergence is 0 if the round needs no such report.
-	LocalDivergence   float64 `json:"local_divergence"`
-	VersionDivergence float64 `json:"version_divergence"`
-	// DivergencePerToken limits LocalDivergence by the tokens that the member has trained on; 0 means no limit.
+	// LocalDivergence, RoundChange, NoiseTokens and Gain are those of the round's plan.
+	LocalDivergence float64 `json:"local_divergence"`
+	RoundChange     float64 `json:"round_change"`
+	NoiseTokens     float64 `json:"noise_tokens"`
+	// VersionDivergence and DivergencePerToken are released fields. They are always 0, which turns their rules off.
+	VersionDivergence  float64 `json:"version_divergence"`
 	DivergencePerToken float64 `json:"divergence_per_token"`
 	Gain               float64 `json:"gain"`
 }
@@ -150,8 +152,8 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	trainingTime := a.planner.PlanTraining(view.View, time.Since(view.receiveTime))
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
-	task.LocalDivergence, task.VersionDivergence = view.Round.Plan.LocalDivergence, view.Round.Plan.VersionDivergence
-	task.DivergencePerToken, task.Gain = view.Round.Plan.DivergencePerToken, view.Round.Plan.Gain
+	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange
+	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain
 	task.Progress, task.RemainingRounds = view.Round.Progress, cmp.Or(view.Round.RemainingRounds, max(1, task.Rounds-int(task.Version)))
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil

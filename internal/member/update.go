@@ -51,9 +51,8 @@ func decodeEntries(content []byte, parameterCount int) (codec.Entries, error) {
 
 // updateRequest holds what an update needs besides the residual.
 type updateRequest struct {
-	descriptor        *protocol.Descriptor
-	weight            uint32
-	versionDivergence float32
+	descriptor *protocol.Descriptor
+	weight     uint32
 }
 
 // changeResidual subtracts a saved run.Update from the residual, applies change and stores the result in run, which the
@@ -97,9 +96,6 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 	header := protocol.UpdateHeader{
 		Run: run.ID, Member: run.Member, Round: descriptor.Round, PreviousRound: run.LastSavedRound, Weight: weight,
 		Magnitude: built.Magnitude, Norm: built.Norm,
-	}
-	if descriptor.Plan.VersionDivergence > 0 {
-		header.VersionDivergence = request.versionDivergence
 	}
 	if descriptor.RoundSeconds > 0 {
 		header.StepSeconds = a.stepSeconds

@@ -46,7 +46,7 @@ def test_run_is_charged_the_map_and_each_round(has_overlap, expected_times, expe
 def test_member_spends_all_its_time_on_whole_steps_and_charges():
     clock, step_counts = MemberClock(12, RelativeCosts(map_multiplications=0.25, probe_pass=0.5)), []
     for _ in range(210):
-        step_counts.append(clock.plan_steps(10, None, lambda _, pass_seconds: pass_seconds).step_count)
+        step_counts.append(clock.plan_steps(10, None).step_count)
         clock.charge_probes(step_counts[-1])
     assert set(step_counts) == {0, 1}
     assert (sum(step_counts), clock.map_multiplication_seconds, clock.probe_seconds) == (100, 300, 600)
@@ -55,7 +55,7 @@ def test_member_spends_all_its_time_on_whole_steps_and_charges():
 def test_member_moves_to_a_version_at_the_first_step_boundary_after_its_arrival():
     clock = MemberClock(4, RelativeCosts())
     # Steps end at 4, 8 | 12, 16, 20 | 24, 28 | 32, 36, 40, and versions arrive at 15, 29 and 35.
-    schedules = [clock.plan_steps(10, arrival_seconds, lambda *_: 0) for arrival_seconds in (0, 5, 9, 5)]
+    schedules = [clock.plan_steps(10, arrival_seconds) for arrival_seconds in (0, 5, 9, 5)]
     assert [(item.step_count, item.overlap_step_count) for item in schedules] == [(2, 0), (3, 2), (2, 3), (3, 2)]
     assert [item.has_pending_start for item in schedules] == [False, False, False, True]
 

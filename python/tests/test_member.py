@@ -143,19 +143,6 @@ def add_per_step(member_directory, model, parameter, change, step_seconds=0.0):
                 time.sleep(step_seconds)
 
 
-@pytest.mark.parametrize(("limit", "is_reduced"), [(1e-4, True), (10, False)])
-def test_a_version_above_the_limit_reduces_the_next_submission(consortium, base_directory, deltas, limit, is_reduced):
-    model = create_model(base_directory, modules_to_save=["ln_f"])
-    settings = {"learning.version_divergence": limit, **FIXED_RATE}
-    member_directory = start_run(consortium, model, base_directory, rounds=3, **settings)
-
-    list(add_per_step(member_directory, model, model.transformer.ln_f.modules_to_save["default"].bias, 2**-6))
-
-    first_size, *_, last_size = (delta.max().item() for _, delta in deltas)
-    assert first_size == pytest.approx(4 * 2**-6)
-    assert 0 < last_size < first_size / 2 if is_reduced else last_size == pytest.approx(first_size)
-
-
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
 def test_16_bit_adapter_reports_small_steps_and_no_rounding(consortium, base_directory, deltas, dtype):
     options = {"modules_to_save": ["ln_f"], "target_modules": ["c_attn", "wpe"]}

@@ -24,7 +24,6 @@ SETTINGS = {
     "overlap": "true",
     "training_seconds": 0.5,
     "learning.learning_rate": 1e-3,
-    "learning.version_divergence": 10,
 }
 
 

@@ -56,21 +56,16 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 func buildRecipeInput(run *round.Run, roster map[uint32]uint32) recipe.RoundInput {
 	input := recipe.RoundInput{
 		ParameterCount: run.ParameterCount, TrainedRoundCount: run.TrainedRoundCount, TotalRoundCount: max(1, run.GetTotalRoundCount()),
-		Progress: run.GetProgress(), PreviousGain: run.LastGain, IsPrivate: run.Settings.Privacy.IsRequired(),
+		Progress: run.GetProgress(), IsPrivate: run.Settings.Privacy.IsRequired(),
 	}
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		participant := run.Participants[member]
 		if input.TrainedRoundCount == 1 && participant.LastSavedRound == run.GetVersion() {
 			input.FollowsFirstQuorum = true
 		}
-		// Reports count for as many rounds as the whole roster needs to be saved: a minority can be most of one quorum.
-		if int(run.GetVersion()-participant.LastSavedRound)*run.Settings.QuorumPercent >= 100 {
-			participant.Statistics.VersionDivergence = 0
-		}
 		input.Members = append(input.Members, recipe.Statistics{
 			Weight: roster[member], Reported: participant.SavedCount > 0 || participant.Statistics != round.Statistics{},
 			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),
-			VersionDivergence: float64(participant.Statistics.VersionDivergence),
 		})
 	}
 	return input

@@ -104,7 +104,7 @@ func (s *State) openRound(run *Run, opening Opening) {
 		}
 	}
 	next.Saved = map[uint32]SavedUpdate{}
-	run.Round, run.LastGain, run.PlannedRoundCount = next, next.Descriptor.Plan.Gain, run.TrainedRoundCount+next.Descriptor.RemainingRounds
+	run.Round, run.PlannedRoundCount = next, run.TrainedRoundCount+next.Descriptor.RemainingRounds
 }
 
 // OpenRound opens the first round, or the next one after a pause.

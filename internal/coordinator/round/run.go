@@ -37,7 +37,7 @@ type Run struct {
 	Recipe       recipe.State           `json:"recipe"`
 	Screening    Screening              `json:"screening"`
 	Losses       Losses                 `json:"losses"`
-	// LastGain is the gain of the round that opened last, or 0 if the learning settings have changed since.
+	// LastGain is written only by the logs of formats 2 and 3, and nothing reads it.
 	LastGain float64 `json:"last_gain,omitzero"`
 
 	// TrainedTime is the total time of the trained rounds, and RecentRoundTimes has the times of the last ones.

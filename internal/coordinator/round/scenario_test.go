@@ -298,19 +298,6 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		fmt.Fprintf(&text, "target %s, reserved %v until %s, deadline %s, pending %v\n", current.Target.Round(time.Millisecond),
 			slices.Sorted(maps.Keys(current.Reservations.Awaited)), current.Reservations.Until.Round(time.Millisecond), current.GetDeadline(),
 			slices.Sorted(maps.Keys(current.Pending)))
-	case "show-recipe-input":
-		if run.Round != nil {
-			run = run.PreviewVersion(&round.Publish{Round: run.GetVersion() + 1})
-		}
-		var input recipe.RoundInput
-		policy.PlanRound(s.state, run, 0, func(_ recipe.Settings, _ recipe.State, actual recipe.RoundInput) protocol.Plan {
-			input = actual
-			return testPlan
-		})
-		fmt.Fprintf(&text, "previous gain %g, divergences", input.PreviousGain)
-		for _, member := range input.Members {
-			fmt.Fprintf(&text, " %g", member.VersionDivergence)
-		}
 	case "show-updates":
 		for _, record := range s.state.Audit.Pending {
 			if record.Event == protocol.EventRunUpdated {

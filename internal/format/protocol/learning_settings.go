@@ -3,7 +3,7 @@ package protocol
 import "fmt"
 
 // DefaultDecay is the default of LearningSettings.Decay.
-const DefaultDecay = 0.5
+const DefaultDecay = 0.97
 
 // LearningSettings are the operator's learning settings. The defaults derive from the adapter and the roster.
 type LearningSettings struct {
@@ -12,7 +12,7 @@ type LearningSettings struct {
 	Compression float64 `json:"compression" toml:"compression"`
 	// Density is the largest fraction of the parameters in one update. 0 derives it from Compression.
 	Density float64 `json:"density" toml:"density"`
-	// Gain multiplies a local delta before it enters the residual. 0 derives it, and lowers it to keep VersionDivergence.
+	// Gain multiplies a local delta before it enters the residual. 0 derives it.
 	Gain float64 `json:"gain" toml:"gain"`
 	// Decay multiplies the residual in each round. 1 keeps all gradient mass, and 0 disables error feedback.
 	Decay float64 `json:"decay" toml:"decay"`
@@ -20,12 +20,12 @@ type LearningSettings struct {
 	StepAhead float64 `json:"step_ahead" toml:"step_ahead"`
 	// AnnealFraction is the final fraction of the run over which the gain falls linearly to 0.
 	AnnealFraction float64 `json:"anneal_fraction" toml:"anneal_fraction"`
-	// LearningRate is the members' AdamW learning rate. 0 lets each member steer it to LocalDivergence.
+	// LearningRate is the members' AdamW learning rate. 0 lets each member steer it.
 	LearningRate float64 `json:"learning_rate" toml:"learning_rate"`
-	// LocalDivergence and VersionDivergence are the changes of the predictions, in nats per token, that one member's
-	// round should make and one version may make. 0 derives them.
-	LocalDivergence   float64 `json:"local_divergence,omitzero" toml:"local_divergence"`
-	VersionDivergence float64 `json:"version_divergence,omitzero" toml:"version_divergence"`
+	// LocalDivergence is the largest change of the predictions, in nats per token, by one member's round. 0 derives it.
+	LocalDivergence float64 `json:"local_divergence,omitzero" toml:"local_divergence"`
+	// VersionDivergence occurs only in settings that 0.2.0 and 0.3.0 stored, and has no effect.
+	VersionDivergence float64 `json:"version_divergence,omitzero" toml:"-"`
 	// PartitionPeriod restricts each round to one in this many partitions, in turn, which shrinks the download.
 	// 0 derives it; a run without a coordinate map then uses all partitions.
 	PartitionPeriod int `json:"partition_period,omitzero" toml:"partition_period"`
@@ -47,8 +47,8 @@ type LearningSettings struct {
 // GetDefaultLearningSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultLearningSettings() LearningSettings {
 	return LearningSettings{
-		Decay: DefaultDecay, StepAhead: 0.6, AnnealFraction: 0.4,
-		StepRatio: 1, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
+		Decay: DefaultDecay, StepAhead: 0.6, AnnealFraction: 0.6,
+		StepRatio: 1.3, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
 
@@ -67,7 +67,6 @@ func (s LearningSettings) ValidateFields() error {
 		{"anneal_fraction", s.AnnealFraction, 0, 1, false},
 		{"learning_rate", s.LearningRate, 1e-9, 1, true},
 		{"local_divergence", s.LocalDivergence, 0.01, 10, true},
-		{"version_divergence", s.VersionDivergence, 1e-4, 10, true},
 		{"partition_period", float64(s.PartitionPeriod), 1, 16, true},
 		{"step_ratio", s.StepRatio, 1e-3, 100, false},
 		{"norm_bound_ratio", s.NormBoundRatio, 0.1, 1e3, false},

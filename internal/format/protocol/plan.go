@@ -29,12 +29,15 @@ type Plan struct {
 	// Local training starts at version + StepAhead*residual/Gain.
 	StepAhead    float64 `json:"step_ahead"`
 	LearningRate float64 `json:"learning_rate"`
-	// LocalDivergence is the set point by which a member adjusts its learning rate, and VersionDivergence the limit above
-	// which the leader lowers the gain. 0 fixes the value.
-	LocalDivergence   float64 `json:"local_divergence,omitzero"`
-	VersionDivergence float64 `json:"version_divergence,omitzero"`
-	// DivergencePerToken times the tokens that a member trains on in a round limits its set point. 0 means no limit.
+	// LocalDivergence limits how far a member's round moves the predictions. 0 fixes the learning rate.
+	LocalDivergence float64 `json:"local_divergence,omitzero"`
+	// VersionDivergence and DivergencePerToken occur only in rounds that 0.2.0 and 0.3.0 stored.
+	VersionDivergence  float64 `json:"version_divergence,omitzero"`
 	DivergencePerToken float64 `json:"divergence_per_token,omitzero"`
+	// A member that trains on n tokens steers its rate so that its delta has the root mean square
+	// RoundChange * sqrt(n / (n + NoiseTokens)). Without RoundChange, it never exceeds a random walk at LearningRate.
+	RoundChange float64 `json:"round_change,omitzero"`
+	NoiseTokens float64 `json:"noise_tokens,omitzero"`
 
 	// An update has entries only in the partitions whose index is PartitionPhase modulo PartitionPeriod. 0 admits all.
 	PartitionPeriod int `json:"partition_period,omitzero"`

@@ -131,14 +131,13 @@ func FuzzParseMessages(f *testing.F) {
 	})
 }
 
-func TestTheHeaderCarriesTheStepTimeBesideTheDivergence(t *testing.T) {
+func TestTheHeaderCarriesTheStepTime(t *testing.T) {
 	reporting := header
-	reporting.StepSeconds, reporting.VersionDivergence = 3.75, 0.07
+	reporting.StepSeconds = 3.75
 	content, err := protocol.SignUpdate(memberKey, reporting, nil)
 	require.NoError(t, err)
-	require.Equal(t, []byte{0x70, 0x40, 0x8f, 0x3d}, content[44:48])
+	require.Equal(t, []byte{0, 0, 0x70, 0x40}, content[44:48])
 	parsed, _, err := protocol.ParseUpdate(content)
 	require.NoError(t, err)
 	require.InDelta(t, 3.75, parsed.StepSeconds, 0)
-	require.InEpsilon(t, 0.07, parsed.VersionDivergence, 0.01)
 }

@@ -12,8 +12,8 @@ import (
 
 const (
 	updateMagic = "SMU1"
-	// In the field of CycleSeconds, a header with divergenceMagic has VersionDivergence, and one with stepMagic has
-	// StepSeconds and VersionDivergence as bfloat16.
+	// In the field of CycleSeconds, a header with stepMagic has StepSeconds. Stored updates of 0.2.0 and 0.3.0 with
+	// divergenceMagic have a value there that nothing reads.
 	divergenceMagic, stepMagic = "SMU2", "SMU3"
 	updateSigningContext       = "sparsemerge update\n"
 	updateSignedSize           = len(updateMagic) + 16 + 4*4 + 3*4 + ed25519.PublicKeySize + 4 + len(digest.Digest{})
@@ -36,9 +36,6 @@ type UpdateHeader struct {
 	Norm      float32
 	// CycleSeconds is how long the member needs to download a version, train and upload.
 	CycleSeconds float32
-	// VersionDivergence is the divergence of version Round-1 from its predecessor on the run's public tokens, or 0 if
-	// the member has not measured it. It replaces CycleSeconds, and is only for a plan with a VersionDivergence.
-	VersionDivergence float32
 	// StepSeconds is the mean time of the member's optimizer steps, or 0. It replaces CycleSeconds, and is only for a
 	// descriptor with RoundSeconds.
 	StepSeconds float32
@@ -58,11 +55,8 @@ func (h *UpdateHeader) listFields(report *uint32) []any {
 }
 
 func (h *UpdateHeader) encodeReport() (magic string, report uint32) {
-	switch {
-	case h.StepSeconds != 0:
-		return stepMagic, math.Float32bits(h.StepSeconds)>>16 | math.Float32bits(h.VersionDivergence)&^math.MaxUint16
-	case h.VersionDivergence != 0:
-		return divergenceMagic, math.Float32bits(h.VersionDivergence)
+	if h.StepSeconds != 0 {
+		return stepMagic, math.Float32bits(h.StepSeconds)
 	}
 	return updateMagic, math.Float32bits(h.CycleSeconds)
 }
@@ -70,9 +64,8 @@ func (h *UpdateHeader) encodeReport() (magic string, report uint32) {
 func (h *UpdateHeader) decodeReport(magic string, report uint32) error {
 	switch magic {
 	case stepMagic:
-		h.StepSeconds, h.VersionDivergence = math.Float32frombits(report<<16), math.Float32frombits(report&^math.MaxUint16)
+		h.StepSeconds = math.Float32frombits(report)
 	case divergenceMagic:
-		h.VersionDivergence = math.Float32frombits(report)
 	case updateMagic:
 		h.CycleSeconds = math.Float32frombits(report)
 	default:
@@ -119,10 +112,10 @@ func ParseUpdateHeader(content []byte) (UpdateHeader, error) {
 	if !ed25519.Verify(header.PublicKey[:], message, content[updateSignedSize:UpdateOverhead]) {
 		return header, NewRefusal(CodeBadSignature, "update signature does not match its header")
 	}
-	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence, header.StepSeconds} {
+	for _, value := range []float32{header.Magnitude, header.Norm, header.CycleSeconds, header.StepSeconds} {
 		if !isFiniteAndNonNegative(float64(value)) {
-			return header, NewRefusal(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, version_divergence %g, step_seconds %g",
-				header.Magnitude, header.Norm, header.CycleSeconds, header.VersionDivergence, header.StepSeconds)
+			return header, NewRefusal(CodeMalformed, "header statistics must be finite and non-negative: magnitude %g, norm %g, cycle_seconds %g, step_seconds %g",
+				header.Magnitude, header.Norm, header.CycleSeconds, header.StepSeconds)
 		}
 	}
 	return header, nil

@@ -5,6 +5,7 @@
 package recipe
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -43,8 +44,6 @@ type Statistics struct {
 	Reported bool
 	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries, unweighted and unclipped.
 	Magnitude, Norm float64
-	// VersionDivergence is the member's report in the round that has just closed, or 0.
-	VersionDivergence float64
 }
 
 // RoundInput is what PlanRound knows about the run.
@@ -56,8 +55,6 @@ type RoundInput struct {
 	// time, and TotalRoundCount is an estimate.
 	Progress float64
 	Members  []Statistics
-	// PreviousGain is the gain of the last round, or 0.
-	PreviousGain float64
 	// IsPrivate is true if the run requires differential privacy.
 	IsPrivate bool
 	// FollowsFirstQuorum is true if the last round was the first that saved an update.
@@ -71,22 +68,19 @@ func (i RoundInput) hasEnoughReports(reportCount int) bool {
 // PlanRound returns the plan of the next round. settings must be valid. The step and the bounds depend only on the
 // members' latest statistics, which do not depend on the previous step or bounds, so a poor plan lasts one round.
 func PlanRound(settings Settings, state State, input RoundInput) Plan {
-	plan := Plan{Anneal: 1, Decay: settings.Decay, DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead}
+	plan := Plan{DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead}
 	period := choosePartitionPeriod(settings, state, input)
 	if period > 1 {
 		// One phase is skipped after every second cycle, or a member saved in alternate rounds would never send the others.
 		plan.PartitionPeriod, plan.PartitionPhase = period, (input.TrainedRoundCount+input.TrainedRoundCount/(2*period))%period
 	}
 	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, period)
-	if settings.AnnealFraction > 0 && input.TotalRoundCount > 0 {
-		remainingFraction := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)) / float64(input.TotalRoundCount)
-		plan.Anneal = min(1, remainingFraction/settings.AnnealFraction)
-	}
 	setStepSizes(&plan, settings, state, input)
+	setAnnealing(&plan, settings, input)
 	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.EntryLimit))
-	magnitude := plan.Gain * plan.LearningRate * initialStepCount
+	magnitude := plan.Gain * cmp.Or(plan.RoundChange, plan.LearningRate*initialStepCount)
 	norm := magnitude * normPerMagnitude * rootEntryCount
 	var weights, magnitudes, norms []float64
 	for _, member := range input.Members {

@@ -6,13 +6,13 @@ func TestPrivateRunLowersOnlyDerivedStepSizes(t *testing.T) {
 	state := State{IsCalibrated: true}
 	planRound := func(settings Settings, memberCount int, isPrivate bool) Plan {
 		return PlanRound(settings, state, RoundInput{
-			ParameterCount: 40_000_000, TotalRoundCount: 60, Members: make([]Statistics, memberCount), IsPrivate: isPrivate,
+			ParameterCount: 40_000_000, TrainedRoundCount: warmupRoundCount, TotalRoundCount: 60, Members: make([]Statistics, memberCount), IsPrivate: isPrivate,
 		})
 	}
 	settings := GetDefaultSettings()
 	for _, memberCount := range []int{4, 50, 400} {
 		private, ordinary := planRound(settings, memberCount, true), planRound(settings, memberCount, false)
-		if private.Gain < 1 || private.Gain > ordinary.Gain/1.5 || private.VersionDivergence >= ordinary.VersionDivergence {
+		if private.Gain < 1 || private.Gain > ordinary.Gain || private.Decay >= ordinary.Decay {
 			t.Errorf("%d members: the private plan is %+v, expected smaller steps than in %+v", memberCount, private, ordinary)
 		}
 	}

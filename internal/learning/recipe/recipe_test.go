@@ -27,7 +27,7 @@ func TestUploadLimits(t *testing.T) {
 }
 
 func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
-	for memberCount, period := range map[int]int{40: 2, 400: 4} {
+	for memberCount, period := range map[int]int{4: 2, 400: 4} {
 		input, counts := createInput(memberCount, 0), make([]int, 306)
 		for input.TrainedRoundCount = range period {
 			for partition := range counts {
@@ -48,8 +48,8 @@ func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
 func TestAnnealingShrinksTheGainAndTheDeltaBound(t *testing.T) {
 	input := createInput(20, 0.1)
 	first := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
-	for trainedRoundCount, expected := range map[int]float64{0: 1, 36: 1, 48: 0.5, 59: 1.0 / 24} {
-		input.TrainedRoundCount = trainedRoundCount
+	for trainedRoundCount, expected := range map[int]float64{0: 1, 24: 1, 42: 0.5, 59: 1.0 / 36} {
+		input.TrainedRoundCount, input.Progress = trainedRoundCount, float64(trainedRoundCount)/60
 		plan := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
 		require.InEpsilon(t, expected, plan.Anneal, 1e-9)
 		require.InEpsilon(t, expected*first.DeltaBound, plan.DeltaBound, 1e-9)

@@ -9,11 +9,11 @@ const (
 	float32Bits = 32
 
 	defaultCompression = 100
-	// The period grows with the root of the member count, from 2 at periodMemberCount, as a shorter download comes to
-	// outweigh the delay.
-	periodMemberCount, maximumDerivedPeriod = 40, 4
+	// The period grows with the root of the member count, as a shorter download comes to outweigh the delay, while every
+	// partition still has minimumTurnCount turns in the run.
+	maximumDerivedPeriod, minimumTurnCount = 4, 12
 	// minimumPhaseStripes is the fewest stripes that sample an adapter well enough for a round to be restricted to them.
-	minimumPhaseStripes = 160
+	minimumPhaseStripes = 80
 	// stripeLength equals codec.StripeLength.
 	stripeLength = 1024
 	// maximumPhaseDensity is the density within a round's partitions beyond which further entries add little.
@@ -34,7 +34,7 @@ func choosePartitionPeriod(settings Settings, state State, input RoundInput) int
 	if settings.PartitionPeriod != 0 {
 		return max(1, min(settings.PartitionPeriod, stripeCount))
 	}
-	period := min(maximumDerivedPeriod, int(2*math.Sqrt(float64(len(input.Members))/periodMemberCount)))
+	period := min(maximumDerivedPeriod, int(math.Sqrt(float64(len(input.Members)))), input.TotalRoundCount/minimumTurnCount)
 	for period = min(period, stripeCount/minimumPhaseStripes); state.IsCalibrated && period > 1; period-- {
 		if entryLimit, _ := computeUploadLimits(settings, input.ParameterCount, period); float64(entryLimit*period) <= maximumPhaseDensity*float64(input.ParameterCount) {
 			return period

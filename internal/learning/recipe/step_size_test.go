@@ -9,68 +9,40 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestExplicitStepSizesHaveNoSetPoint(t *testing.T) {
-	settings, input := GetDefaultSettings(), createReports(5)
+func TestExplicitStepSizesAreNotSteered(t *testing.T) {
+	settings, input := GetDefaultSettings(), createInput(100, 0.1)
 	plan := PlanRound(settings, calibrated, input)
-	require.Positive(t, plan.LocalDivergence*plan.VersionDivergence)
+	require.Positive(t, plan.LocalDivergence*plan.RoundChange)
 	settings.Gain, settings.LearningRate = 2, 1e-4
 	plan = PlanRound(settings, calibrated, input)
-	require.Equal(t, []float64{2, 1e-4, 0, 0}, []float64{plan.Gain, plan.LearningRate, plan.LocalDivergence, plan.VersionDivergence})
+	require.Equal(t, []float64{2, 1e-4, 0, 0}, []float64{plan.Gain, plan.LearningRate, plan.LocalDivergence, plan.RoundChange})
 }
 
-// createReports returns 100 members, of which a quorum reports divergence.
-func createReports(divergence float64) RoundInput {
+func TestTheWarmupMovesStepSizeFromTheMembersToTheGain(t *testing.T) {
 	input := createInput(100, 0.1)
-	input.TrainedRoundCount = 10
-	for index := range 60 {
-		input.Members[index].VersionDivergence = divergence
-	}
-	return input
+	first := PlanRound(GetDefaultSettings(), calibrated, input)
+	input.TrainedRoundCount = warmupRoundCount
+	later := PlanRound(GetDefaultSettings(), calibrated, input)
+	require.InEpsilon(t, initialGainShare, first.Gain/later.Gain, 1e-9)
+	require.InEpsilon(t, first.Gain*first.RoundChange, later.Gain*later.RoundChange, 1e-9)
 }
 
-func TestGainConvergesToTheSetPointDespiteLateReports(t *testing.T) {
-	for _, curvature := range []float64{2e-3, 3e-2} {
-		var plan, previous Plan
-		for range 15 {
-			input := createReports(curvature * previous.Gain * previous.Gain)
-			input.PreviousGain = plan.Gain
-			plan, previous = PlanRound(GetDefaultSettings(), calibrated, input), plan
-		}
-		require.InEpsilon(t, plan.VersionDivergence, curvature*plan.Gain*plan.Gain, 0.05)
+func TestTheChangeGrowsWithTheMembersAndFallsWithTheRounds(t *testing.T) {
+	planChange := func(memberCount, roundCount int) float64 {
+		input := createInput(memberCount, 0.1)
+		input.TotalRoundCount = roundCount
+		return PlanRound(GetDefaultSettings(), calibrated, input).RoundChange
 	}
+	require.Greater(t, planChange(400, 100), 1.2*planChange(100, 100))
+	require.Less(t, planChange(100, 1000), planChange(100, 100)/1.2)
 }
 
-func TestMinorityCannotSteerTheGain(t *testing.T) {
-	for _, falseValue := range []float64{math.SmallestNonzeroFloat32, math.MaxFloat32} {
-		for _, honestValue := range []float64{0, 0.5} {
-			input := createReports(honestValue)
-			expected := PlanRound(GetDefaultSettings(), calibrated, input).Gain
-			for index := range 25 {
-				input.Members[index].VersionDivergence = falseValue
-			}
-			require.InEpsilon(t, expected, PlanRound(GetDefaultSettings(), calibrated, input).Gain, 1e-12)
-		}
-	}
-}
-
-func TestGainFollowsAGrowingRosterWithoutReports(t *testing.T) {
-	input := createInput(400, 0.1)
-	expected := PlanRound(GetDefaultSettings(), calibrated, input).Gain
-	input.PreviousGain = PlanRound(GetDefaultSettings(), calibrated, createInput(3, 0.1)).Gain
-	for range 20 {
-		input.PreviousGain = PlanRound(GetDefaultSettings(), calibrated, input).Gain
-	}
-	require.InEpsilon(t, expected, input.PreviousGain, 1e-12)
-}
-
-func TestGainRecoversDuringTheAnnealingButDoesNotUndoIt(t *testing.T) {
-	planGain := func(divergence float64) float64 {
-		input := createReports(divergence)
-		input.TrainedRoundCount, input.PreviousGain = 50, 4
-		return PlanRound(GetDefaultSettings(), calibrated, input).Gain
-	}
-	require.InEpsilon(t, 4, planGain(defaultVersionDivergence/3), 1e-12)
-	require.Greater(t, planGain(defaultVersionDivergence/100), 4.5)
+func TestAnnealingDiscardsResidualOnlyIfTheDecayIsBelow1(t *testing.T) {
+	settings, input := GetDefaultSettings(), createInput(100, 0.1)
+	input.TrainedRoundCount, input.Progress = 54, 0.9
+	require.Less(t, PlanRound(settings, calibrated, input).Decay, 0.8)
+	settings.Decay = 1
+	require.InDelta(t, 1, PlanRound(settings, calibrated, input).Decay, 0)
 }
 
 func TestStepSizesIgnoreTheValuesOfVersion0(t *testing.T) {

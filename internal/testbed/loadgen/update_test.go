@@ -24,6 +24,9 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 	} else if !config.HasCoordinateMap {
 		settings.Compression, settings.StepRatio, weightCap = 300, 2, maximumContractCount
 	}
+	if config.HasCoordinateMap { // The grid and the periods of the real runs that the expected sizes come from.
+		settings.StepRatio, settings.PartitionPeriod = 1, 1+3*min(1, memberCount/200)
+	}
 	input := recipe.RoundInput{ParameterCount: partitioning.GetParameterCount()}
 	for rank := range memberCount {
 		input.Members = append(input.Members, recipe.Statistics{Weight: min(weightCap, computeContractCount(rank, memberCount))})

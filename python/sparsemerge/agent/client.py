@@ -64,9 +64,8 @@ class Task:
     rounds: int = 0
     overlap_seconds: float = 0
     local_divergence: float = 0
-    divergence_per_token: float = 0
-    version_divergence: float = 0
-    gain: float = 0
+    round_change: float = 0
+    noise_tokens: float = 0
     progress: float = 0
     remaining_rounds: int = 0
     privacy: dict[str, float] | None = None
@@ -133,10 +132,10 @@ class AgentClient:
                 raise HTTPException("the response is truncated")
         return Vector(version, content.view(numpy.float32))
 
-    def submit_delta(self, task: Task, step_count: int, version_divergence: float = 0, **fields: float) -> None:
+    def submit_delta(self, task: Task, step_count: int, **fields: float) -> None:
         """Submits the file at `task.result_path`. The agent accepts it once, however often this is called."""
         body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
-        self._send_request("POST", "/v1/delta", body={**body, "version_divergence": version_divergence, **fields})
+        self._send_request("POST", "/v1/delta", body={**body, **fields})
 
     def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
         """Reports the held-out loss of `task.version` and of the base model."""

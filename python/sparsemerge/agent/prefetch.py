@@ -11,7 +11,7 @@ from sparsemerge.errors import RunReplacedError
 
 Result = TypeVar("Result")
 
-START = "start"
+START, VERSION = "start", "version"
 
 
 def run_in_background(function: Callable[[], Result]) -> Future[Result]:
@@ -29,15 +29,15 @@ def run_in_background(function: Callable[[], Result]) -> Future[Result]:
 
 
 class Prefetcher:
-    """Keeps the newest start point and, for each name in `selectors`, the newest version that its function selects.
+    """Keeps the newest start point, and the newest version whose number `needs_version` accepts.
 
     A start point contains only the deltas that the agent had accepted, so each submission needs a new Prefetcher.
     """
 
-    def __init__(self, connection: AgentConnection, run_id: str, selectors: dict[str, Callable[[int], bool]]) -> None:
+    def __init__(self, connection: AgentConnection, run_id: str, needs_version: Callable[[int], bool]) -> None:
         self._connection = connection
         self._run_id = run_id
-        self._selectors = selectors
+        self._needs_version = needs_version
         self._vectors: dict[str, Vector] = {}
         self._lock = threading.Lock()
         self._is_stopped = False
@@ -46,11 +46,11 @@ class Prefetcher:
     def fetch_vectors(self, minimum_version: int) -> int:
         """Waits for `minimum_version` or a newer one, and returns the number of the version after that."""
         start = self._fetch_vector(START, minimum_version, lambda _: True)
-        version = self._fetch_vector("version", start.version, lambda number: bool(self._select_names(number)))
+        version = self._fetch_vector(VERSION, start.version, self._needs_version)
         with self._lock:
             self._vectors[START] = start
             if version.values.size:
-                self._vectors.update(dict.fromkeys(self._select_names(version.version), version))
+                self._vectors[VERSION] = version
         return start.version + 1
 
     def start_fetching(self, minimum_version: int) -> None:
@@ -74,9 +74,6 @@ class Prefetcher:
         with self._lock:
             vectors, self._vectors = self._vectors, {}
         return vectors
-
-    def _select_names(self, version: int) -> list[str]:
-        return [name for name, is_selected in self._selectors.items() if is_selected(version)]
 
     def _fetch_vector(self, name: str, minimum_version: int, is_needed: Callable[[int], bool]) -> Vector:
         def send_poll() -> Vector | None:

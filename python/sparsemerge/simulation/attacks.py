@@ -6,8 +6,6 @@ import torch
 AMPLIFICATION = 100.0
 SPIKE_COUNT = 8
 WIDE_SPIKE_FRACTION = 0.002
-# These attackers train honestly, and report this version divergence in order to steer the gain.
-FALSE_REPORTS = {"report-high": 1e30, "report-low": 1e-30}
 
 
 def apply_attack(attack: str, delta: torch.Tensor, run_seed: int, member_seed: int) -> None:

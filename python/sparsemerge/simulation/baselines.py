@@ -5,22 +5,20 @@ from typing import Any
 
 import torch
 
-from sparsemerge.agent.client import Task
 from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.simulation.clock import BaselineSchedule
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.local_training import TrainingJob
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
-from sparsemerge.training.member_recipe import MemberRecipe
-from sparsemerge.training.step_size import ROUND_ADAM_BETAS
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
 
 
 @dataclasses.dataclass(frozen=True)
 class BaselineSettings:
     """The server applies `server_step` times the Nesterov step, with linear warm-up and annealing.
 
-    With a `local_divergence`, members steer their rate from `learning_rate` to that set point, as in a run.
+    With a `local_divergence`, members lower their rate from `learning_rate` to keep that limit, as in a run.
 
     With overlap, a member continues from a prediction of the version in transfer: the server's step for `eager_factor`
     times the previous average, plus `own_delta_factor` times its own delta. Its change moves to the version on arrival.
@@ -37,13 +35,6 @@ class BaselineSettings:
     own_delta_factor: float = 1.0
     eager_factor: float = 0.0
 
-    def create_task(self, round_number: int) -> Task:
-        """Returns a task that holds only the round's step sizes."""
-        fields: dict[str, Any] = dict.fromkeys((field.name for field in dataclasses.fields(Task)), 0)
-        fields["learning_rate"] = self.learning_rate
-        fields["local_divergence"] = self.local_divergence * (1 + FIRST_ROUND_EXCESS / round_number)
-        return Task(**fields)
-
     def compute_server_step(self, round_number: int, round_count: int) -> float:
         """Returns `server_step` after warm-up and annealing."""
         remaining_fraction = 1 - (round_number - 1) / round_count
@@ -58,8 +49,6 @@ DEFAULT_SETTINGS = {
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
     "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, 0.2, 1, 0.1, *ROUND_ADAM_BETAS),
 }
-# As in a run, the set point of round 1 is higher by this multiple.
-FIRST_ROUND_EXCESS = 1.5
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
 SMALL_MEMBER_COUNT = 64
 SMALL_DENSE_SETTINGS = BaselineSettings(0.004, server_step=1.7, momentum=0.0, anneal_fraction=0.4, warmup_rounds=4)
@@ -92,7 +81,8 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     schedule = BaselineSchedule.from_options(experiment.options, has_overlap=name == "diloco-overlap")
     members = [member for member in experiment.local_members if not member.is_hostile]
     weights = compute_member_weights(experiment, name)
-    recipes = {member.index: MemberRecipe() for member in members}
+    sizes = StepSizes(settings.learning_rate, settings.local_divergence)
+    controllers = {member.index: RateController(sizes) for member in members}
     version = experiment.initial_values.clone()
     velocity, average, delta = (torch.zeros_like(version) for _ in range(3))
     version_path = experiment.directory / "baseline.f32"
@@ -103,21 +93,19 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     uploads, download = {member.index: TwoBitChannel() for member in members}, TwoBitChannel()
 
     for round_number in range(1, schedule.round_count + 1):
-        for recipe in recipes.values():
-            recipe.start_round(settings.create_task(round_number))
         jobs = [
             TrainingJob(
                 member,
                 round_number,
                 schedule.plan_steps(member, round_number),
-                recipes[member.index],
+                controllers[member.index],
                 version_path,
                 version_path.with_stem(member.name),
                 adam_betas=(settings.adam_beta1, settings.adam_beta2),
             )
             for member in members
         ]
-        recipes = {index: result.recipe for index, result in experiment.workers.train_members(jobs).items()}
+        controllers = {index: result.controller for index, result in experiment.workers.train_members(jobs).items()}
 
         server_step = settings.compute_server_step(round_number, schedule.round_count)
         average_factor = server_step * (1 + settings.momentum)

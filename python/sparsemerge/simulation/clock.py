@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-from collections.abc import Callable
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.options import SimulationOptions
@@ -37,14 +36,12 @@ class StepSchedule:
         has_overlap: The member continues from its own adapter after the submission.
         overlap_step_count: The steps before it moves to the round's start point. It can exceed `step_count`.
         has_pending_start: It moves to the previous round's start point after its first step.
-        pass_seconds: The modeled duration of one probe pass.
     """
 
     step_count: int
     has_overlap: bool = False
     overlap_step_count: int = 0
     has_pending_start: bool = False
-    pass_seconds: float = 0
 
     @property
     def submits_before_start(self) -> bool:
@@ -63,25 +60,20 @@ class MemberClock:
         self._remaining_seconds = 0.0
         self._has_pending_start = False
 
-    def plan_steps(
-        self, seconds: float, arrival_seconds: float | None, estimate_probe_seconds: Callable[[int, float], float]
-    ) -> StepSchedule:
+    def plan_steps(self, seconds: float, arrival_seconds: float | None) -> StepSchedule:
         """Spends `seconds`, of which `arrival_seconds` precede the round's version; None means a blocking round.
 
-        `estimate_probe_seconds` takes a step count and the duration of a pass. As in the trainer, the step during which
-        the version arrives still uses the old weights.
+        As in the trainer, the step during which the version arrives still uses the old weights.
         """
         overlap_step_count = 0
         if arrival_seconds:
             overlap_step_count = max(1, math.ceil((self._remaining_seconds + arrival_seconds) / self.step_seconds))
         self._remaining_seconds += seconds
-        step_limit = count_whole_intervals(self._remaining_seconds, self.step_seconds)
-        probe_seconds = estimate_probe_seconds(step_limit, self._pass_seconds)
-        step_count = count_whole_intervals(self._remaining_seconds - probe_seconds, self.step_seconds)
+        step_count = count_whole_intervals(self._remaining_seconds, self.step_seconds)
         self._remaining_seconds -= step_count * self.step_seconds
         self.map_multiplication_seconds += step_count * self._map_seconds
         has_overlap, has_pending_start = arrival_seconds is not None, self._has_pending_start and overlap_step_count > 0
-        schedule = StepSchedule(step_count, has_overlap, overlap_step_count, has_pending_start, self._pass_seconds)
+        schedule = StepSchedule(step_count, has_overlap, overlap_step_count, has_pending_start)
         self._has_pending_start = schedule.submits_before_start
         return schedule
 

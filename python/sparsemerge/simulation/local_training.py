@@ -1,4 +1,4 @@
-"""Runs the local steps of several members in one worker, with the trainer's MemberRecipe around each step."""
+"""Runs the local steps of several members in one worker, with the trainer's RateController around each step."""
 
 import copy
 import dataclasses
@@ -17,8 +17,7 @@ from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
 from sparsemerge.training.delta_levels import measure_change, take_levels
-from sparsemerge.training.member_recipe import LOCAL_PASS_COUNT, MemberRecipe, Submission
-from sparsemerge.training.step_size import ROUND_ADAM_BETAS
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,18 +27,16 @@ class TrainingJob:
     Attributes:
         start_path: The round's start point, to which the member moves when `schedule` says so.
         step_ahead: If that is after the submission, the start point gains this multiple of the submitted delta.
-        version_divergences: The divergence of each version that the member may probe from the version before it.
         has_int8_delta: As in a pipelined trainer, the delta is rounded and its error stays in the next change.
     """
 
     member: SimulatedMember
     round: int
     schedule: StepSchedule
-    recipe: MemberRecipe
+    controller: RateController
     start_path: Path
     result_path: Path
     step_ahead: float = 0
-    version_divergences: dict[int, float] = dataclasses.field(default_factory=dict)
     has_int8_delta: bool = False
     attack: str | None = None
     privacy: PrivateRound | None = None
@@ -48,10 +45,9 @@ class TrainingJob:
 
 @dataclasses.dataclass(frozen=True)
 class TrainingResult:
-    """The job's recipe after the round. `divergence` is the last local one, and `pass_count` counts all probes."""
+    """The job's controller after the round. `divergence` is the last local one, and `pass_count` counts all probes."""
 
-    recipe: MemberRecipe
-    submission: Submission
+    controller: RateController
     divergence: float | None
     pass_count: int
     scale: float  # The value of one level of an int8 delta, or 0 for float32.
@@ -69,14 +65,12 @@ class MemberTensors:
 
 @dataclasses.dataclass
 class FlatWeights:
-    """The member_recipe.MemberWeights of a flat adapter. `pass_count` counts the probe passes of a real trainer."""
+    """The step_size.LocalChange of a flat adapter. `pass_count` counts the probe passes of a real trainer."""
 
     trainer: BatchedTrainer
     adapter: torch.Tensor
     start: torch.Tensor
     get_probe_tokens: Callable[[], torch.Tensor]
-    version_divergences: dict[int, float]
-    pass_seconds: float
     pass_count: int = 0
     divergence: float | None = None
 
@@ -84,13 +78,9 @@ class FlatWeights:
         return torch.dist(self.adapter, self.start).item() / len(self.start) ** 0.5
 
     def measure_divergence(self) -> float:
-        self.pass_count += LOCAL_PASS_COUNT
+        self.pass_count += 2  # At the start point, and with the current values.
         self.divergence = self.trainer.measure_divergence(self.start, self.adapter, self.get_probe_tokens())
         return self.divergence
-
-    def measure_version(self, version: int) -> float:
-        self.pass_count += 1
-        return self.version_divergences[version]
 
     def scale_values(self, factor: float) -> None:
         self.adapter.lerp_(self.start, 1 - factor)
@@ -99,16 +89,16 @@ class FlatWeights:
         self.adapter.sub_(self.start).add_(start)
         self.start.copy_(start)
 
-    def take_delta(self, factor: float, is_int8: bool) -> tuple[torch.Tensor, float]:
-        """Moves the change into the start point. Returns `factor` times it, and the scale of int8 levels or else 0."""
+    def take_delta(self, is_int8: bool) -> tuple[torch.Tensor, float]:
+        """Moves the change into the start point. Returns it, and the scale of int8 levels or else 0."""
         layout = copy.copy(self.trainer.layout)
         layout.tensors, layout.sizes = [self.adapter], [len(self.adapter)]
         start = self.start.cpu()
         if is_int8 and (level_value := measure_change(layout, start)):
             (levels,) = take_levels(layout, start, level_value)
             self.start.copy_(start)
-            return levels, factor * level_value
-        delta = (self.adapter.cpu() - start).mul_(factor)
+            return levels, level_value
+        delta = self.adapter.cpu() - start
         self.start.copy_(self.adapter)
         return delta, 0
 
@@ -127,8 +117,7 @@ class LocalTraining:
         """`jobs` are in descending order of step count, so that the members with steps left are always a prefix."""
         adapters, starts = map(torch.stack, zip(*map(self._read_adapter_and_start, jobs), strict=True))
         weights = [
-            FlatWeights(self.trainer, *rows, self.get_probe_tokens, job.version_divergences, job.schedule.pass_seconds)
-            for job, rows in zip(jobs, zip(adapters, starts, strict=True), strict=True)
+            FlatWeights(self.trainer, *rows, self.get_probe_tokens) for rows in zip(adapters, starts, strict=True)
         ]
         vectors = [self.tensors[job.member.index].optimizer.to(self.trainer.device) for job in jobs]
         states = [OptimizerState.from_vector(vector, job.adam_betas) for vector, job in zip(vectors, jobs, strict=True)]
@@ -161,29 +150,28 @@ class LocalTraining:
         rows = []
         for job, adapter, generator in zip(jobs, adapters, generators, strict=True):
             if job.privacy:  # Privacy is a setting of the run, so either all jobs have it or none.
-                job.privacy.run_step(self.trainer, adapter, self.train, generator, job.recipe.learning_rate)
+                job.privacy.run_step(self.trainer, adapter, self.train, generator, job.controller.learning_rate)
             else:
                 rows.append(generator.integers(job.member.rows.start, job.member.rows.stop, self.options.batch_size))
-                job.recipe.add_tokens(self.options.batch_size * self.options.sequence_length)
+                job.controller.add_tokens(self.options.batch_size * self.options.sequence_length)
         if rows:
             batch = Batch.from_examples(self.train.select_rows(np.concatenate(rows)))
-            self.trainer.run_step(adapters, states, batch, [job.recipe.learning_rate for job in jobs])
+            self.trainer.run_step(adapters, states, batch, [job.controller.learning_rate for job in jobs])
 
     def _finish_step(self, job: TrainingJob, weights: FlatWeights, step_count: int) -> None:
         if step_count == job.schedule.overlap_step_count:
-            job.recipe.move_start_point(weights, self.trainer.read_adapter(job.start_path))
+            weights.rebase_change(self.trainer.read_adapter(job.start_path))
         elif step_count == 1 and job.schedule.has_pending_start:
-            job.recipe.move_start_point(weights, self.tensors[job.member.index].pending_start.to(self.trainer.device))
+            weights.rebase_change(self.tensors[job.member.index].pending_start.to(self.trainer.device))
         if step_count < job.schedule.step_count:
-            job.recipe.finish_step(weights, step_count, step_count / job.schedule.step_count)
+            job.controller.finish_step(weights, step_count, step_count / job.schedule.step_count)
 
     def _finish_job(self, job: TrainingJob, weights: FlatWeights, generator: np.random.Generator) -> TrainingResult:
         schedule, tensors = job.schedule, self.tensors[job.member.index]
-        submission, delta, scale = Submission(), torch.zeros(len(weights.start)), 0.0
+        delta, scale = torch.zeros(len(weights.start)), 0.0
         if schedule.step_count:
-            version = job.round - 2 if schedule.submits_before_start else job.round - 1
-            submission = job.recipe.finish_round(weights, schedule.step_count, version)
-            delta, scale = weights.take_delta(submission.factor, job.has_int8_delta)
+            job.controller.finish_round(weights, schedule.step_count)
+            delta, scale = weights.take_delta(job.has_int8_delta)
         if schedule.has_overlap:
             tensors.adapter.copy_(weights.adapter)
             tensors.rounding_error.copy_(weights.adapter - weights.start)
@@ -193,4 +181,4 @@ class LocalTraining:
         if job.attack:
             apply_attack(job.attack, delta, self.options.seed, int(generator.integers(2**63)))
         write_tensor(job.result_path, delta)
-        return TrainingResult(job.recipe, submission, weights.divergence, weights.pass_count, scale)
+        return TrainingResult(job.controller, weights.divergence, weights.pass_count, scale)

@@ -6,7 +6,7 @@ from typing import Any
 
 from sparsemerge.errors import SparsemergeError
 
-ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate", "report-high", "report-low")
+ATTACK_NAMES = ("flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate")
 BASELINE_NAMES = ("dense", "diloco", "diloco-2bit", "diloco-overlap", "dense-whitened")
 TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
 

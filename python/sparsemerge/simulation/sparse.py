@@ -26,7 +26,7 @@ from sparsemerge.simulation.local_training import TrainingJob, TrainingResult
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
 from sparsemerge.simulation.trainers import SimulatedTrainer
 from sparsemerge.training.coordinate_map import FILE_NAME
-from sparsemerge.training.member_recipe import LARGEST_DIVERGENCE
+from sparsemerge.training.step_size import LARGEST_DIVERGENCE
 
 logger = logging.getLogger(__name__)
 
@@ -87,15 +87,15 @@ class _SparseRun:
     def run_rounds(self) -> dict[str, Any]:
         experiment, options = self.experiment, self.experiment.options
         status = self._wait_for_version(0)
-        divergences = {0: self._load_version(status)}
+        divergence = self._load_version(status)
         curve = LearningCurve(experiment, "sparse", None if options.duration_seconds else options.rounds)
         while (run := status["runs"][-1])["state"] != "finished":
             version = run["version"]
             if self.cluster and options.duration_seconds:
                 self.cluster.set_remaining_seconds(run, options.duration_seconds - self.clock.elapsed_seconds)
-            fields = self._run_round(run["round"]["descriptor"], divergences)
+            fields = self._run_round(run["round"]["descriptor"])
             status = self._wait_for_version(version + 1)
-            divergences = {version: divergences[version], version + 1: self._load_version(status)}
+            previous_divergence, divergence = divergence, self._load_version(status)
             publication = status["runs"][-1]["last_publication"]
             self.clock.finish_round(publication["upload_bytes_max"], publication["delta_bytes"])
             losses = curve.record_round(
@@ -103,7 +103,7 @@ class _SparseRun:
                 status["runs"][-1]["state"] == "finished",
                 modeled_seconds=self.clock.elapsed_seconds,
                 **fields,
-                version_divergence=divergences[version],
+                version_divergence=previous_divergence,
                 **{key: publication[key] for key in ("saved_count", "scale", "upload_bytes_max", "delta_bytes")},
                 pause_count=status["pause_count"],
                 suspended_count=sum(member["state"] == "suspended" for member in status["members"]),
@@ -113,7 +113,7 @@ class _SparseRun:
                 self._report_evaluations(losses)
         return {**curve.summarize_arm(experiment.final_path), **self._sum_over_members(), "status": status}
 
-    def _run_round(self, descriptor: dict[str, Any], divergences: dict[int, float]) -> dict[str, Any]:
+    def _run_round(self, descriptor: dict[str, Any]) -> dict[str, Any]:
         """Trains and submits. Returns fields of the curve, whose step sizes are medians over this machine's members."""
         start_time = time.monotonic()
         # As in the trainer, rounds that are private or limited by a step count are blocking.
@@ -121,7 +121,7 @@ class _SparseRun:
         times = self.clock.start_round(descriptor["training_seconds"], has_overlap)
         trainers = [trainer for trainer in self.trainers if trainer.agent.task]
         previous_step_count = sum(trainer.step_count for trainer in trainers)
-        jobs = {trainer: trainer.create_job(descriptor["plan"], *times, divergences) for trainer in trainers}
+        jobs = {trainer: trainer.create_job(descriptor["plan"], *times) for trainer in trainers}
         results = self.experiment.workers.train_members(list(jobs.values()))
         step_count = sum(trainer.step_count for trainer in trainers) - previous_step_count
         local_divergences = [result.divergence for result in results.values() if result.divergence]
@@ -129,7 +129,7 @@ class _SparseRun:
             "training_seconds": round(time.monotonic() - start_time, 2),
             "step_count": int(self.experiment.machines.sum_number(step_count)),
             "gain": descriptor["plan"]["gain"],
-            "learning_rate": statistics.median(job.recipe.learning_rate for job in jobs.values()),
+            "learning_rate": statistics.median(job.controller.learning_rate for job in jobs.values()),
             "local_divergence": statistics.median(local_divergences or [0]),
         }
         if multipliers := [job.privacy.plan.noise_multiplier for job in jobs.values() if job.privacy]:
@@ -183,7 +183,7 @@ class _SparseRun:
     def _load_version(self, status: dict[str, Any]) -> float:
         """Waits until every local agent that is not suspended holds the status's version, and copies it to final_path.
 
-        Returns its divergence from the previous version, which is the same for every member and so is measured once.
+        Returns its divergence from the previous version.
         """
         suspended_names = {member["name"] for member in status["members"] if member["state"] == "suspended"}
 

@@ -5,13 +5,12 @@ from pathlib import Path
 from typing import Any
 
 from sparsemerge.simulation.agents import SimulatedAgent
-from sparsemerge.simulation.attacks import FALSE_REPORTS
 from sparsemerge.simulation.clock import MemberClock, RelativeCosts, StepSchedule
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.simulation.local_training import TrainingJob, TrainingResult
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.privacy import PrivateMember
-from sparsemerge.training.member_recipe import MemberRecipe
+from sparsemerge.training.step_size import RateController, StepSizes
 
 
 class SimulatedTrainer:
@@ -24,48 +23,40 @@ class SimulatedTrainer:
         self.clock = MemberClock((options.step_seconds or 0) / agent.member.speed, costs)
         self.step_count = 0
         self._options = options
-        self._recipe = MemberRecipe()
+        self._controller = RateController()
         self._private_member = PrivateMember(options, train, agent)
         self._last_round = 0
 
-    def create_job(
-        self, plan: dict[str, Any], seconds: float, arrival_seconds: float | None, version_divergences: dict[int, float]
-    ) -> TrainingJob:
+    def create_job(self, plan: dict[str, Any], seconds: float, arrival_seconds: float | None) -> TrainingJob:
         """Returns the job of the agent's task. `plan` is the round's, and the times are from RunClock.start_round."""
         member, task, options = self.agent.member, self.agent.task, self._options
         assert task is not None
-        task = dataclasses.replace(task, training_seconds=seconds)  # The agent's value depends on real time.
-        self._recipe.start_round(task)
         if arrival_seconds and self._last_round != task.round - 1:
             arrival_seconds = 0  # A member that was suspended has waited for its task.
         self._last_round = task.round
 
-        def estimate_probe_seconds(step_count: int, pass_seconds: float) -> float:
-            version = task.version - 1 if arrival_seconds else task.version
-            return self._recipe.estimate_probe_seconds(step_count, version, pass_seconds)
-
         schedule = StepSchedule(member.step_count)
         if options.step_seconds:
-            schedule = self.clock.plan_steps(seconds, arrival_seconds, estimate_probe_seconds)
+            schedule = self.clock.plan_steps(seconds, arrival_seconds)
         self.step_count += schedule.step_count
         privacy = self._private_member.start_round(task, schedule.step_count) if task.privacy else None
+        self._controller.sizes = StepSizes.from_task(task)
         if privacy and schedule.step_count:
-            self._recipe.start_round(task, privacy.learning_rate)
+            self._controller.sizes = StepSizes.from_task(task, privacy.learning_rate)
             schedule = dataclasses.replace(schedule, step_count=privacy.plan.step_count)
 
         attack = options.attack if member.is_hostile and task.round >= options.attack_start_round else None
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
-        uses_residual = not attack or attack in FALSE_REPORTS
+        start_path = Path(task.version_path if attack else task.start_path)
         return TrainingJob(
             member,
             task.round,
             schedule,
-            self._recipe,
-            Path(task.start_path if uses_residual else task.version_path),
+            self._controller,
+            start_path,
             Path(task.result_path),
             plan["step_ahead"] * plan["anneal"],
-            version_divergences,
-            schedule.has_overlap and task.overlap_seconds > 0 and uses_residual,
+            schedule.has_overlap and task.overlap_seconds > 0 and not attack,
             attack,
             privacy,
         )
@@ -74,13 +65,11 @@ class SimulatedTrainer:
         """Submits the delta that a worker has written, and keeps the member's state for the next round."""
         task = self.agent.task
         assert task is not None
-        self._recipe = result.recipe
+        self._controller = result.controller
         self.clock.charge_probes(result.pass_count)
-        divergence = FALSE_REPORTS.get(job.attack or "", result.submission.version_divergence)
         self.agent.client.submit_delta(
             task,
             job.schedule.step_count,
-            divergence if task.version_divergence else 0,
             scale=result.scale,
             step_seconds=0 if job.privacy else self.clock.step_seconds,
         )

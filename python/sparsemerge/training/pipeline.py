@@ -28,7 +28,7 @@ class Pipeline:
     Args:
         agent: The member's agent.
         task: The first task.
-        selectors: By name, functions of a version's number that say whether its weights are needed.
+        needs_version: Says by a version's number whether its own weights are needed.
 
     Attributes:
         task: The newest task that was received.
@@ -36,11 +36,11 @@ class Pipeline:
         is_delta_discarded: Whether the agent refused the delta before `task` as obsolete.
     """
 
-    def __init__(self, agent: SharedAgent, task: Task, selectors: dict[str, Callable[[int], bool]]) -> None:
+    def __init__(self, agent: SharedAgent, task: Task, needs_version: Callable[[int], bool]) -> None:
         self.task = task
         self.has_task, self.is_delta_discarded = True, False
         self._agent = agent
-        self._selectors = selectors
+        self._needs_version = needs_version
         self._end_time = time.monotonic() + task.training_seconds
         self._prefetcher: Prefetcher | None = None
         self._acceptance: Future[bool] | None = None
@@ -114,7 +114,7 @@ class Pipeline:
         run_on_main(fetch_vectors)
 
     def take_vectors(self) -> dict[str, tuple[int, torch.Tensor]]:
-        """Returns the version and the values of each new vector, under prefetch.START or a selector's name."""
+        """Returns the version and the values of each new vector, under prefetch.START or prefetch.VERSION."""
         vectors = {}
 
         def describe_vectors() -> dict[str, tuple[int, int]]:
@@ -131,5 +131,5 @@ class Pipeline:
     def _replace_prefetcher(self) -> Prefetcher:
         if self._prefetcher:
             self._prefetcher.stop_fetching()
-        self._prefetcher = Prefetcher(self._agent.get_connection(), self.task.run_id, self._selectors)
+        self._prefetcher = Prefetcher(self._agent.get_connection(), self.task.run_id, self._needs_version)
         return self._prefetcher

@@ -1,4 +1,4 @@
-"""Measures on a few public tokens how far local training, or a new version, moves a model's predictions."""
+"""Measures on a few public tokens how far local training moves a model's predictions."""
 
 from typing import Any
 
@@ -6,8 +6,11 @@ import torch
 
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
+from sparsemerge.training.processes import run_on_main
 
 PROBE_COUNT, PROBE_LENGTH = 8, 32
+# The limit on a round's divergence rarely binds, so one sequence in this many measures it well enough.
+MEASURED_STRIDE = 4
 
 
 def select_probe_tokens(public_tokens: torch.Tensor) -> torch.Tensor:
@@ -17,27 +20,33 @@ def select_probe_tokens(public_tokens: torch.Tensor) -> torch.Tensor:
 
 
 class ModelChange:
-    """The step_size.LocalChange of a model since it held the flat vector `reference`."""
+    """The step_size.LocalChange of a model since it held the flat vector `reference`.
+
+    The main process measures, and every process gets the result.
+    """
 
     def __init__(self, model: Any, layout: AdapterLayout, reference: torch.Tensor, tokens: torch.Tensor) -> None:
         self._model = model
         self._layout = layout
         self._reference = reference
-        self._tokens = tokens
+        self._tokens = tokens[::MEASURED_STRIDE]
 
     def compute_rms(self) -> float:
         """Implements LocalChange."""
         norms = torch.stack([change.norm() for change in self._layout.iterate_changes(self._reference)])
-        return norms.norm().item() / self._layout.parameter_count**0.5
+        return run_on_main(lambda: norms.norm().item()) / self._layout.parameter_count**0.5
 
     def measure_divergence(self) -> float:
         """Implements LocalChange."""
+        return run_on_main(self._compare_predictions) if len(self._tokens) else 0
+
+    def _compare_predictions(self) -> float:
         self._swap_values()
         try:
-            start = probe_model(self._model, self._tokens)
+            start = _probe_model(self._model, self._tokens)
         finally:
             self._swap_values()
-        return start.compute_divergence(probe_model(self._model, self._tokens))
+        return start.compute_divergence(_probe_model(self._model, self._tokens))
 
     @torch.no_grad()
     def scale_values(self, factor: float) -> None:
@@ -54,7 +63,6 @@ class ModelChange:
             part.copy_(values)
 
 
-def probe_model(model: Any, tokens: torch.Tensor) -> Predictions:
-    """Returns the predictions of `model` without dropout."""
+def _probe_model(model: Any, tokens: torch.Tensor) -> Predictions:
     with torch.no_grad(), disable_dropout(model):
         return compute_predictions(model, tokens)

@@ -15,17 +15,17 @@ from peft import PeftModel
 from tqdm import tqdm
 
 from sparsemerge.agent.client import Task
-from sparsemerge.agent.prefetch import START
+from sparsemerge.agent.prefetch import START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.member_recipe import MemberRecipe
 from sparsemerge.training.pipeline import Pipeline
+from sparsemerge.training.probes import ModelChange
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
-from sparsemerge.training.step_control import ModelWeights
+from sparsemerge.training.step_size import RateController, StepSizes
 from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
 from sparsemerge.training.version_evaluation import VersionEvaluator
 
@@ -36,8 +36,6 @@ logger = logging.getLogger(__name__)
 
 # A loss scaler skips its first steps, which can be all those of one short round.
 MAXIMUM_UNCHANGED_ROUNDS = 1
-# The purposes for which a version's weights are fetched.
-PROBE, EVALUATION = "probe", "evaluation"
 
 
 class Round:
@@ -92,16 +90,12 @@ class RoundLoop:
         self._reference = torch.empty(layout.parameter_count)
         self._has_probes = bool(probe_tokens)
         self._versions: dict[str, tuple[int, torch.Tensor]] = {}
-        self._weights = ModelWeights(
-            model, layout, self._reference, torch.tensor(probe_tokens), lambda _: self._versions[PROBE][1]
-        )
-        self._recipe = MemberRecipe(self._has_probes)
+        self._change = ModelChange(model, layout, self._reference, torch.tensor(probe_tokens))
+        self._controller = RateController()
         self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
-        selectors = {
-            PROBE: lambda version: self._recipe.is_version_probe_due(version, self._weights.pass_seconds),
-            EVALUATION: lambda version: self.task.state != "train" or self._evaluator.is_due(version),
-        }
-        self._pipeline = Pipeline(agent, task, selectors)
+        self._pipeline = Pipeline(
+            agent, task, lambda version: self.task.state != "train" or self._evaluator.is_due(version)
+        )
         self._newest_version = self._unchanged_round_count = self._token_count = 0
         self._write_seconds = 0.0
 
@@ -131,7 +125,7 @@ class RoundLoop:
                     self._start_step_control()
                     self._load_start_point()
                 number = self.task.round + (not self._pipeline.has_task)
-                current_round = Round(number, self._recipe.learning_rate, functools.partial(self._finish_step, bar))
+                current_round = Round(number, self._controller.learning_rate, functools.partial(self._finish_step, bar))
                 bar.total, bar.n = self.task.rounds, current_round.number - 1
                 bar.set_postfix_str("")
                 self._token_count = 0
@@ -142,7 +136,7 @@ class RoundLoop:
             bar.n = self.task.version
             bar.set_postfix_str("")
             self._pipeline.wait_for_vectors(self.task.version)
-            version, values = self._pipeline.take_vectors()[EVALUATION]
+            version, values = self._pipeline.take_vectors()[VERSION]
         self._layout.load_values(values)
         self._agent.announce_preparation()  # The cluster then waits for this report before it selects the result.
         self._evaluator.evaluate_version(version, is_last=True)
@@ -152,12 +146,12 @@ class RoundLoop:
         bar.set_postfix(steps=str(current_round.step_count))
         self._receive_task(current_round, is_required=self._pipeline.get_remaining_seconds() <= 0)
         if (start := self._take_start_point()) is not None and not self._privacy:
-            self._recipe.move_start_point(self._weights, start)
+            self._layout.rebase_changes(self._reference, start)
         if self._pipeline.has_task and not self._has_budget(current_round):
             return False
         self._report_tokens()
-        self._recipe.finish_step(self._weights, current_round.step_count, self._get_progress(current_round))
-        current_round.learning_rate = self._recipe.learning_rate
+        self._controller.finish_step(self._change, current_round.step_count, self._get_progress(current_round))
+        current_round.learning_rate = self._controller.learning_rate
         return True
 
     def _receive_task(self, current_round: Round, is_required: bool) -> None:
@@ -191,7 +185,7 @@ class RoundLoop:
         return self._model.get_input_embeddings().register_forward_hook(add_inputs)
 
     def _report_tokens(self) -> None:
-        self._recipe.add_tokens(int(sum_number(self._token_count)))
+        self._controller.add_tokens(int(sum_number(self._token_count)))
         self._token_count = 0
 
     def _get_progress(self, current_round: Round) -> float:
@@ -209,36 +203,33 @@ class RoundLoop:
             return False
         if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
             return self._privacy.has_steps_left()
-        seconds = self._recipe.estimate_probe_seconds(step_count + 1, self._newest_version, self._weights.pass_seconds)
-        seconds += run_on_main(lambda: current_round.training_seconds / step_count + self._write_seconds)
+        seconds = run_on_main(lambda: current_round.training_seconds / step_count + self._write_seconds)
         return self._newest_version < self.task.round and seconds <= self._pipeline.get_remaining_seconds()
 
     def _start_step_control(self) -> None:
-        self._recipe.start_round(self.task, self._privacy.get_learning_rate(self.task) if self._privacy else None)
+        private_rate = self._privacy.get_learning_rate(self.task) if self._privacy else None
+        self._controller.sizes = StepSizes.from_task(self.task, private_rate)
 
     def _finish_round(self, current_round: Round) -> None:
         # A private round is planned from its task.
         step_count, is_pipelined = current_round.step_count, self.task.overlap_seconds > 0 and not self._privacy
-        if self._versions or not is_pipelined:
+        if not is_pipelined:
             release_memory()  # The probes, the evaluation and the agent need it next.
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
         if self._privacy:
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
-        probed_version = self._versions[PROBE][0] if PROBE in self._versions else None
-        submission = self._recipe.finish_round(self._weights, step_count, probed_version)
-        self._versions.pop(PROBE, None)
+        self._controller.finish_round(self._change, step_count)
         fields = {
             "step_count": step_count,
-            "version_divergence": submission.version_divergence,
-            "scale": self._write_delta(current_round, submission.factor, is_pipelined),
+            "scale": self._write_delta(current_round, is_pipelined),
             # The time of a private step depends on the sampled contracts.
             "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, step_count),
         }
         self._pipeline.submit_delta(fields, self._newest_version + 1 if is_pipelined else None)
-        if EVALUATION in self._versions:  # After the submission, this cannot delay the upload.
-            self._evaluate_version(*self._versions.pop(EVALUATION))
+        if VERSION in self._versions:  # After the submission, this cannot delay the upload.
+            self._evaluate_version(*self._versions.pop(VERSION))
         if not is_pipelined:
             self._pipeline.receive_task()
 
@@ -247,18 +238,18 @@ class RoundLoop:
         self._pipeline.submit_delta({"step_count": 0}, None)
         self._pipeline.receive_task()
 
-    def _write_delta(self, current_round: Round, factor: float, is_pipelined: bool) -> float:
-        """Writes `factor` times the change, and returns the scale of an int8 file, or 0 for float32."""
+    def _write_delta(self, current_round: Round, is_pipelined: bool) -> float:
+        """Writes the change, and returns the scale of an int8 file, or 0 for float32."""
         start_time, path = time.monotonic(), Path(self.task.result_path)
         level_value = run_on_main(lambda: measure_change(self._layout, self._reference))
         if level_value:
             self._unchanged_round_count = 0
         elif current_round.step_count and current_round.learning_rate:
             self._report_unchanged_adapter(current_round)
-        if scale := factor * level_value * is_pipelined:  # Only a pipelined round keeps the rounding error.
+        if scale := level_value * is_pipelined:  # Only a pipelined round keeps the rounding error.
             parts: Iterable[torch.Tensor] = take_levels(self._layout, self._reference, level_value)
         else:
-            parts = (change * factor for change in self._layout.iterate_changes(self._reference))
+            parts = self._layout.iterate_changes(self._reference)
         run_on_main(lambda: write_tensors(path, parts))
         self._write_seconds = time.monotonic() - start_time
         return scale

@@ -1,139 +1,124 @@
-"""Sets a member's learning rate from the change that local training makes to the predictions on public text."""
+"""Steers a member's learning rate, so that the change of each round has the size that the run's plan asks for.
+
+The trainer and the simulator both use it. journal/one-step-size-rule.md has the measurements behind the values.
+"""
 
 import dataclasses
 import math
 from typing import Protocol
 
+from sparsemerge.agent.client import Task
 from sparsemerge.errors import SparsemergeError
 
-# More momentum overshoots within a round, which the gain amplifies (journal/oscillation.md).
-ROUND_ADAM_BETAS = (0.5, 0.95)
-# A change is scaled back once its divergence exceeds this multiple of the set point.
-LIMIT_RATIO = 1.75
-# In the first round all members move the same way, so the merge averages nothing away and the gain would overshoot.
-# The ratio is then FIRST_LIMIT_TIMES_GAIN over the gain, or over LOWEST_ASSUMED_GAIN if that is higher.
-FIRST_LIMIT_TIMES_GAIN, LOWEST_ASSUMED_GAIN = 6.0, 4.0
-# A change that is scaled by less than this is measured again, but rounding noise can keep it above the limit for ever.
-UNVERIFIED_FACTOR, SCALING_ATTEMPT_COUNT = 0.5, 4
+# Momentum adds to the delay of the residual and of pipelined rounds, and the versions then oscillate.
+ROUND_ADAM_BETAS = (0.0, 0.95)
+# A change is scaled back to this multiple of its expected size. Rounds differ by a step, so a tight limit loses work.
+LIMIT_RATIO = 1.5
+# The rate follows this power of a round's correction, which is at most MAXIMUM_CORRECTION.
+DAMPING, MAXIMUM_CORRECTION = 0.3, 4.0
 # A smaller divergence cannot be told from the rounding noise of bfloat16.
 MINIMUM_DIVERGENCE = 0.008
-MINIMUM_CORRECTION, MAXIMUM_CORRECTION = 0.03, 4.0
-# The rate follows this power of a correction, since one round that repairs an overshoot says little about the next.
-DAMPING = 0.5
-# A measurement costs about one short step. After the first rounds it is made once in this many steps.
-MEASUREMENT_INTERVAL = 32
-INITIAL_ROUND_COUNT = 2
-# The initial rate suits a round of this many steps. A random walk of more steps needs smaller ones.
-REFERENCE_STEP_COUNT = 3
-# A change is always measured if it is this much larger than the last measured one, or large enough to exceed the limit.
-GROWTH_RATIO = 1.3
+# The steps between two measurements of the divergence grow by this ratio, up to the interval.
+MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
+# The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
+UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
+# Stands for NaN or infinity.
+LARGEST_DIVERGENCE = 100.0
 
 
 class LocalChange(Protocol):
-    """The difference between a member's weights and the start point of its round."""
+    """The difference between a member's weights and its start point."""
 
     def compute_rms(self) -> float:
         """Returns its root mean square in the run's coordinates."""
 
     def measure_divergence(self) -> float:
-        """Returns the divergence of the current predictions from those at the start point."""
+        """Returns the divergence of the current predictions on public text from those at the start point."""
 
     def scale_values(self, factor: float) -> None:
         """Multiplies it by `factor`."""
 
 
+@dataclasses.dataclass(frozen=True)
+class StepSizes:
+    """A round's values of the task's fields. With `local_divergence` 0, the rate is fixed."""
+
+    learning_rate: float = 0
+    local_divergence: float = 0
+    round_change: float = 0
+    noise_tokens: float = 0
+
+    @classmethod
+    def from_task(cls, task: Task, private_learning_rate: float | None = None) -> "StepSizes":
+        """A member that takes private steps passes their rate, which replaces the planned change."""
+        if private_learning_rate is not None:
+            return cls(private_learning_rate, task.local_divergence)
+        return cls(task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens)
+
+
 @dataclasses.dataclass
 class RateController:
-    """One member's state between rounds. Without a set point it leaves the round's learning rate unchanged."""
+    """One member's state between steps and rounds. It reads no clock, so all of a member's processes decide alike."""
 
+    sizes: StepSizes = StepSizes()
     relative_rate: float = 1.0
-    initial_rate: float = 0.0
-    set_point: float = 0.0
-    divergence_per_token: float = 0.0
-    gain: float = 0.0
+    # The last measured divergence over the mean square of its change.
+    sensitivity: float = 0.0
     token_count: int = 0
-    round_count: int = 0
-    unmeasured_step_count: int = 0
-    unmeasured_rms_limit: float = 0.0
+    previous_step_count: int = 0
+    next_measurement_step: int = 1
 
     @property
     def learning_rate(self) -> float:
         """The rate of the next step."""
-        return self.initial_rate * (self.relative_rate if self.set_point else 1)
-
-    def start_round(
-        self, learning_rate: float, local_divergence: float, divergence_per_token: float = 0, gain: float = 0
-    ) -> None:
-        """Takes the values of the round's task."""
-        self.initial_rate, self.set_point = learning_rate, local_divergence
-        self.divergence_per_token, self.gain = divergence_per_token, max(LOWEST_ASSUMED_GAIN, gain)
+        return self.sizes.learning_rate * (self.relative_rate if self.sizes.local_divergence else 1)
 
     def add_tokens(self, token_count: int) -> None:
-        """Counts trained tokens. Few tokens lower the set point, since a large change would mostly be their noise."""
+        """Counts trained tokens. Omit those of private steps, whose count depends on the sampled contracts."""
         self.token_count += token_count
 
     def finish_step(self, change: LocalChange, step_count: int, progress: float) -> None:
         """Lowers the rate within a round, of which the fraction `progress` has passed. Omit it after the last step."""
-        is_due = step_count >= MEASUREMENT_INTERVAL or self.round_count == 0
-        if not (self.set_point and is_due and math.log2(step_count) % 2 == 0):
-            return
-        if self.round_count == 0 and step_count == 1:  # This step shows how many a round has.
-            self.relative_rate = min(1.0, max(MINIMUM_CORRECTION, math.sqrt(REFERENCE_STEP_COUNT * progress)))
-            change.scale_values(self.relative_rate)
-        limit = LIMIT_RATIO * self._compute_set_point(min(1.0, progress))
-        self.relative_rate *= min(1.0, _compute_correction(_limit_change(change, limit), limit))
-
-    def is_measurement_due(self, step_count: int) -> bool:
-        """Returns whether finish_round would measure a change of the usual size after `step_count` steps."""
-        is_initial = self.round_count < INITIAL_ROUND_COUNT
-        return bool(self.set_point) and (is_initial or self.unmeasured_step_count + step_count >= MEASUREMENT_INTERVAL)
+        if self.sizes.local_divergence and self.previous_step_count + step_count >= self.next_measurement_step:
+            self._limit_change(change, step_count, min(1.0, progress))
 
     def finish_round(self, change: LocalChange, step_count: int) -> None:
-        """Limits the change that is about to be handed over, and chooses the next round's rate."""
-        rms = change.compute_rms() if self.set_point else 0
-        if rms and (self.is_measurement_due(step_count) or not rms < self.unmeasured_rms_limit):
-            set_point = self._compute_set_point(1)
-            limit = set_point * (LIMIT_RATIO if self.round_count else FIRST_LIMIT_TIMES_GAIN / self.gain)
-            correction = _compute_correction(_limit_change(change, max(MINIMUM_DIVERGENCE, limit)), set_point)
-            self.unmeasured_rms_limit = rms * min(GROWTH_RATIO, correction * math.sqrt(LIMIT_RATIO))
-            # Public text may be blind to what a member trains, so the change also stays below that of AdamW's
-            # random walk at the initial rate.
-            self.relative_rate *= min(correction**DAMPING, max(1.0, self.initial_rate * math.sqrt(step_count) / rms))
-            self.unmeasured_step_count = 0
-        else:
-            self.unmeasured_step_count += step_count
-        self.round_count, self.token_count = self.round_count + 1, 0
+        """Limits the change that is about to be submitted, and chooses the next round's rate."""
+        if self.sizes.local_divergence:
+            correction = self._limit_change(change, max(1, step_count), 1)
+            self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
+        self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
 
-    def _compute_set_point(self, progress: float) -> float:
-        token_limit = self.divergence_per_token * self.token_count / progress if progress else 0
-        return max(MINIMUM_DIVERGENCE, min(self.set_point, token_limit or math.inf))
+    def _limit_change(self, change: LocalChange, step_count: int, progress: float) -> float:
+        """Scales `change` and the rate back if it is too large. Returns its expected size over its remaining size."""
+        rms = change.compute_rms()
+        if not math.isfinite(rms):
+            raise SparsemergeError("local training gave NaN or infinity; check the data, the loss and the precision")
+        if not rms:
+            return 1
+        total_step_count = self.previous_step_count + step_count
+        is_measured = total_step_count >= self.next_measurement_step
+        if is_measured:
+            self.next_measurement_step = min(
+                MEASUREMENT_RATIO * total_step_count, total_step_count + MEASUREMENT_INTERVAL
+            )
+        divergence_limit = max(MINIMUM_DIVERGENCE, self.sizes.local_divergence * progress)
+        for _ in range(MEASUREMENT_ATTEMPT_COUNT if is_measured else 1):
+            if is_measured:
+                self.sensitivity = min(LARGEST_DIVERGENCE, change.measure_divergence()) / rms**2
+            safe_rms = math.sqrt(divergence_limit / self.sensitivity) if self.sensitivity > 0 else math.inf
+            expected_rms = min(safe_rms, self._compute_planned_rms(step_count, progress))
+            factor = min(1.0, (LIMIT_RATIO if self.previous_step_count else 1) * expected_rms / rms)
+            if factor < 1:
+                change.scale_values(factor)
+                rms, self.relative_rate = rms * factor, self.relative_rate * factor
+            if factor > UNVERIFIED_FACTOR:
+                break
+        return expected_rms / rms
 
-
-def compute_hand_over_factor(version_divergence: float, limit: float) -> float:
-    """Returns the share of its change that a member hands over, after a version that moved by `version_divergence`.
-
-    Beyond `limit`, local training mostly reverses that version, and the gain would amplify the oscillation.
-    """
-    return limit / version_divergence if 0 < limit < version_divergence else 1.0
-
-
-def _limit_change(change: LocalChange, limit: float) -> float:
-    """Scales `change` until its divergence is about `limit` at most, and returns its divergence before."""
-    if not math.isfinite(change.compute_rms()):
-        raise SparsemergeError("local training produced NaN or infinity; check the data, the loss and the precision")
-    divergences = []
-    for _ in range(SCALING_ATTEMPT_COUNT):
-        divergences.append(change.measure_divergence())
-        if (factor := _compute_correction(divergences[-1], limit)) < 1:
-            change.scale_values(factor)
-        if factor > UNVERIFIED_FACTOR:
-            break
-    return divergences[0]
-
-
-def _compute_correction(divergence: float, expected: float) -> float:
-    """Returns the factor of a change that gives the `expected` divergence, which grows with its square."""
-    if math.isnan(divergence):
-        return MINIMUM_CORRECTION
-    ratio = expected / divergence if divergence > 0 else math.inf
-    return min(MAXIMUM_CORRECTION, max(MINIMUM_CORRECTION, math.sqrt(ratio)))
+    def _compute_planned_rms(self, step_count: int, progress: float) -> float:
+        """Few tokens get a smaller change, since it is mostly their noise. Without a plan it is a random walk."""
+        if not self.sizes.round_change:
+            return self.sizes.learning_rate * math.sqrt(step_count)
+        noise_ratio = self.sizes.noise_tokens * progress / self.token_count if self.token_count else 0
+        return self.sizes.round_change * math.sqrt(progress / (1 + noise_ratio))
