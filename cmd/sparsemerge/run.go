@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -27,9 +28,16 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
+// getInitialSettings gives a run one hour, because the length of a round depends on the adapter and the links.
+func getInitialSettings() protocol.RunSettings {
+	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.DurationSeconds = 0, time.Hour.Seconds()
+	return settings
+}
+
 // addSettingsFlags adds --rounds, --duration, --settings and --set, and returns the function that applies them.
-func addSettingsFlags(command *cobra.Command, defaultRounds int) func(protocol.RunSettings) (protocol.RunSettings, error) {
-	rounds := command.Flags().Int("rounds", defaultRounds, "total number of rounds after which the run finishes")
+func addSettingsFlags(command *cobra.Command) func(protocol.RunSettings) (protocol.RunSettings, error) {
+	rounds := command.Flags().Int("rounds", 0, "total number of rounds after which the run finishes")
 	duration := command.Flags().Duration("duration", 0, "total training time, such as 8h, after which the run finishes; replaces --rounds")
 	command.MarkFlagsMutuallyExclusive("rounds", "duration")
 	path := command.Flags().String("settings", "", "TOML `file` with run settings; see \"sparsemerge run defaults\"")
@@ -53,16 +61,17 @@ func newRunCreateCommand() *cobra.Command {
 		Use:   "create --adapter DIRECTORY",
 		Short: "Start a run from a PEFT adapter directory",
 		Long: "Start a run with every active member. Only one run is active at a time.\n" +
-			"Settings come from the defaults, then --settings, then --set, then --rounds or --duration.",
+			"Settings come from the defaults, then --settings, then --set, then --rounds or --duration.\n" +
+			"Without rounds or a duration, the run trains for one hour.",
 		Example: "  sparsemerge run create --adapter initial-adapter --duration 8h --set minimum_members=20",
 		Args:    cobra.NoArgs,
 	}
 	directory := command.Flags().String("adapter", "", "`directory` with adapter_config.json and adapter_model.safetensors")
 	name := command.Flags().String("name", "", "name of the run (default: the adapter directory's name)")
-	overrideSettings := addSettingsFlags(command, protocol.GetDefaultRunSettings().Rounds)
+	overrideSettings := addSettingsFlags(command)
 	requireFlag(command, "adapter")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		settings, err := overrideSettings(protocol.GetDefaultRunSettings())
+		settings, err := overrideSettings(getInitialSettings())
 		if err != nil {
 			return err
 		}
@@ -99,7 +108,7 @@ func newRunContinueCommand() *cobra.Command {
 	}
 	selector := addRunFlag(command)
 	name := command.Flags().String("name", "", "name of the new run (default: that of the previous run)")
-	overrideSettings := addSettingsFlags(command, 0)
+	overrideSettings := addSettingsFlags(command)
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		previous, err := cluster.FindRun(ctx, *selector)
 		if err != nil {
@@ -148,7 +157,7 @@ func newRunUpdateCommand() *cobra.Command {
 		Example: "  sparsemerge run update --rounds 120 --set training_seconds=90",
 		Args:    cobra.NoArgs,
 	}
-	overrideSettings := addSettingsFlags(command, 0)
+	overrideSettings := addSettingsFlags(command)
 	command.MarkFlagsOneRequired("rounds", "duration", "settings", "set")
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		run, err := cluster.FindRun(ctx, "")
@@ -202,7 +211,7 @@ func newRunDefaultsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "defaults", Short: "Print the default run settings, as a file for `run create --settings`", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings := protocol.GetDefaultRunSettings()
+			settings := getInitialSettings()
 			content, err := toml.Marshal(settings)
 			if err != nil {
 				return err

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,13 +21,25 @@ import (
 
 // OverrideRunSettings returns settings, overridden by the TOML file at path (if any) and then by each KEY=VALUE assignment.
 func OverrideRunSettings(settings protocol.RunSettings, path string, assignments []string) (protocol.RunSettings, error) {
+	// A run has either rounds or a duration, so setting one clears the other.
+	applySource := func(decode func(target any) error) error {
+		var given protocol.RunSettings
+		err := cmp.Or(decode(&given), decode(&settings))
+		if given.Rounds > 0 {
+			settings.DurationSeconds = 0
+		} else if given.DurationSeconds > 0 {
+			settings.Rounds = 0
+		}
+		return err
+	}
 	if path != "" {
-		if err := config.ReadTOML(path, &settings); err != nil {
+		if err := applySource(func(target any) error { return config.ReadTOML(path, target) }); err != nil {
 			return settings, fmt.Errorf("%w; `sparsemerge run defaults` lists every setting", err)
 		}
 	}
 	for _, assignment := range assignments {
-		if err := config.DecodeTOML(fmt.Sprintf("--set %q", assignment), []byte(assignment), &settings); err != nil {
+		name := fmt.Sprintf("--set %q", assignment)
+		if err := applySource(func(target any) error { return config.DecodeTOML(name, []byte(assignment), target) }); err != nil {
 			return settings, fmt.Errorf("%w; expected KEY=VALUE with a key that `sparsemerge run defaults` lists, such as training_seconds=120", err)
 		}
 	}

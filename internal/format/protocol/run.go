@@ -136,7 +136,7 @@ func (s RunSettings) ValidateFields() error {
 		name                    string
 		value, minimum, maximum float64
 	}{
-		{"rounds", float64(s.Rounds), 1, MaximumRoundCount},
+		{"rounds", float64(s.Rounds), 0, MaximumRoundCount},
 		{"duration_seconds", s.DurationSeconds, 0, maximumDurationSeconds},
 		{"quorum_percent", float64(s.QuorumPercent), 1, 100},
 		{"minimum_members", float64(s.MinimumMembers), 1, MaximumMemberCount},
@@ -153,6 +153,9 @@ func (s RunSettings) ValidateFields() error {
 		if !(check.value >= check.minimum && check.value <= check.maximum) {
 			return NewRefusal(CodeMalformed, "%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
 		}
+	}
+	if s.Rounds == 0 && s.DurationSeconds == 0 {
+		return NewRefusal(CodeMalformed, "rounds is 0, expected 1 to %d unless duration_seconds is set", MaximumRoundCount)
 	}
 	if s.WeightCapRatio != 0 && !(s.WeightCapRatio >= minimumWeightCapRatio && s.WeightCapRatio <= maximumWeightCapRatio) {
 		return NewRefusal(CodeMalformed, "weight_cap_ratio is %g, expected %g to %g, or 0 for no cap", s.WeightCapRatio, minimumWeightCapRatio, maximumWeightCapRatio)
