@@ -92,3 +92,17 @@ large roster from 0.16 to 0.11, so the minimum ends at 20. Half of the quorum le
 
 Rosters of 4 and 5 could run with a quorum raised to 4. That was rejected, because it breaks the 60% rule silently, and leaves no room to limit
 one of 4 or two of 5. They wait, with the command that accepts 3. `run create` does not refuse, because members may be invited later.
+
+## Empty rounds that never end
+
+After an empty round, a private member sends its residual again without training. Two cases then never saved a round. A member whose deltas are
+a thousandth of the others' stays nearly empty, because the step follows the median. And each zero delta decayed the residual, until nothing was left.
+
+| Option | Result |
+| --- | --- |
+| Train again after some empty rounds | not built: it spends budget in an outage, and noise grows only with the root of the round count |
+| Always derive the step from the smallest needed update | not built: one member of three could shrink every round's bounds |
+| **That step only after an empty round, and no decay across empty rounds** | chosen; both cases save the next round |
+
+A stored run does not record whether its `minimum_updates` of 3 was chosen. The upgrade derives the minimum if the roster has six members, since a
+higher minimum discloses less. A stored 1, 2 or higher value is kept.

@@ -36,3 +36,8 @@ A round's share follows the progress since the member's last charged round and t
 error in one estimate is spread over the rest. In one run of 40 s with three trainers and a tiny model, each spent epsilon 8.000
 in 20 rounds, with noise multipliers of 4.2 to 4.9 from round 2 on. Round 1 was planned for 60 s, longer than the whole run, so it
 spent half of the budget at 1.04. That loss is at most one planned round's share: 0.2% of a run of 8 hours, by calculation.
+
+## Ledgers that do not record who set the limit
+
+A limit equal to the first run's suggests that the run set it, but a member may have passed the same value, and guessing wrong would send an
+update without privacy. The member therefore declares it, with `--no-epsilon`. Until then the trainer exits without leaving the run, which could not be undone.

@@ -50,6 +50,8 @@ type runState struct {
 	SavedSequence uint64 `json:"saved_sequence"`
 	// IsDecayDue holds from a saved update until a delta decays the residual.
 	IsDecayDue bool `json:"is_decay_due"`
+	// DeltaProgress is the run's progress in the round of the last delta.
+	DeltaProgress float64 `json:"delta_progress,omitzero"`
 
 	SavedCount     int                 `json:"saved_count"`
 	MissedCount    int                 `json:"missed_count"`
@@ -107,9 +109,12 @@ func (r *runState) hasStepAhead() bool {
 }
 
 // takeDecay returns the decay that applies to the next delta. The stored residual still contains the outbox, which must
-// not decay, so a decay waits until that is resolved.
+// not decay, so a decay waits until that is resolved. Empty rounds do not decay it, or a member that only resends it
+// would soon have nothing to send.
 func (r *runState) takeDecay(plan recipe.Plan) float64 {
-	if r.getOutbox() != nil || (plan.DecaysAfterSave && !r.IsDecayDue && plan.Decay > 0) {
+	followsEmptyRound := r.Residual != nil && r.DeltaProgress == r.Task.Descriptor.Progress
+	r.DeltaProgress = r.Task.Descriptor.Progress
+	if r.getOutbox() != nil || (!r.IsDecayDue && (followsEmptyRound || (plan.DecaysAfterSave && plan.Decay > 0))) {
 		return 1
 	}
 	r.IsDecayDue = false

@@ -17,7 +17,8 @@ from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
-from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry
+from sparsemerge.privacy.budget import Budget
+from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
 from sparsemerge.privacy.withdrawal import DISCARD_REQUEST_FILE_NAME, record_contracts
 from sparsemerge.training.step_size import RateController
@@ -164,6 +165,31 @@ def test_ledger_of_release_0_2_0_limits_the_next_run(consortium, adapter_directo
         assert Ledger.read_file(directory).runs[run_id] == RunEntry({6: expected.pop("divergence")}, 6, **expected)
 
 
+def test_member_that_an_earlier_release_locked_out_can_rejoin(
+    consortium, adapter_directory, base_directory, contracts_directory, train_privately
+):
+    directory = consortium.enroll_member("firm")
+    shutil.copy(Path(__file__).parent / "testdata" / "privacy-ledger-0.2.0.json", directory / FILE_NAME)
+    consortium.create_run(adapter_directory, rounds=1)
+    train_privately(directory)
+    consortium.create_run(adapter_directory, rounds=1)
+    with pytest.raises(sparsemerge.SparsemergeError, match="pass --no-epsilon"):
+        train_privately(directory)
+    spent_epsilon = Ledger.read_file(directory).compute_spent_epsilon()
+
+    start_trainer_without_pytorch(consortium, contracts_directory, "--no-epsilon")
+    with sparsemerge.Member(directory) as member:
+        list(member.iterate_rounds(create_model(base_directory)))
+        status = member.get_status()
+    assert (status["saved_count"], status["privacy"]["spent_epsilon"]) == (1, spent_epsilon)
+
+
+def test_own_budget_cannot_be_released(tmp_path):
+    store_own_budget(tmp_path, Budget(3))
+    with pytest.raises(sparsemerge.SparsemergeError, match="has set --epsilon 3"):
+        release_unknown_budget(tmp_path)
+
+
 def start_trainer_without_pytorch(consortium, data_directory, *flags):
     """Runs sparsemerge-train until its import of PyTorch fails."""
     program = "import sys; sys.modules['torch'] = None; from sparsemerge.commands.train import main; main()"
@@ -232,6 +258,22 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     consortium.run_command("run", "update", "--set=minimum_updates=1", "--set=deadline_seconds=60")
     assert consortium.start_trainer("firm", data_directory).wait(TIMEOUT_SECONDS) == 0
     assert consortium.read_log("firm").count("the residual is discarded") == 1
+
+
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_discarded_residual_is_not_sent(consortium, adapter_directory, base_directory, is_discarded):
+    directory, model = consortium.enroll_member("firm"), create_model(base_directory)
+    consortium.create_run(adapter_directory, rounds=2)
+    with sparsemerge.Member(directory) as member, torch.no_grad():
+        for _ in itertools.islice(member.iterate_rounds(model), 2):
+            for parameter in filter(lambda parameter: parameter.requires_grad, model.parameters()):
+                parameter += 0.01 * torch.randn_like(parameter)
+    with sparsemerge.Member(directory) as member:
+        if is_discarded:
+            member.discard_residual()
+        list(member.iterate_rounds(model))
+        update = AgentClient(directory).get_update()
+    assert (update["round"], not update["values"]) == (2, is_discarded)
 
 
 @pytest.mark.parametrize(("digests", "is_discarded"), [([2, 1], False), ([1, 2, 3], False), ([1, 3], True)])

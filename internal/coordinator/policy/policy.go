@@ -40,6 +40,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 
 	// The round count depends on the round length, and that on the plan's byte limit.
 	descriptor, input := &next.Descriptor, buildRecipeInput(run, next.Roster)
+	limitStatistics(input.Members, run, next, minimumUpdates)
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
 	descriptor.TrainingSeconds, descriptor.RoundSeconds = computeRoundLength(run, next)
 	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)

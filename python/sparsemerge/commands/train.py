@@ -14,7 +14,7 @@ from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan,
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.budget import Budget
-from sparsemerge.privacy.ledger import store_own_budget
+from sparsemerge.privacy.ledger import release_unknown_budget, store_own_budget
 from sparsemerge.privacy.withdrawal import record_contracts
 
 logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
@@ -31,8 +31,14 @@ def create_parser() -> argparse.ArgumentParser:
     add_scan_arguments(parser)
     add_directory_argument(parser)
     parser.add_argument("--follow", action="store_true", help="when a run ends, wait for the next one and join it")
-    parser.add_argument(
+    budget = parser.add_mutually_exclusive_group()
+    budget.add_argument(
         "--epsilon", type=float, help="train with differential privacy, within this budget over all runs"
+    )
+    budget.add_argument(
+        "--no-epsilon",
+        action="store_true",
+        help="declare that this member has never passed --epsilon, if its privacy ledger does not record that",
     )
     parser.add_argument(
         "--distinct-contracts",
@@ -101,6 +107,8 @@ def _store_restrictions(arguments: argparse.Namespace) -> None:
         resources.callback(acquire_trainer_lock(arguments.directory).release)
         if arguments.epsilon is not None:
             store_own_budget(arguments.directory, Budget(arguments.epsilon))
+        elif arguments.no_epsilon:
+            release_unknown_budget(arguments.directory)
         store_exclusions(arguments)
         # A starting agent uploads its outbox at once, so a withdrawal must be known by then.
         if run_command("member", "status", "--directory", arguments.directory)["outbox_round"]:

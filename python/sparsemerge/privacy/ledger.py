@@ -123,5 +123,20 @@ def store_own_budget(directory: Path, budget: Budget) -> None:
     ledger.write_file(directory)
 
 
+def release_unknown_budget(directory: Path) -> None:
+    """Records that a run, and not the member, has set the limit of a ledger of format version 1.
+
+    The caller must hold the directory's trainer lock.
+    """
+    if not (ledger := Ledger.read_file(directory)):
+        return
+    if ledger.budget_source == "member":
+        raise SparsemergeError(
+            f"--no-epsilon is refused, because this member has set --epsilon {ledger.budget.epsilon:g}"
+        )
+    ledger.budget_source = "runs"
+    ledger.write_file(directory)
+
+
 def _compute_checksum(fields: dict) -> str:
     return hashlib.sha256(json.dumps(fields, sort_keys=True).encode()).hexdigest()

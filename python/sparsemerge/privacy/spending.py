@@ -104,7 +104,14 @@ class BudgetAccount:
             entry.order = entry.order or plan_noise(self._run_budget, *schedule)[1]
             plans.append(plan_within_budget(self._run_budget, entry.order, entry.get_divergence(entry.order)))
         plan = max(plans, key=lambda plan: plan.noise_multiplier)
-        return plan if math.isfinite(plan.noise_multiplier) else None
+        if math.isfinite(plan.noise_multiplier):
+            return plan
+        if ledger.budget_source == "unknown" and not entry.step_count:  # Leaving the run could not be undone.
+            raise SparsemergeError(
+                f"earlier runs have used up the privacy budget: {self.describe_budget()}; pass --no-epsilon once if "
+                "only those runs required privacy, or else a higher --epsilon"
+            )
+        return None
 
     def record_round(self, task: Task, plan: RoundPlan) -> None:
         """Makes the cost of `plan` durable. Nothing that its steps computed may leave the trainer before."""

@@ -1,0 +1,44 @@
+package operator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// submitScaledDeltas submits a delta with each scale, and returns the number of updates that the round saves.
+func (c *consortium) submitScaledDeltas(firms []*firm, scales ...float32) int {
+	run := c.getRun()
+	for index, trained := range firms {
+		task := c.waitForTask(trained, run)
+		values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
+		for position := range values {
+			values[position] *= scales[index]
+		}
+		c.submitValues(trained, task, values)
+	}
+	run.Version++
+	c.waitForTask(firms[0], run)
+	return c.getRun().LastPublication.SavedCount
+}
+
+// After an empty round, private members submit zeros.
+func TestResentUpdateFarBelowTheOthersIsSaved(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	c.createRun("initial", "minimum_members=3", "minimum_updates=3")
+	require.Zero(t, c.submitScaledDeltas(firms, 1, 1, 1e-3))
+	require.Equal(t, 3, c.submitScaledDeltas(firms, 0, 0, 0))
+}
+
+func TestEmptyRoundsDoNotDecayAResentResidual(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(2)
+	c.writeAdapter("initial")
+	c.createRun("initial", "minimum_members=2", "minimum_updates=2", "learning.decay=0")
+	require.Zero(t, c.submitScaledDeltas(firms, 1, 0))
+	require.Equal(t, 2, c.submitScaledDeltas(firms, 0, 1))
+}
