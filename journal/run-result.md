@@ -12,12 +12,32 @@ downloads that version into a file of its own, so the version that it holds stay
 | Only after a regression | With up to 4 members that needs a rise of 2% of the base loss. Two rounds of gradient ascent on a tiny model raised it by only about that much, and undid most of the gain. The result uses 0.4% at every size. |
 | The result in the finished task | The last version is evaluated only after that task, so damage in the last round would be delivered. |
 | The result in the view | A view shows only the newest run. `run continue` would take the result from a member that still downloads it. |
-| A command that fixes the result for ever | If the trainers are down when the run stops, their later reports of damage would be ignored. It also needs a format change. |
 | The best version whenever the trend has regressed | If most members stop reporting at version 5, a small rise at version 500 would deliver version 5. The regressed loss must also be above the best version's. |
 
-**Waiting.** A replica delays the answer while a member that has evaluated before, and whose trainer still runs, has not reported the last
-version, for at most a minute. Answering at a bare majority would let one false report of two hide the damage. A fixed wait would
-delay every `export` after a trainer has died. The cost of the choice: a report that arrives later can still change the result, so two adapters
-of one run can differ. Each names its version.
+**One result for all.** The first design computed the result at each request, so that late reports of damage would count. Two adapters of
+one run could then differ, and creating the next run changed the result too, because it drops the reports. A log entry now records it.
+
+| When to record it | Outcome |
+| --- | --- |
+| When the run finishes | The last version has no reports yet. |
+| At a bare majority of reports | One false report of two hides the damage. |
+| After a fixed wait | Every `export` after a trainer has died is delayed. |
+| **At the first request, once the running trainers have reported** | Chosen. A minority can delay it by a minute, and a majority until the run's deadline. |
+
+The cost: if all trainers are down at that request, the versions after the last evaluation are delivered unchecked.
+
+**Early divergence.** Four cases delivered a model worse than version 0, and each has a test:
+
+| Case | Change |
+| --- | --- |
+| Most of the roster is offline, so no version has a majority | Majorities count the members that are training. Whoever is most of those controls the model anyway. |
+| Most trainers start after round 1, so version 0 is never the best | Version 0 is retained, and is the fallback until there is a best version. |
+| In a continued run, a member without a reference was compared with the base model, so damage looked like a gain | It is compared with the median of the others' references. |
+| A loss that is not finite was not reported | It is reported as the largest loss. |
+
+The first change also keeps the best version recent when most members stop, so the comparison in the last row of the first table remains only for private runs.
+
+**A trainer that misses the finished task.** The agent leaves a run as soon as the next exists. Delaying `run continue` until every trainer has
+finished would let one member block it. A run is replaced only after it has finished, so the trainer treats that as its end and requests the result.
 
 **Private runs** report the loss of one short public text, whose noise does not fall with the number of reports. They fall back only after a rise of 2%.

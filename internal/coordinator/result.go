@@ -3,79 +3,75 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/wait"
 )
 
 const (
-	// lastEvaluationTimeout is how long members that do not evaluate the last version can delay a run's result.
-	lastEvaluationTimeout  = time.Minute
-	evaluationPollInterval = 200 * time.Millisecond
+	// minorityEvaluationTimeout is how long a minority of the trainers can delay a run's result. A majority can until the
+	// run's deadline, because damage in the last version would go unnoticed without it.
+	minorityEvaluationTimeout = time.Minute
+	evaluationPollInterval    = 200 * time.Millisecond
 )
 
-// resultServer holds one replica's wait for the evaluations of a run's last version, which all its requests share.
-type resultServer struct {
-	*coordinator
-	mutex   sync.Mutex
-	run     protocol.RunID
-	version uint32
-	done    <-chan struct{}
-}
-
+// newResultHandler records a result at its first request, so that every evaluation until then counts.
 func (c *coordinator) newResultHandler() handler {
-	return (&resultServer{coordinator: c}).handleResult
+	var recordings singleflight.Group
+	return func(call *apiCall) (any, error) {
+		id, err := call.parseRun()
+		if err != nil {
+			return nil, err
+		}
+		if result, err := c.readResult(id); !result.IsPending {
+			return result, err
+		}
+		ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
+		defer cancel()
+		select {
+		case outcome := <-recordings.DoChan(id.String(), func() (any, error) { return c.recordResult(context.WithoutCancel(ctx), id) }):
+			if outcome.Err != nil {
+				return nil, outcome.Err
+			}
+		case <-ctx.Done():
+		}
+		return c.readResult(id)
+	}
 }
 
-func (c *resultServer) readResult(id protocol.RunID) (result protocol.RunResult, awaited []uint32, err error) {
-	err = c.machine.readRun(id, func(run *round.Run) error {
-		result, awaited = run.GetResult(), run.ListAwaitedEvaluators()
-		return nil
+func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
+	c.machine.readState(func(state *round.State) {
+		var run *round.Run
+		if run, err = state.FindRun(id); err == nil {
+			result = run.GetResult()
+			result.IsPending = state.IsResultPending(run)
+		}
 	})
-	return result, awaited, err
-}
-
-func (c *resultServer) handleResult(call *apiCall) (any, error) {
-	id, err := call.parseRun()
-	if err != nil {
-		return nil, err
-	}
-	result, awaited, err := c.readResult(id)
-	if len(awaited) == 0 {
-		return result, err
-	}
-	ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
-	defer cancel()
-	select {
-	case <-c.watchEvaluations(ctx, id, result.LastVersion):
-		result, _, err = c.readResult(id)
-	case <-ctx.Done():
-		result.IsPending = true
-	}
 	return result, err
 }
 
-// watchEvaluations returns a channel that is closed once no awaited member has a trainer, or after lastEvaluationTimeout.
-func (c *resultServer) watchEvaluations(ctx context.Context, id protocol.RunID, version uint32) <-chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.run == id && c.version == version {
-		return c.done
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastEvaluationTimeout)
-	c.run, c.version, c.done = id, version, ctx.Done()
-	go func() {
-		defer cancel()
-		for wait.SleepForDuration(ctx, evaluationPollInterval) {
-			readiness := c.collectReadiness(ctx)
-			_, awaited, _ := c.readResult(id) // Runs are never deleted.
-			if !slices.ContainsFunc(awaited, func(member uint32) bool { _, hasTrainer := readiness[member]; return hasTrainer }) {
-				return
+// recordResult first waits for the running trainers to evaluate the last version.
+func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) (round.Result, error) {
+	for start := time.Now(); ; time.Sleep(evaluationPollInterval) {
+		readiness, command := c.collectReadiness(ctx), round.RecordResult{Run: id}
+		var timeout time.Duration
+		c.machine.readState(func(state *round.State) {
+			run, _ := state.FindRun(id) // Runs are never deleted.
+			awaited, reportCount := run.ListAwaitedEvaluators()
+			awaited = slices.DeleteFunc(awaited, func(member uint32) bool { _, hasTrainer := readiness[member]; return !hasTrainer })
+			switch command.RunResult = run.GetResult(); {
+			case len(awaited) == 0 || !state.IsResultPending(run):
+			case len(awaited) < reportCount:
+				timeout = minorityEvaluationTimeout
+			default:
+				timeout = max(minorityEvaluationTimeout, run.GetDeadline())
 			}
+		})
+		if time.Since(start) >= timeout {
+			return c.executeCommand(ctx, &round.Command{RecordResult: &command})
 		}
-	}()
-	return c.done
+	}
 }

@@ -18,7 +18,7 @@ const resultFileName = "result.f32"
 // Result is the version that a finished run delivers. The held version remains the last one.
 type Result struct {
 	protocol.RunResult
-	// VersionPath holds Version. It is empty if that is the last version, which the finished task provides.
+	// VersionPath holds Version. It is empty if the finished task provides that version.
 	VersionPath string `json:"version_path"`
 }
 
@@ -28,7 +28,7 @@ func (c *TrainerClient) GetResult(ctx context.Context, run protocol.RunID) (resu
 	return result, err
 }
 
-// handleResult does not use the agent's state, because a next run may have replaced that already.
+// handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
 func (a *agent) handleResult(request *http.Request) (any, error) {
 	var run protocol.RunID
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
@@ -37,7 +37,10 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 	a.trainer.beginTaskRequest(a.trainer.getMode()) // This ends the preparation that the trainer announced for its last evaluation.
 	a.trainer.endTaskRequest(nil)
 	selected, err := a.cluster.WaitForResult(request.Context(), run)
-	if err != nil || selected.Version == selected.LastVersion {
+	if protocol.GetCode(err) == protocol.CodeNotFound {
+		return nil, protocol.NewRefusal(protocol.CodeConflict, "the cluster no longer has run %s", run)
+	}
+	if err != nil || (selected.Version == selected.LastVersion && a.state.Load().Run.ID == run) {
 		return Result{RunResult: selected}, err
 	}
 	result := Result{RunResult: selected, VersionPath: filepath.Join(a.tensorDirectory, resultFileName)}
@@ -45,7 +48,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 }
 
 func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, result Result) error {
-	a.logger.Warn("the run's loss has regressed; downloading its best version", "version", result.Version, "last_version", result.LastVersion)
+	a.logger.Warn("downloading the run's result", "version", result.Version, "last_version", result.LastVersion)
 	specification, _, err := a.cluster.GetSpecification(ctx, run)
 	if err != nil {
 		return err

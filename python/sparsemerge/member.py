@@ -1,6 +1,7 @@
 """The API for a plain PyTorch training loop."""
 
 import contextlib
+import dataclasses
 import json
 import logging
 from collections.abc import Callable, Iterator
@@ -12,7 +13,7 @@ from peft import PeftConfig, PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.agent import tensor_files
-from sparsemerge.agent.client import Run, Task
+from sparsemerge.agent.client import ObsoleteTaskError, Run, Task
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedError
 from sparsemerge.privacy.requirement import check_training_without_privacy
@@ -161,23 +162,30 @@ class Member:
                 self._model_changes.enter_context(hook)
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses
-            yield from rounds
-            self._load_result(run, layout)
+            with contextlib.suppress(RunReplacedError):  # A run finishes before the next one is created.
+                yield from rounds
+            self.final_task = self._load_result(rounds.task, layout)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor
             self.final_tensors = {
                 name: map_tensor(name, tensor.detach()).to("cpu", copy=True)
                 for name, tensor in zip(layout.names, layout.tensors, strict=True)
             }
-        self.final_task = rounds.task
-        logger.info("the run finished at version %d; %s", rounds.task.version, format_counters(self.get_status()))
+        logger.info("the run finished at version %d; %s", self.final_task.version, format_counters(self.get_status()))
 
-    def _load_result(self, run: Run, layout: AdapterLayout) -> None:
-        """Replaces the last version in `layout` if the run delivers another one."""
-        result = self._agent.wait_for_result(run.run_id)
+    def _load_result(self, task: Task, layout: AdapterLayout) -> Task:
+        """Loads the result of the run whose newest task was `task`, and returns the description of its last version."""
+        try:
+            result = self._agent.wait_for_result(task.run_id)
+        except ObsoleteTaskError:
+            raise RunReplacedError from None
+        if not result["version_path"]:
+            self.result_version = task.version
+            return task
+        layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
         self.result_version = result["version"]
-        if result["version_path"]:
-            layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
+        if result["version"] != result["last_version"]:
             logger.warning("the result is version %(version)d; version %(last_version)d is clearly worse", result)
+        return dataclasses.replace(task, state="finished", version=result["last_version"])
 
 
 def _read_specification(run: Run) -> dict[str, Any]:

@@ -1,32 +1,59 @@
 """The result of a run whose last round damages the model, against a real agent and a real cluster."""
 
 import json
+import math
 
 import pytest
 import torch
+from consortium import wait_until
 from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, start_run
 from tiny_models import create_model
 
 import sparsemerge
 
 
-def test_member_and_export_get_the_best_version(consortium, base_directory):
+def run_step(model, optimizer):
+    optimizer.zero_grad()
+    model(TOKENS, labels=TOKENS).loss.backward()
+    optimizer.step()
+
+
+@pytest.mark.parametrize("increase", [1, math.nan])
+def test_member_and_export_get_the_best_version(consortium, base_directory, increase):
     model = create_model(base_directory)
     member_directory = start_run(consortium, model, base_directory, rounds=3)
     optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
 
     def evaluate():
         is_last_version = 2 in member.losses
-        return compute_loss(model) + is_last_version
+        return compute_loss(model) + (increase if is_last_version else 0)
 
     with sparsemerge.Member(member_directory) as member:
         for current_round in member.iterate_rounds(model, evaluate=evaluate):
             for _ in current_round.iterate_steps():
-                optimizer.zero_grad()
-                model(TOKENS, labels=TOKENS).loss.backward()
-                optimizer.step()
+                run_step(model, optimizer)
 
     assert (member.result_version, member.final_task.version) == (2, 3)
     assert compute_loss(model) == pytest.approx(member.losses[2], abs=1e-5)
     check_equal_logits(model, load_export(consortium, base_directory, torch.float32))
     assert json.loads((consortium.directory / "exported/training.json").read_text())["version"] == 2
+
+
+@pytest.mark.parametrize("local_steps", [4, 0])
+def test_member_that_misses_the_finished_task_gets_the_result(consortium, base_directory, local_steps):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=9, local_steps=local_steps)
+    optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
+    next_run = None
+
+    with sparsemerge.Member(member_directory) as member:
+        for current_round in member.iterate_rounds(model):
+            for _ in current_round.iterate_steps():
+                run_step(model, optimizer)
+                if current_round.number >= 3 and not next_run:
+                    next_run = consortium.run_command("run", "continue")
+                    wait_until(lambda run=next_run: member.get_status()["run_id"] == run["id"])
+
+    finished_run = consortium.run_command("status")["runs"][0]
+    assert member.result_version == member.final_task.version == finished_run["version"]
+    check_equal_logits(model, load_export(consortium, base_directory, torch.float32))

@@ -31,7 +31,7 @@ func TestLateEvaluationCoversTheRetainedVersions(t *testing.T) {
 	}
 	require.NoError(t, evaluator.FollowRun(t.Context()))
 	require.Greater(t, len(curve.Points), 1)
-	require.Positive(t, curve.Points[0].Version, "version 0 is not retained")
+	require.Greater(t, int(curve.Points[1].Version), 1, "version 1 is not retained")
 	require.Equal(t, c.readVersion(firms[0]), c.readAdapter("evaluated"))
 	require.Equal(t, &curve, c.getReport().Evaluation)
 	require.Regexp(t, `3.6000 after .* \(version 40\)`, c.runCommand("status"))

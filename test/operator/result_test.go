@@ -3,6 +3,7 @@ package operator_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -65,7 +66,7 @@ func TestRunContinuesFromTheBestVersion(t *testing.T) {
 	c.runCommand("export", "best", "--version=1")
 
 	next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds=7")
-	run.Settings.Rounds = 7
+	run.Settings.Rounds, run.Settings.DurationSeconds = 7, 0
 	require.Equal(t, run.Settings, next.Settings)
 	require.NotEqual(t, run.ID, next.ID)
 	require.Equal(t, c.readAdapter("best"), c.readVersion(firms[0]))
@@ -112,4 +113,69 @@ func TestStrictStatusFailsWithTooFewTrainers(t *testing.T) {
 	})
 	output, _ := c.expectExit(5, "status", "--strict")
 	require.Regexp(t, `critical: 2 of 4 members are training.*"firm-2", "firm-3"`, output)
+}
+
+func TestLateReportsDoNotChangeADeliveredResult(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	run := c.trainWithLosses(firms, 3)
+	task := c.waitForTask(firms[0], run)
+	require.NoError(t, firms[0].agent.StopProcess())
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "first").Version)
+
+	firms[0] = c.startAgent("firm-0")
+	c.waitForTask(firms[0], run)
+	c.submitLoss(firms[0], task, 5)
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "loss_regression") })
+	c.findLeader().KillProcess()
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "second").Version)
+
+	c.runCommand("run", "update", "--rounds=2")
+	require.Zero(t, c.getRun().ResultVersion, "an extended run has a new result")
+}
+
+func TestNextRunDoesNotChangeTheResult(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=6", "version_retention=2", "checkpoint_interval=1")
+	for _, loss := range []float64{4, 3, 3.03, 3.03, 3.03, 3.03} {
+		c.trainWithLosses(firms, loss)
+	}
+	c.createRun("initial")
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result", "--run", run.ID.String()).Version)
+}
+
+func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		offlineCount, initialReportCount int
+		initialLoss                      float64
+	}{
+		"most members are offline":                 {offlineCount: 4, initialReportCount: 3, initialLoss: 4},
+		"no member evaluates version 0":            {initialLoss: 4},
+		"a minority evaluates a trained version 0": {initialReportCount: 1, initialLoss: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startConsortium(t, 0)
+			firms := c.inviteFirms(3 + test.offlineCount)[:3]
+			c.writeAdapter("initial")
+			run := c.createRun("initial", fmt.Sprint("quorum_percent=", 300/(3+test.offlineCount)), "version_retention=2", "checkpoint_interval=1")
+			for _, trained := range firms[:test.initialReportCount] {
+				c.submitLoss(trained, c.waitForTask(trained, run), test.initialLoss)
+			}
+			c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
+			for run.State != protocol.RunPaused {
+				require.Less(t, int(run.Version), 30, "the run has not paused")
+				run = c.trainWithLosses(firms, slices.Repeat([]float64{test.initialLoss + 0.5}, len(firms))...)
+			}
+			c.runCommand("export", "result")
+			require.Equal(t, c.readAdapter("initial"), c.readAdapter("result"))
+		})
+	}
 }

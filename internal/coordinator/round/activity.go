@@ -29,7 +29,7 @@ func (s *State) observeRunCreation(log auditor) {
 
 // observePublication records the published round, and ends the automatic suspensions that are due before the next roster forms.
 func (s *State) observePublication(run *Run, round *Round, log auditor) {
-	s.advanceLosses(run, len(round.Roster), log)
+	s.advanceLosses(run, s.countTrainers(run, round), log)
 	if !s.HasFormat(ReservationFormatVersion) {
 		return
 	}

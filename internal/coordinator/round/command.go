@@ -37,6 +37,7 @@ type Command struct {
 
 	AddCheckpoint *AddCheckpoint `json:"add_checkpoint,omitempty"`
 	Evaluate      *Evaluate      `json:"evaluate,omitempty"`
+	RecordResult  *RecordResult  `json:"record_result,omitempty"`
 	Screen        *Screen        `json:"screen,omitempty"`
 
 	LogRefusal    *LogRefusal    `json:"log_refusal,omitempty"`

@@ -21,12 +21,14 @@ const (
 type Losses struct {
 	Final   []protocol.LossPoint `json:"final"`
 	Reports map[uint32]reports   `json:"reports"`
-	// RosterCount is the size of the last published round's roster, or the number of members before the first.
+	// RosterCount is the number of members that train, of which a majority decides. Before the first version it counts all.
 	RosterCount int `json:"roster_count"`
 	// Trend covers the versions in Final.
 	Trend regression.Trend `json:"trend,omitzero"`
 	// LastPause is the regression at which the run last paused itself.
 	LastPause protocol.LossRegression `json:"last_pause,omitzero"`
+	// Result is the version that a finished run delivers, once that is final. No later report changes it.
+	Result *uint32 `json:"result,omitempty"`
 }
 
 // reports maps a member to its evaluation of one version.
@@ -94,10 +96,31 @@ func (s *State) acceptsReports(run *Run, version uint32) bool {
 	return version >= s.getOldestOpenVersion(run) && (len(final) == 0 || version > final[len(final)-1].Version)
 }
 
+// countTrainers returns the Losses.RosterCount that follows the published round. Members that stay offline do not count,
+// or the others could never reach a majority. An empty round does not lower it, so an outage gives a minority no say.
+func (s *State) countTrainers(run *Run, round *Round) (count int) {
+	if !s.HasFormat(PolicyFormatVersion) {
+		return len(round.Roster)
+	}
+	for member := range round.Roster {
+		participant := run.Participants[member]
+		if !participant.IsAbsent || (participant.SavedCount > 0 && participant.MissedStreak < reportWindow) {
+			count++
+		}
+	}
+	if len(round.Saved) == 0 {
+		return max(count, run.Losses.RosterCount)
+	}
+	return count
+}
+
 // advanceLosses closes the versions that have left the window, or that a majority's reports have passed by two.
 func (s *State) advanceLosses(run *Run, rosterCount int, log auditor) {
 	losses, limit := &run.Losses, s.getOldestOpenVersion(run)
 	losses.RosterCount = rosterCount
+	if s.HasFormat(PolicyFormatVersion) {
+		losses.Trend.Revision = regression.CurrentRevision
+	}
 	for version, evaluations := range losses.Reports {
 		if version > limit && 2*len(evaluations) > rosterCount {
 			limit = version - 1
@@ -117,7 +140,7 @@ func (s *State) advanceLosses(run *Run, rosterCount int, log auditor) {
 	}
 }
 
-// downsamplePoints removes the points whose neighbors are closest, except those on which the result depends.
+// downsamplePoints removes the points whose neighbors are closest, except that of the best version.
 func (l *Losses) downsamplePoints() {
 	for len(l.Final) > maximumPointCount {
 		removedIndex, smallestGap := 0, math.MaxInt
@@ -127,7 +150,7 @@ func (l *Losses) downsamplePoints() {
 				gap *= reportWindow
 			}
 			isBest := l.Trend.BestVersion != nil && *l.Trend.BestVersion == point.Version
-			if gap < smallestGap && !isBest && point.Version != l.Trend.Regression.Version {
+			if gap < smallestGap && !isBest {
 				removedIndex, smallestGap = index, gap
 			}
 		}
@@ -187,10 +210,10 @@ func getBestVersion(trend regression.Trend, points []protocol.LossPoint) *uint32
 	return findLowestVersion(points)
 }
 
-// upgradeTrend selects the current rules, and keeps the best version, whose weights are retained.
+// upgradeTrend leaves revision 0, and keeps the best version, whose weights are retained.
 func (l *Losses) upgradeTrend() {
 	l.Trend.BestVersion = getBestVersion(l.Trend, l.Final)
-	l.Trend.Revision = regression.CurrentRevision
+	l.Trend.Revision = max(1, l.Trend.Revision)
 }
 
 // findLowestVersion returns the representative version that lowered the loss most, or nil.

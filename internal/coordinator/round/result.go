@@ -9,54 +9,77 @@ import (
 // so more reports do not reduce it.
 const publicTextTolerance = 0.02
 
-// GetResult selects the version that the run delivers; see journal/run-result.md.
+// GetResult returns the version that the run delivers; see journal/run-result.md.
 func (r *Run) GetResult() protocol.RunResult {
-	result, trend := protocol.RunResult{Version: r.GetVersion(), LastVersion: r.GetVersion()}, r.Losses.getRecentTrend()
-	worseVersion := r.Losses.findWorseVersion(trend)
-	if trend.BestVersion == nil || worseVersion == 0 {
-		return result
+	if r.Losses.Result != nil {
+		return protocol.RunResult{Version: *r.Losses.Result, LastVersion: r.GetVersion()}
 	}
-	points := map[uint32]protocol.LossPoint{}
-	for _, point := range r.Losses.ListPoints() {
-		points[point.Version] = point
-	}
-	best, tolerance := points[*trend.BestVersion], 0.0
-	if r.Settings.Privacy.IsRequired() {
-		tolerance = publicTextTolerance * best.Loss
-	}
-	// The reference of a regression can be far newer than the best version, if most members have stopped reporting.
-	if points[worseVersion].Change-best.Change > tolerance {
-		result.Version = *trend.BestVersion
-	}
-	return result
+	return protocol.RunResult{Version: r.selectResult(), LastVersion: r.GetVersion()}
 }
 
-// findWorseVersion returns the newest version of the recent trend if it is clearly worse than the reference, or else 0.
-func (l *Losses) findWorseVersion(trend regression.Trend) uint32 {
-	var newest uint32
-	for version, evaluations := range l.Reports {
-		if 2*len(evaluations) > l.RosterCount {
-			newest = max(newest, version)
+// selectResult returns the last version, unless the newest that a majority has evaluated is clearly worse than the best.
+func (r *Run) selectResult() uint32 {
+	trend := r.Losses.getRecentTrend()
+	bestVersion := r.findFallbackVersion(trend)
+	if bestVersion == nil || (!trend.IsWorse && trend.Regression.VersionCount == 0) {
+		return r.GetVersion()
+	}
+	if r.Settings.Privacy.IsRequired() {
+		points := r.Losses.ListPoints()
+		for _, best := range points {
+			if best.Version == *bestVersion && findCurrentLoss(points).Change-best.Change <= publicTextTolerance*best.Loss {
+				return r.GetVersion()
+			}
 		}
 	}
-	if newest > 0 && trend.IsClearlyWorse(l.Reports[newest]) {
-		return newest
-	}
-	return trend.Regression.Version
+	return *bestVersion
 }
 
-// ListAwaitedEvaluators returns the members of a finished run that have evaluated an earlier version but not the last.
-// It returns none if the run has no best version, because no evaluation of the last one can then change the result.
-func (r *Run) ListAwaitedEvaluators() (members []uint32) {
-	trend := r.Losses.getRecentTrend()
-	if r.Ending != protocol.RunFinished || trend.BestVersion == nil {
-		return nil
+// findFallbackVersion returns the best version or else version 0, or nil if that is not retained.
+func (r *Run) findFallbackVersion(trend regression.Trend) *uint32 {
+	if _, isRetained := r.Retained.Checkpoints[0]; isRetained && trend.BestVersion == nil && trend.Revision > 1 {
+		return new(uint32)
 	}
+	return getBestVersion(trend, r.Losses.Final)
+}
+
+// ListAwaitedEvaluators returns the members that have evaluated an earlier version but not the last, and the number of
+// reports of the last.
+func (r *Run) ListAwaitedEvaluators() (members []uint32, reportCount int) {
+	lastReports := r.Losses.Reports[r.GetVersion()]
 	for member, participant := range r.Participants {
-		_, isEvaluator := trend.ReferenceChanges[member]
-		if _, hasReported := r.Losses.Reports[r.GetVersion()][member]; isEvaluator && !hasReported && !participant.IsWithdrawn {
+		if _, hasReported := lastReports[member]; !hasReported && !participant.IsWithdrawn && r.Losses.isEvaluator(member) {
 			members = append(members, member)
 		}
 	}
-	return members
+	return members, len(lastReports)
+}
+
+func (l *Losses) isEvaluator(member uint32) bool {
+	for _, evaluations := range l.Reports {
+		if _, hasReported := evaluations[member]; hasReported {
+			return true
+		}
+	}
+	_, hasReported := l.Trend.ReferenceChanges[member]
+	return hasReported
+}
+
+// RecordResult makes the result of a finished run final, so that everyone gets the same version.
+type RecordResult struct {
+	Run protocol.RunID `json:"run"`
+	protocol.RunResult
+}
+
+func (c *RecordResult) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || !s.IsResultPending(run) || c.LastVersion != run.GetVersion() {
+		return decision{}, err
+	}
+	return newEffect(func(auditor) { run.Losses.Result = &c.Version }), nil
+}
+
+// IsResultPending reports whether run has finished and needs RecordResult.
+func (s *State) IsResultPending(run *Run) bool {
+	return s.HasFormat(PolicyFormatVersion) && run == s.GetLastRun() && run.Ending == protocol.RunFinished && run.Losses.Result == nil
 }

@@ -54,11 +54,14 @@ func (r *Run) retainRound(round *Round) {
 		return version-number >= r.Settings.PayloadRetention
 	})
 	// Only a version whose loss is final is pinned; the others are within VersionRetention.
-	r.Retained.pruneVersions(version-min(version, r.Settings.VersionRetention), getBestVersion(r.Losses.Trend, r.Losses.Final))
+	r.Retained.pruneVersions(version-min(version, r.Settings.VersionRetention), r.findFallbackVersion(r.Losses.Trend))
 }
 
-// archiveRun drops everything that a finished run does not need to export its last and its best version.
+// archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
 func (r *Run) archiveRun() {
+	if r.Losses.Trend.Revision > 1 {
+		r.Losses.Result = new(r.GetResult().Version)
+	}
 	if r.Losses.Trend.Revision > 0 {
 		r.Losses.Trend = r.Losses.getRecentTrend()
 	}
@@ -66,7 +69,7 @@ func (r *Run) archiveRun() {
 	clear(r.Retained.Payloads)
 	clear(r.Participants)
 	r.Screening = Screening{}
-	r.Retained.pruneVersions(r.GetVersion(), getBestVersion(r.Losses.Trend, r.Losses.Final))
+	r.Retained.pruneVersions(r.GetVersion(), getBestVersion(r.Losses.Trend, r.Losses.Final), r.Losses.Result)
 }
 
 // findCheckpoint returns the newest version up to limit that has a checkpoint.
@@ -79,18 +82,24 @@ func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
 	return version, found
 }
 
-// pruneVersions keeps what rebuilds every version from oldest on, and version *best.
-func (r *Retained) pruneVersions(oldest uint32, best *uint32) {
+// pruneVersions keeps what rebuilds every version from oldest on, and each pinned version that is not nil.
+func (r *Retained) pruneVersions(oldest uint32, pinned ...*uint32) {
 	base, _ := r.findCheckpoint(oldest)
-	bestBase, bestVersion := base, base
-	if best != nil {
-		bestBase, _ = r.findCheckpoint(*best)
-		bestVersion = *best
+	pinnedCheckpoints, pinnedDeltas := map[uint32]bool{}, map[uint32]bool{}
+	for _, version := range pinned {
+		if version == nil {
+			continue
+		}
+		checkpoint, _ := r.findCheckpoint(*version)
+		pinnedCheckpoints[checkpoint] = true
+		for delta := checkpoint + 1; delta <= *version; delta++ {
+			pinnedDeltas[delta] = true
+		}
 	}
-	maps.DeleteFunc(r.Checkpoints, func(version uint32, _ protocol.BlobReference) bool { return version < base && version != bestBase })
-	maps.DeleteFunc(r.Deltas, func(version uint32, _ protocol.BlobReference) bool {
-		return version <= base && (version <= bestBase || version > bestVersion)
+	maps.DeleteFunc(r.Checkpoints, func(version uint32, _ protocol.BlobReference) bool {
+		return version < base && !pinnedCheckpoints[version]
 	})
+	maps.DeleteFunc(r.Deltas, func(version uint32, _ protocol.BlobReference) bool { return version <= base && !pinnedDeltas[version] })
 }
 
 // getChainSize returns the size of the deltas from version from to version to, if all of them are retained.

@@ -39,7 +39,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
 			run.PlannedRoundCount = 0
 		}
-		run.Settings, run.Ending = c.Update.Settings, ""
+		run.Settings, run.Ending, run.Losses.Result = c.Update.Settings, "", nil
 		run.SettingsRevision++
 	}), nil
 }

@@ -1,5 +1,10 @@
 package round
 
+import (
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/regression"
+)
+
 // Format versions of snapshots and commands. While the state has an earlier release's version, every command has exactly
 // that release's effect, so that old log entries replay to the same state and replicas of both releases can share one log.
 const (
@@ -41,12 +46,29 @@ func (s *State) upgradeFormat(version int) {
 	}
 	for _, run := range s.Runs {
 		if !derivesMinimum {
-			run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
+			run.Settings.MinimumUpdates = s.upgradeMinimumUpdates(run)
 		}
 		if s.HasFormat(StateMarkFormatVersion) {
 			run.Losses.upgradeTrend()
 		}
+		if s.HasFormat(PolicyFormatVersion) {
+			run.Losses.Trend.Revision = regression.CurrentRevision
+		}
 	}
+}
+
+// upgradeMinimumUpdates replaces the earlier defaults, none and 3, by the derived minimum if the roster is large enough for it.
+func (s *State) upgradeMinimumUpdates(run *Run) int {
+	stored, rosterCount := run.Settings.MinimumUpdates, 0
+	for _, member := range s.Members {
+		if run.AdmitsMember(member) {
+			rosterCount++
+		}
+	}
+	if s.HasFormat(PolicyFormatVersion) && (stored == 0 || stored == 3) && rosterCount >= protocol.LeastDerivedRoster {
+		return 0
+	}
+	return max(1, stored)
 }
 
 // GetRequiredFormat returns the lowest format version of a state to which the command may be proposed. A replica of an

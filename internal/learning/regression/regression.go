@@ -18,7 +18,7 @@ const (
 	// PauseVersionCount is the number of consecutive regressed versions that pause a run.
 	PauseVersionCount = 3
 	// CurrentRevision is the newest Trend.Revision.
-	CurrentRevision = 1
+	CurrentRevision = 2
 	// A tolerance is the rise that is not a regression, as a fraction of a member's base loss. maximumTolerance covers the
 	// noise of one report. minimumTolerance covers the noise of a version, which more reports do not reduce.
 	minimumTolerance, maximumTolerance = 0.004, 0.02
@@ -31,15 +31,20 @@ const (
 
 // Trend summarizes the evaluated versions of a run. No method modifies a Trend.
 type Trend struct {
-	// Revision selects the rules. Revision 0, which must not change, has only maximumTolerance and no BestVersion.
+	// Revision selects the rules. Stored logs replay under the earlier ones, which must not change: revision 0 has only
+	// maximumTolerance and no BestVersion, and revision 1 has neither IsWorse nor MedianChange.
 	Revision int `json:"revision,omitzero"`
 	// BestVersion is the last reference version that more than half of the roster evaluated, or nil.
 	BestVersion *uint32 `json:"best_version,omitempty"`
 	// ReferenceVersion is the last version that did not raise the median loss.
 	ReferenceVersion uint32 `json:"reference_version,omitzero"`
 	// ReferenceChanges holds each member's loss minus its base loss, at the last reference version that it evaluated.
-	// A member without an entry is compared with the base model.
 	ReferenceChanges map[uint32]float64 `json:"reference_changes,omitempty"`
+	// MedianChange is the median of ReferenceChanges. A member without an entry is compared with it.
+	MedianChange float64 `json:"median_change,omitzero"`
+	// IsWorse is true if the newest version that more than half of the roster evaluated is above the reference by more than
+	// minimumTolerance. That can be less than a regression, because a wrong choice of the result costs less than a pause.
+	IsWorse bool `json:"is_worse,omitzero"`
 	// Regression is zero unless the newest evaluated version has regressed.
 	Regression protocol.LossRegression `json:"regression,omitzero"`
 }
@@ -52,6 +57,9 @@ func (t Trend) AddVersion(version uint32, evaluations map[uint32]protocol.Evalua
 	}
 	if t.Regression.VersionCount > 0 && 2*len(evaluations) <= rosterCount {
 		return t
+	}
+	if t.Revision > 1 && 2*len(evaluations) > rosterCount {
+		_, t.IsWorse = t.measureRise(evaluations, minimumTolerance)
 	}
 	medianIncrease, hasRisen := t.measureRise(evaluations, t.getTolerance(len(evaluations)))
 	if hasRisen {
@@ -67,13 +75,6 @@ func (t Trend) AddVersion(version uint32, evaluations map[uint32]protocol.Evalua
 		return t.setReference(version, evaluations, rosterCount)
 	}
 	return t
-}
-
-// IsClearlyWorse reports whether evaluations are above the reference by more than the noise of a version. With few reports
-// that is less than a regression, because preferring the better of two versions by mistake costs less than a pause.
-func (t Trend) IsClearlyWorse(evaluations map[uint32]protocol.Evaluation) bool {
-	_, hasRisen := t.measureRise(evaluations, minimumTolerance)
-	return hasRisen
 }
 
 func (t Trend) measureRise(evaluations map[uint32]protocol.Evaluation, tolerance float64) (medianIncrease float64, hasRisen bool) {
@@ -116,11 +117,18 @@ func (t Trend) setReference(version uint32, evaluations map[uint32]protocol.Eval
 		changes[member] = evaluation.Loss - evaluation.BaseLoss
 	}
 	t.ReferenceVersion, t.ReferenceChanges = version, changes
+	if t.Revision > 1 {
+		t.MedianChange = computeMedian(slices.Collect(maps.Values(changes)))
+	}
 	return t
 }
 
 func (t Trend) getIncrease(member uint32, evaluation protocol.Evaluation) float64 {
-	return evaluation.Loss - evaluation.BaseLoss - t.ReferenceChanges[member]
+	referenceChange, hasEntry := t.ReferenceChanges[member]
+	if !hasEntry {
+		referenceChange = t.MedianChange
+	}
+	return evaluation.Loss - evaluation.BaseLoss - referenceChange
 }
 
 // countIncreases counts the members whose own loss rose by more than tolerance.

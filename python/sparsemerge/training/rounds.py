@@ -17,7 +17,7 @@ from tqdm import tqdm
 from sparsemerge.agent.client import Task
 from sparsemerge.agent.prefetch import START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
@@ -61,7 +61,10 @@ class Round:
             self.step_count, start_time = self.step_count + 1, time.monotonic()
             yield index
             self.training_seconds += time.monotonic() - start_time
-            if not self._finish_step(self):
+            try:
+                if not self._finish_step(self):
+                    return
+            except RunReplacedError:  # RoundLoop gets it again, outside of the caller's loop body.
                 return
 
 

@@ -17,6 +17,8 @@ from sparsemerge.training.shared_agent import SharedAgent
 logger = logging.getLogger(__name__)
 
 MAXIMUM_TIME_SHARE = 0.02
+# The largest loss that the protocol admits. A version whose loss is not finite has diverged, and is reported with it.
+MAXIMUM_LOSS = 1e9
 # A run overshoots early, so there are at least this many evaluations while the version number doubles, as long as they
 # take at most EARLY_SECONDS_PER_VERSION.
 MINIMUM_COUNT_PER_DOUBLING, EARLY_SECONDS_PER_VERSION = 4, 1.5
@@ -77,7 +79,8 @@ class VersionEvaluator:
             self.losses[version] = held_out[0]
             logger.info("version %d: held-out loss %.4f (base model: %.4f)", version, *held_out)
         loss, base_loss = public if self._is_private else held_out
-        if math.isfinite(loss + base_loss):
+        if math.isfinite(base_loss):
+            loss = min(MAXIMUM_LOSS, loss) if math.isfinite(loss) else MAXIMUM_LOSS
             self._agent.send_losses(dataclasses.replace(self._first_task, version=version), loss, base_loss, is_last)
 
     def _compute_losses(self) -> tuple[float, float]:
