@@ -11,11 +11,12 @@ import sys
 from pathlib import Path
 from typing import Any, TextIO
 
-from link import Link
+from link import BYTES_PER_MEGABIT, Link
 from supervise import append_event, supervise_command
 
 # The trainer's estimate of a step's processor time. The measured steps correct it from the first round on.
 CALIBRATION_FILE_NAME = "step-cpu-seconds"
+TLS_RECORD_BYTES = 1 << 14
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -45,6 +46,10 @@ def enrol_member(arguments: argparse.Namespace) -> None:
         invitations = [row["invitation"] for row in csv.DictReader(file)]
     command = ["sparsemerge", "member", "join", "-", "--directory", arguments.directory]
     subprocess.run(command, input=invitations[arguments.index], text=True, check=True)
+    with (arguments.directory / "member.toml").open("a") as file:
+        # A TLS record is readable only when it is complete, and it can share the link with one other.
+        record_seconds = 2 * TLS_RECORD_BYTES * arguments.link_scale / (arguments.link_mbit * BYTES_PER_MEGABIT)
+        print(f"extra_stall_seconds = {round(record_seconds)}", file=file)
     (arguments.output / "tensorboard").mkdir(exist_ok=True)
     (arguments.directory / "tensorboard").symlink_to(arguments.output.resolve() / "tensorboard")
     os.sync()

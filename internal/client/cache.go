@@ -98,7 +98,7 @@ func (d *download) openFromCache() bool {
 	}
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
-	body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout, message)
+	body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout+d.client.config.ExtraStallTime, message)
 	if err != nil && protocol.GetCode(err) != protocol.CodeGone {
 		d.client.cache.recordDownload(false)
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	CacheHTTP *http.Client
 	// AttemptLimit bounds the attempts of one call; 0 retries until the context ends.
 	AttemptLimit int
+	// ExtraStallTime lengthens the first stall timeout of each call.
+	ExtraStallTime time.Duration
 	// OnFailure, if set, observes each attempt that failed without a conclusive answer.
 	OnFailure func(address string, err error)
 	// AddRevocations, if set, receives the revocations of each view. An update then goes only to a replica that has answered
@@ -125,7 +127,7 @@ func (c *Client) reportFailure(address string, err error) {
 // retryAttempts calls attempt until it succeeds or is conclusively refused. The stall timeout doubles after each stall, so that
 // a paused replica is left quickly and a congested link still makes progress.
 func (c *Client) retryAttempts(ctx context.Context, attempt func(address string, stallTimeout time.Duration) error) error {
-	stallTimeout := initialStallTimeout
+	stallTimeout := initialStallTimeout + c.config.ExtraStallTime
 	var lastError error
 	outdated := map[string]bool{}
 	for attemptCount := 1; ; attemptCount++ {

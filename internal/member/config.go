@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
@@ -48,7 +49,10 @@ type Config struct {
 	Authority     digest.Digest `toml:"authority"    comment:"The cluster's identity, pinned by the invitation."`
 	ClusterKey    PublicKey     `toml:"cluster_key"`
 
-	Revocations protocol.Revocations `toml:"revocations,omitempty" comment:"Revoked certificates. The agent keeps this table up to date."`
+	// ExtraStallSeconds keeps a link that delivers in bursts from being taken for a failed server, which costs a repeated
+	// transfer. It is 0 because it delays each failover; see journal/pipelined-rounds.md.
+	ExtraStallSeconds uint8                `toml:"extra_stall_seconds,omitempty"`
+	Revocations       protocol.Revocations `toml:"revocations,omitempty" comment:"Revoked certificates. The agent keeps this table up to date."`
 }
 
 // PublicKey is an Ed25519 public key whose text form is hexadecimal.
@@ -123,6 +127,7 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 	return client.NewClient(client.Config{
 		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
 		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,
+		ExtraStallTime: time.Duration(c.ExtraStallSeconds) * time.Second,
 	}), nil
 }
 
