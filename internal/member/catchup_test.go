@@ -18,9 +18,11 @@ const (
 	bytesPerMegabit       = 125_000
 	// downloadLimit, in dense sizes, is what the slowest link of the reference consortium carries in 10 of the promised 15 minutes.
 	downloadLimit = 2.34
+	// shortestTrainingSeconds gives rounds that last only their transfers. With 0, the leader derives a longer time.
+	shortestTrainingSeconds = 0.001
 )
 
-// catchUpFixture is a run without training time, whose members upload without pause, and one more member on a throttled link.
+// catchUpFixture is a run whose members upload without pause, and one more member on a throttled link.
 type catchUpFixture struct {
 	*testCluster
 	proxy     *testProxy
@@ -28,7 +30,7 @@ type catchUpFixture struct {
 	others    []*testMember
 }
 
-func startCatchUp(t *testing.T, slowestLinkMbit float64, limitLink func(*testProxy)) *catchUpFixture {
+func startCatchUp(t *testing.T, trainingSeconds, slowestLinkMbit float64, limitLink func(*testProxy)) *catchUpFixture {
 	if testing.Short() {
 		t.Skip("a throttled link takes tens of seconds")
 	}
@@ -41,7 +43,7 @@ func startCatchUp(t *testing.T, slowestLinkMbit float64, limitLink func(*testPro
 		f.others = append(f.others, other)
 	}
 	f.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit, settings.Learning.Compression = 80, 0, slowestLinkMbit, 50
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit, settings.Learning.Compression = 80, trainingSeconds, slowestLinkMbit, 50
 	})
 	for range 3 {
 		for _, other := range f.others {
@@ -84,14 +86,14 @@ func (f *catchUpFixture) trainUntil(description string, condition func(member.St
 
 func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, 2, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(2 * bytesPerMegabit) })
+	f := startCatchUp(t, shortestTrainingSeconds, 2, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(2 * bytesPerMegabit) })
 	f.trainUntil("the member has caught up", func(status member.Status) bool { return status.TaskID != "" })
 }
 
 // The link carries a third of a delta per round, however long this machine takes for a round.
 func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, 1000, func(proxy *testProxy) { proxy.downloadAllowance.Store(0) })
+	f := startCatchUp(t, shortestTrainingSeconds, 1000, func(proxy *testProxy) { proxy.downloadAllowance.Store(0) })
 	version := f.getVersion()
 	reported := f.trainUntil("the link is reported", func(status member.Status) bool {
 		for ; version < f.getVersion(); version++ {
@@ -104,13 +106,13 @@ func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
 	require.Less(t, later.BytesReceived-reported.BytesReceived, int64(denseSize/20))
 	f.controlRun(protocol.ActionStop)
 	f.returning.checkVersion(f.returning.waitForTask())
-	t.Logf("%.3f times the dense size in all", float64(f.getStatus().BytesReceived)/denseSize)
+	require.Less(t, float64(f.getStatus().BytesReceived)/denseSize, 1.25)
 }
 
 func TestReportedLinkSpeedAdmitsASlowMember(t *testing.T) {
 	t.Parallel()
 	const linkMbit = 1
-	f := startCatchUp(t, 1000, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit) })
+	f := startCatchUp(t, 0, 1000, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit) })
 	var requiredMbit float64
 	status := f.trainUntil("the operator is told", func(member.Status) bool {
 		clusterStatus, err := f.Operator.Client.GetStatus(t.Context())

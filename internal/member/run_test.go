@@ -128,7 +128,7 @@ func TestCatchUpOutlastsRetentionAndRestarts(t *testing.T) {
 	returning, other := cluster.joinMember("returning firm", proxy.URL), cluster.joinMember("other firm", "")
 	cluster.parameterCount = parameterCount
 	cluster.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, 0, 1000
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
 		settings.CheckpointInterval, settings.VersionRetention, settings.Learning.Compression = 2, 2, 300
 	})
 	other.startAgent()

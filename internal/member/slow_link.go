@@ -115,6 +115,9 @@ func (a *agent) pauseDownloads(ctx context.Context, cause *slowLinkError) {
 	}
 	if ctx.Err() == nil { // A report stands while the link is only measured again.
 		a.cluster.SetRequiredLink(0)
+		// An early quorum would otherwise shorten the rounds until the next measurement, which would also find the link slow.
+		a.needsLongerRounds.Store(true)
+		a.readinessChanges.NotifySubscribers()
 	}
 }
 

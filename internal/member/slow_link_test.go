@@ -1,12 +1,14 @@
 package member
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -34,6 +36,20 @@ func TestJitterDoesNotMakeALinkSlow(t *testing.T) {
 			require.NoError(t, a.checkLink(protocol.Manifest{Delta: protocol.BlobReference{Size: deltaSize}}))
 		}
 		require.False(t, a.needsLongerRounds.Load())
+	})
+}
+
+func TestRoundsWaitForADownloadThatResumesBecauseTheyAreLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &agent{cluster: new(client.Client), logger: slog.New(slog.DiscardHandler)}
+		a.view.Store(new(timedView))
+		go a.pauseDownloads(t.Context(), &slowLinkError{deltaSeconds: 10})
+		synctest.Wait()
+		require.False(t, a.needsLongerRounds.Load())
+		a.view.Store(&timedView{View: client.View{View: protocol.View{Version: 1}, Round: &protocol.Descriptor{RoundSeconds: 15}}})
+		a.changes.NotifySubscribers()
+		synctest.Wait()
+		require.True(t, a.needsLongerRounds.Load())
 	})
 }
 
