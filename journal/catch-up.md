@@ -81,3 +81,27 @@ up to a quarter. The verdict now needs that margin, and more rounds once the dow
 after as much as 1.16 D, so a download that is half done now stops only at s = 1. On the simulated link, s from 0.85 to 1.05 then
 either completes within 2.1 D or pauses within 0.61 D. On real sockets and a busy machine, with s near 1, the report came after
 0.2 to 2.3 D.
+
+## Busy links
+
+Pipelined rounds dropped the floor of two downloads, so s is 0.73 at the reference. The guarantee is now a time, 15 minutes, and
+the sections above describe the earlier rules. The limit is (135 MB × -ln(1 - s) / s + a map of 40 MB) over the link's rate, plus up to three
+rounds until an update is saved: 8.2 minutes at 5 Mbit/s, and 10.9 at s = 0.9. So the round length needs no slack.
+
+`BenchmarkCatchUp`, with real agents, a map of a quarter of the dense size, and a link that carries 0.95 of `slowest_link_mbit` without delay.
+Uploads are not throttled. Each row is one run on a busy machine, and the returning member has missed about seven rounds:
+
+| Parameters, link | s | New member saved | Its download | Round before, during | Returning member saved | Round before, during |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40M, 5 Mbit/s | 0.62 | 455 s | 1.65 D | 11.0 s, 11.4 s | 149 s | 11.4 s, 11.5 s |
+| 4M, 0.5 Mbit/s | 0.76 | 527 s | 1.95 D | 13.2 s, 13.2 s | 283 s | 13.3 s, 13.5 s |
+| The same, with the final rules | 0.75 | 529 s | 1.95 D | 13.2 s, 13.2 s | 292 s | 13.2 s, 13.3 s |
+
+The limit for the last row is 490 s of transfer plus those rounds.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Does the member take reservations? | Always: every round lasts 110%. Never: if the others upload early, rounds are too short for any link | Only after it has measured s above 0.9 |
+| When is it ready again? | At a lag of three versions: five reservations expired during the last deltas, and it was reported as late | Once it can get a task |
+| The longest chain of deltas | Half of D takes 21 minutes at s = 0.9 (calculated) | A third, where both methods cost the same at s = 0.8 |
+| The link's speed | The fastest of four intervals, or the second fastest, which asked for 1.3 Mbit/s on a link of 1: socket buffers move bytes between intervals | The mean over four publications and at least 5 s, which asked for 0.90 to 0.96. Two slow measurements in a row pause the download |

@@ -48,3 +48,28 @@ or the mean, one member could choose the split. Ranges that move with each updat
 With a partition period of 4, a 40M-parameter round has only 76 or 77 partitions, and whole partitions limit the balance: 1.05
 with 8 aggregators, 1.11 with 12 and 1.06 with 16 (`bench --members 64`), and by calculation 1.18 with 15. Splitting a partition's
 updates between two aggregators would remove that, but the leader could then no longer replace one range's sums on its own.
+
+## Members, measured again
+
+An independent client measured 17 times the server CPU from 400 to 4,000 members. `bench` does not reproduce that: in lockstep with 4M
+parameters, 0.3.0 took 9.9 times, and the build with download caches 9.3 times (one run each, on a machine that other work kept busy).
+Comparing the two sizes' profiles, function by function, found these to grow faster than the roster:
+
+| Cause | At 4,000 members | Result |
+| --- | --- | --- |
+| Above 384 held updates per replica, each further one was refused and uploaded again | 1,600 to 2,800 retries in four rounds | They wait in files. No retry in two runs; 1,692, of a cause not identified, in a third under a load average of 76 |
+| Each update that left the quorum gate woke all that waited | 1% of the CPU time, from 0.1% | It wakes one |
+| Downloads: the delta is 1.4 times larger, and the kernel touches new pages for socket buffers | 14% of the CPU time | [Spread over the aggregators](download-caches.md). `TCP_NOTSENT_LOWAT` of 128 KiB gave 12%, in one run, and was not kept |
+| The Go collector | 14%, from 9% | Left |
+
+Three alternating runs of `bench --parameters 200000 --rounds 4 --training-seconds 8` in blocking rounds, on the same busy machine:
+
+| | Members | Server CPU (s) | Of that, coordinators | Quorum trained to close (s) | Close to version (s) |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 400 | 18.0, 16.4, 18.2 | 15.4, 13.9, 15.6 | 0.10, 0.36, 0.10 | 0.07, 0.14, 0.05 |
+| 0.3.0 | 4,000 | 121, 103, 117 | 104, 87, 99 | 0.71, 0.55, 0.45 | 0.48, 0.45, 0.31 |
+| Afterwards | 400 | 19.3, 18.3, 19.8 | 15.2, 14.5, 15.6 | 0.14, 0.07, 0.05 | 0.07, 0.11, 0.06 |
+| Afterwards | 4,000 | 128, 109, 119 | 101, 84, 91 | 1.23, 0.47, 0.38 | 0.71, 0.44, 0.25 |
+
+The times did not change beyond their spread. All servers together use 1 to 12% more CPU, probably for the caches' connections and authorizations.
+With 160 members and 40M parameters, the leader took 6.9 CPU seconds with 2 aggregators and 7.2 with 22.
