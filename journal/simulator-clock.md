@@ -11,9 +11,10 @@ few steps, each of these changes the result, so it did not measure `sparsemerge-
 | Option | Result |
 | --- | --- |
 | Run the trainer's `RoundLoop` for each member, on a virtual clock | Not built. It owns a model and threads, and 400 members must share one base model and a few processes. |
-| Share the decisions, and keep two loops that only decide when (chosen) | `MemberRecipe`, the rounding of deltas, the privacy ledger and the private batch sizes exist once. |
+| Share the decisions, and keep two loops that only decide when (chosen) | The step-size control, the rounding of deltas, the privacy ledger and the private batch sizes exist once. |
 
-A test runs both through their own clusters on the same batches. Distance between the final adapters, over the distance moved:
+A test runs both through their own clusters on the same batches. Distance between the final adapters, over the distance
+moved, with the step sizes of 0.3.0:
 
 | | Same code | Learning rate 0.01% higher | 5% higher |
 | --- | --- | --- | --- |
@@ -23,7 +24,12 @@ A test runs both through their own clusters on the same batches. Distance betwee
 
 With the default grid, one value that rounds the other way changes all later rounds, so a limit could not separate another
 processor from a fault. The test uses the fine grid and a limit of 0.02. A blocking trainer against the pipelined simulator gave 0.15.
-The test fixes the order in which a version arrives before the submission. The other order cannot be forced on a real agent.
+When the planned rate began to vary by round, the test failed at 0.074: a pipelined trainer takes its first step before it has the
+round's task, and the simulator did not. The present controller corrects a rate that is 5% off, so that change no longer fails the test.
+
+In the test, each version arrives before the submission. At 5 Mbit/s it usually arrives after it, and the start point then includes
+the delta. The simulator first added the delta itself, which repeated a rule of the agent and omitted one decay. Asking the agent
+afterwards would race with the next version's download. An agent in lockstep mode therefore rewrites `start_path` when it accepts a delta.
 
 ## Charges
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/sparsify"
 )
@@ -101,6 +102,10 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		duration = max(duration, time.Since(*trainingEnd))
 	}
 	a.planner.RecordSubmission(duration)
+	if a.trainer.getMode() == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
+		// A pipelined trainer would continue from here if the task's version arrived only after its submission.
+		return a.writeStartFile(&heldVersion{Number: task.Descriptor.BaseVersion}, request.Round)
+	}
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/testbed/history"
 )
@@ -136,6 +137,30 @@ func TestAgentKilledWithAnUpdateInFlightAndANewDeltaConservesMass(t *testing.T) 
 		require.True(t, hasCrashed, step)
 	}
 	require.Len(t, steps, m.checkInt8Conservation(request.Round))
+}
+
+func TestLockstepStartFileEqualsThePipelinedStartPointAfterADelta(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m, other := cluster.joinMember("firm", ""), cluster.joinMember("other firm", "")
+	m.trainer.Mode, other.trainer.Mode = member.ModeLockstep, member.ModeLockstep
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		setShortPipelinedRounds(settings)
+		settings.QuorumPercent = 100
+	})
+	m.startAgent()
+	other.startAgent()
+	m.submitInt8Delta(m.waitForTask())
+	other.trainRounds(1)
+
+	task := m.waitForTask()
+	before := m.getVector(1, true)
+	m.submitInt8Delta(task)
+	expected := m.getVector(1, true)
+	require.NotEqual(t, before, expected)
+	content, err := os.ReadFile(task.StartPath)
+	require.NoError(t, err)
+	require.Equal(t, weights.ViewBytes(expected), content)
 }
 
 // Invariant 9 for a member whose step outlasts many rounds.

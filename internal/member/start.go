@@ -53,6 +53,15 @@ func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *s
 	return start, err
 }
 
+// writeStartFile replaces the start_path of the round's task. The caller holds transitionMutex.
+func (a *agent) writeStartFile(held *heldVersion, round uint32) error {
+	start, err := a.createStartPoint(held, true)
+	if err != nil {
+		return err
+	}
+	return writeRecomputable(a.getPath(&a.state.Load().Run, kindStart, uint64(round)), start.writeValues)
+}
+
 func (s *startPoint) writeValues(writer io.Writer) error {
 	start, buffer, residual := 0, []float32(nil), []float32(nil)
 	for chunk := range slices.Chunk(s.values, chunkLength) {

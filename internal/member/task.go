@@ -180,10 +180,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task {
 		return nil
 	}
-	start, err := a.createStartPoint(next.Run.Version, true)
-	if err == nil {
-		err = writeRecomputable(task.StartPath, start.writeValues)
-	}
+	err := a.writeStartFile(next.Run.Version, task.Round)
 	if err == nil {
 		a.preparedTask = next.Run.Task
 	}

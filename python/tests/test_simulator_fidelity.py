@@ -24,7 +24,7 @@ from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.saved_adapter import read_plain_values
 
-# Relative to the distance that the adapter moves in the run. A learning rate that is 5% off gives 0.06.
+# Relative to the distance that the adapter moves in the run. Step sizes that apply one step too early give 0.07.
 MAXIMUM_DISTANCE = 0.02
 # With a coarse grid, one value that rounds the other way would grow to a distance of 0.07.
 SETTINGS = {"rounds": 6, "deadline_seconds": 86400, "learning.compression": 8, "learning.step_ratio": 0.05}

@@ -82,7 +82,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
     members = [member for member in experiment.local_members if not member.is_hostile]
     weights = compute_member_weights(experiment, name)
     sizes = StepSizes(settings.learning_rate, settings.local_divergence)
-    controllers = {member.index: RateController(sizes) for member in members}
+    controllers = {member.index: RateController() for member in members}
     version = experiment.initial_values.clone()
     velocity, average, delta = (torch.zeros_like(version) for _ in range(3))
     version_path = experiment.directory / "baseline.f32"
@@ -99,6 +99,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
                 round_number,
                 schedule.plan_steps(member, round_number),
                 controllers[member.index],
+                sizes,
                 version_path,
                 version_path.with_stem(member.name),
                 adam_betas=(settings.adam_beta1, settings.adam_beta2),
@@ -117,7 +118,7 @@ def run_baseline(experiment: Experiment, name: str) -> dict[str, Any]:
             read_tensor(job.result_path, delta)
             if schedule.has_overlap:
                 own_factor = settings.own_delta_factor * server_step / settings.server_step
-                torch.add(prediction, delta, alpha=own_factor, out=experiment.workers.get_adapter(job.member))
+                torch.add(prediction, delta, alpha=own_factor, out=experiment.workers.get_tensors(job.member).adapter)
             if is_quantized:
                 uploads[job.member.index].quantize_delta(delta)
             average.add_(delta, alpha=weights[job.member.index])

@@ -17,7 +17,7 @@ from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
 from sparsemerge.training.delta_levels import measure_change, take_levels
-from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
+from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
 
 
 @dataclasses.dataclass(frozen=True)
@@ -26,7 +26,7 @@ class TrainingJob:
 
     Attributes:
         start_path: The round's start point, to which the member moves when `schedule` says so.
-        step_ahead: If that is after the submission, the start point gains this multiple of the submitted delta.
+        sizes: The round's step sizes. With overlap, they arrive during the first step.
         has_int8_delta: As in a pipelined trainer, the delta is rounded and its error stays in the next change.
     """
 
@@ -34,9 +34,9 @@ class TrainingJob:
     round: int
     schedule: StepSchedule
     controller: RateController
+    sizes: StepSizes
     start_path: Path
     result_path: Path
-    step_ahead: float = 0
     has_int8_delta: bool = False
     attack: str | None = None
     privacy: PrivateRound | None = None
@@ -123,6 +123,9 @@ class LocalTraining:
         states = [OptimizerState.from_vector(vector, job.adam_betas) for vector, job in zip(vectors, jobs, strict=True)]
         generators = [np.random.default_rng([self.options.seed, job.member.index, job.round]) for job in jobs]
 
+        for job in jobs:
+            if not job.schedule.overlap_step_count:
+                job.controller.sizes = job.sizes
         for step_count in range(1, jobs[0].schedule.step_count + 1):
             count = sum(step_count <= job.schedule.step_count for job in jobs)
             self._run_step(jobs[:count], adapters[:count], states[:count], generators[:count])
@@ -159,6 +162,7 @@ class LocalTraining:
             self.trainer.run_step(adapters, states, batch, [job.controller.learning_rate for job in jobs])
 
     def _finish_step(self, job: TrainingJob, weights: FlatWeights, step_count: int) -> None:
+        job.controller.sizes = job.sizes
         if step_count == job.schedule.overlap_step_count:
             weights.rebase_change(self.trainer.read_adapter(job.start_path))
         elif step_count == 1 and job.schedule.has_pending_start:
@@ -175,9 +179,6 @@ class LocalTraining:
         if schedule.has_overlap:
             tensors.adapter.copy_(weights.adapter)
             tensors.rounding_error.copy_(weights.adapter - weights.start)
-        if schedule.submits_before_start:
-            tensors.pending_start.copy_(self.trainer.read_adapter(job.start_path))
-            tensors.pending_start.add_(delta, alpha=job.step_ahead * (scale or 1))
         if job.attack:
             apply_attack(job.attack, delta, self.options.seed, int(generator.integers(2**63)))
         write_tensor(job.result_path, delta)

@@ -61,7 +61,12 @@ def run_sparse_arm(
         agents = list(threads.map(start_member, experiment.local_members))
         logger.info("%d agents are running on this machine", len(agents))
         costs = experiment.workers.count_relative_costs() if options.step_seconds else RelativeCosts()
-        trainers = [SimulatedTrainer(agent, options, experiment.dataset.train, costs) for agent in agents]
+        trainers = [
+            SimulatedTrainer(
+                agent, options, experiment.dataset.train, costs, experiment.workers.get_tensors(agent.member)
+            )
+            for agent in agents
+        ]
         result = _SparseRun(experiment, cluster, clock, trainers, threads, base_losses, audit).run_rounds()
         if cluster and options.output_directory:
             cluster.run_command("export", options.output_directory / "adapter")
@@ -121,15 +126,16 @@ class _SparseRun:
         times = self.clock.start_round(descriptor["training_seconds"], has_overlap)
         trainers = [trainer for trainer in self.trainers if trainer.agent.task]
         previous_step_count = sum(trainer.step_count for trainer in trainers)
-        jobs = {trainer: trainer.create_job(descriptor["plan"], *times) for trainer in trainers}
+        jobs = {trainer: trainer.create_job(*times) for trainer in trainers}
         results = self.experiment.workers.train_members(list(jobs.values()))
         step_count = sum(trainer.step_count for trainer in trainers) - previous_step_count
         local_divergences = [result.divergence for result in results.values() if result.divergence]
+        controllers = [dataclasses.replace(job.controller, sizes=job.sizes) for job in jobs.values()]
         fields = {
             "training_seconds": round(time.monotonic() - start_time, 2),
             "step_count": int(self.experiment.machines.sum_number(step_count)),
             "gain": descriptor["plan"]["gain"],
-            "learning_rate": statistics.median(job.controller.learning_rate for job in jobs.values()),
+            "learning_rate": statistics.median(controller.learning_rate for controller in controllers),
             "local_divergence": statistics.median(local_divergences or [0]),
         }
         if multipliers := [job.privacy.plan.noise_multiplier for job in jobs.values() if job.privacy]:

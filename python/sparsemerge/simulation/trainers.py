@@ -2,12 +2,12 @@
 
 import dataclasses
 from pathlib import Path
-from typing import Any
 
+from sparsemerge.agent.tensor_files import read_tensor
 from sparsemerge.simulation.agents import SimulatedAgent
 from sparsemerge.simulation.clock import MemberClock, RelativeCosts, StepSchedule
 from sparsemerge.simulation.dataset import Examples
-from sparsemerge.simulation.local_training import TrainingJob, TrainingResult
+from sparsemerge.simulation.local_training import MemberTensors, TrainingJob, TrainingResult
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.privacy import PrivateMember
 from sparsemerge.training.step_size import RateController, StepSizes
@@ -17,18 +17,24 @@ class SimulatedTrainer:
     """Holds what a member keeps between rounds, apart from its tensors. `step_count` is the total of the run."""
 
     def __init__(
-        self, agent: SimulatedAgent, options: SimulationOptions, train: Examples, costs: RelativeCosts
+        self,
+        agent: SimulatedAgent,
+        options: SimulationOptions,
+        train: Examples,
+        costs: RelativeCosts,
+        tensors: MemberTensors,
     ) -> None:
         self.agent = agent
         self.clock = MemberClock((options.step_seconds or 0) / agent.member.speed, costs)
         self.step_count = 0
+        self._tensors = tensors
         self._options = options
         self._controller = RateController()
         self._private_member = PrivateMember(options, train, agent)
         self._last_round = 0
 
-    def create_job(self, plan: dict[str, Any], seconds: float, arrival_seconds: float | None) -> TrainingJob:
-        """Returns the job of the agent's task. `plan` is the round's, and the times are from RunClock.start_round."""
+    def create_job(self, seconds: float, arrival_seconds: float | None) -> TrainingJob:
+        """Returns the job of the agent's task. The times are from RunClock.start_round."""
         member, task, options = self.agent.member, self.agent.task, self._options
         assert task is not None
         if arrival_seconds and self._last_round != task.round - 1:
@@ -40,9 +46,7 @@ class SimulatedTrainer:
             schedule = self.clock.plan_steps(seconds, arrival_seconds)
         self.step_count += schedule.step_count
         privacy = self._private_member.start_round(task, schedule.step_count) if task.privacy else None
-        self._controller.sizes = StepSizes.from_task(task)
         if privacy and schedule.step_count:
-            self._controller.sizes = StepSizes.from_task(task, privacy.learning_rate)
             schedule = dataclasses.replace(schedule, step_count=privacy.plan.step_count)
 
         attack = options.attack if member.is_hostile and task.round >= options.attack_start_round else None
@@ -53,9 +57,9 @@ class SimulatedTrainer:
             task.round,
             schedule,
             self._controller,
+            StepSizes.from_task(task, privacy.learning_rate if privacy else None),
             start_path,
             Path(task.result_path),
-            plan["step_ahead"] * plan["anneal"],
             schedule.has_overlap and task.overlap_seconds > 0 and not attack,
             attack,
             privacy,
@@ -73,3 +77,5 @@ class SimulatedTrainer:
             scale=result.scale,
             step_seconds=0 if job.privacy else self.clock.step_seconds,
         )
+        if job.schedule.submits_before_start:  # The agent has rewritten the file to include the delta.
+            read_tensor(job.start_path, self._tensors.pending_start)

@@ -112,9 +112,9 @@ class WorkerPool:
             tensors.optimizer.zero_()
             tensors.rounding_error.zero_()
 
-    def get_adapter(self, member: SimulatedMember) -> torch.Tensor:
-        """Returns the shared vector from which the member's next overlapped steps continue."""
-        return self._tensors[member.index].adapter
+    def get_tensors(self, member: SimulatedMember) -> MemberTensors:
+        """Returns the shared vectors from which the member's next job continues."""
+        return self._tensors[member.index]
 
     def train_members(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         """Runs one round's jobs in batches of similar step counts, longest first. Returns results by member index."""
