@@ -17,7 +17,7 @@ from transformers import AutoTokenizer
 
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.simulation.attacks import FALSE_REPORTS, apply_attack
+from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Examples, load_dataset
 from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.options import ATTACK_NAMES, SimulationOptions
@@ -185,7 +185,7 @@ def test_member_loss_comes_from_the_closest_held_out_contracts():
     assert list(compute_member_losses(members, train, held_out, np.array([1.0, 3.0, 10.0, 20.0]))) == [2, 15]
 
 
-@pytest.mark.parametrize("attack", [name for name in ATTACK_NAMES if name not in FALSE_REPORTS])
+@pytest.mark.parametrize("attack", ATTACK_NAMES)
 def test_every_attack_changes_the_delta(attack):
     honest = torch.randn(10_000)
     delta = honest.clone()
