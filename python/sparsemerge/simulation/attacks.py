@@ -4,6 +4,8 @@ import torch
 
 # Large enough that an update reaches both bounds, and that its signed statistics are far from the honest ones.
 AMPLIFICATION = 100.0
+# About reaches the norm bound. The residual still drains, so the updates do not repeat.
+BOUNDED_AMPLIFICATION = 1.5
 SPIKE_COUNT = 8
 WIDE_SPIKE_FRACTION = 0.002
 
@@ -13,6 +15,8 @@ def apply_attack(attack: str, delta: torch.Tensor, run_seed: int, member_seed: i
     match attack:
         case "flip":
             delta.mul_(-AMPLIFICATION)
+        case "bounded-flip":
+            delta.mul_(-BOUNDED_AMPLIFICATION)
         case "noise":
             deviation = AMPLIFICATION * delta.square().mean().sqrt().item()
             delta.normal_(0, deviation, generator=torch.Generator().manual_seed(member_seed))

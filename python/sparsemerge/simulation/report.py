@@ -100,6 +100,7 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
     ]
     honest = [member for member in members if not member["hostile"]]
     suspended = [member for member in members if member["suspension_count"]]
+    limited = [member for member in members if member["name"] in sparse["weight_limited_members"]]
     upload_bytes = max(point["upload_bytes_max"] for point in sparse["curve"])
     download_bytes = statistics.median(point["delta_bytes"] for point in sparse["curve"])
     worker_count = experiment.workers.worker_count * options.machine_count
@@ -112,6 +113,8 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
         "longest_missed_streak": max(member["longest_missed_streak"] for member in honest),
         "suspended_honest_count": sum(not member["hostile"] for member in suspended),
         "suspended_hostile_count": sum(member["hostile"] for member in suspended),
+        "weight_limited_honest_count": sum(not member["hostile"] for member in limited),
+        "weight_limited_hostile_count": sum(member["hostile"] for member in limited),
         "pause_count": sparse["curve"][-1]["pause_count"],
         "modeled_seconds": sparse["curve"][-1]["modeled_seconds"],
         **sparse["charges"],

@@ -94,6 +94,7 @@ class _SparseRun:
         status = self._wait_for_version(0)
         divergence = self._load_version(status)
         curve = LearningCurve(experiment, "sparse", None if options.duration_seconds else options.rounds)
+        limited_names: set[str] = set()
         while (run := status["runs"][-1])["state"] != "finished":
             version = run["version"]
             if self.cluster and options.duration_seconds:
@@ -101,6 +102,7 @@ class _SparseRun:
             fields = self._run_round(run["round"]["descriptor"])
             status = self._wait_for_version(version + 1)
             previous_divergence, divergence = divergence, self._load_version(status)
+            limited_names |= {member["name"] for member in status["members"] if member.get("weight_limited")}
             publication = status["runs"][-1]["last_publication"]
             self.clock.finish_round(publication["upload_bytes_max"], publication["delta_bytes"])
             losses = curve.record_round(
@@ -116,7 +118,8 @@ class _SparseRun:
             )
             if losses is not None:
                 self._report_evaluations(losses)
-        return {**curve.summarize_arm(experiment.final_path), **self._sum_over_members(), "status": status}
+        summary = {**curve.summarize_arm(experiment.final_path), **self._sum_over_members()}
+        return {**summary, "status": status, "weight_limited_members": sorted(limited_names)}
 
     def _run_round(self, descriptor: dict[str, Any]) -> dict[str, Any]:
         """Trains and submits. Returns fields of the curve, whose step sizes are medians over this machine's members."""
