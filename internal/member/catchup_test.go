@@ -87,7 +87,18 @@ func (f *catchUpFixture) trainUntil(description string, condition func(member.St
 func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testing.T) {
 	t.Parallel()
 	f := startCatchUp(t, shortestTrainingSeconds, 2, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(2 * bytesPerMegabit) })
-	f.trainUntil("the member has caught up", func(status member.Status) bool { return status.TaskID != "" })
+	// downloadLimit bounds the time only if the download never pauses, and few rounds follow it.
+	caughtUp := f.trainUntil("the member has caught up", func(status member.Status) bool {
+		require.NotContains(t, status.LastError, "downloads pause")
+		return status.TaskID != ""
+	})
+	f.trainUntil("the member is saved", func(status member.Status) bool {
+		require.Less(t, status.Round, caughtUp.Round+10)
+		if task := f.returning.pollTask(10 * pollInterval); task != nil {
+			f.returning.submitDelta(task)
+		}
+		return status.LastSavedRound > 0
+	})
 }
 
 // The link carries a third of a delta per round, however long this machine takes for a round.
