@@ -19,13 +19,10 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 	settings := recipe.GetDefaultSettings()
 	memberCount, model, weightCap := config.MemberCount, config.getUpdateModel(), computeContractCount(config.MemberCount/2, config.MemberCount)
 	// The settings of the real training to which the models are calibrated.
-	if config.HasCoordinateMap && memberCount == 20 {
-		settings.PartitionPeriod = 2
-	} else if !config.HasCoordinateMap {
+	if config.HasCoordinateMap {
+		settings.StepRatio, settings.PartitionPeriod = 1, map[int]int{20: 2, 200: 4}[memberCount]
+	} else {
 		settings.Compression, settings.StepRatio, weightCap = 300, 2, maximumContractCount
-	}
-	if config.HasCoordinateMap { // The grid and the periods of the real runs that the expected sizes come from.
-		settings.StepRatio, settings.PartitionPeriod = 1, 1+3*min(1, memberCount/200)
 	}
 	input := recipe.RoundInput{ParameterCount: partitioning.GetParameterCount()}
 	for rank := range memberCount {
