@@ -22,8 +22,8 @@ TLS_RECORD_BYTES = 1 << 14
 def parse_arguments() -> argparse.Namespace:
     """Returns the command line's values."""
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to sparsemerge-train.")
-    parser.add_argument("--index", type=int, required=True, help="this member's row in --invitations, from 0")
-    parser.add_argument("--invitations", type=Path, required=True, help="CSV file that run_operator.py wrote")
+    parser.add_argument("--index", type=int, required=True, help="this member's index in --workload, from 0")
+    parser.add_argument("--invitations", type=Path, required=True, help="CSV output of `member invite`")
     parser.add_argument("--workload", type=Path, required=True, help="directory that prepare.py wrote")
     parser.add_argument("--directory", type=Path, required=True, help="member directory")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs and measurements")
@@ -40,12 +40,12 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def enrol_member(arguments: argparse.Namespace) -> None:
+def enrol_member(arguments: argparse.Namespace, name: str) -> None:
     """Joins the cluster."""
     with arguments.invitations.open(encoding="utf-8-sig") as file:
-        invitations = [row["invitation"] for row in csv.DictReader(file)]
+        invitations = {row["name"]: row["invitation"] for row in csv.DictReader(file)}
     command = ["sparsemerge", "member", "join", "-", "--directory", arguments.directory]
-    subprocess.run(command, input=invitations[arguments.index], text=True, check=True)
+    subprocess.run(command, input=invitations[name], text=True, check=True)
     with (arguments.directory / "member.toml").open("a") as file:
         # A TLS record is readable only when it is complete, and it can share the link with one other.
         record_seconds = 2 * TLS_RECORD_BYTES * arguments.link_scale / (arguments.link_mbit * BYTES_PER_MEGABIT)
@@ -97,7 +97,7 @@ def run_member(arguments: argparse.Namespace) -> int:
     conditions = {name: getattr(arguments, name) for name in ("index", "link_mbit", "link_scale")}
     append_event(arguments.output, "member", **conditions, **member)
     if not (arguments.directory / "tensorboard").exists():
-        enrol_member(arguments)
+        enrol_member(arguments, member["name"])
     trainer_command = [sys.executable, Path(__file__).with_name("trainer.py"), "--directory", arguments.directory]
     trainer_command += ["--data", arguments.workload / f"{member['name']}.jsonl.gz", *arguments.trainer_flags]
     if member["attack"]:

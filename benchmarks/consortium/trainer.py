@@ -4,6 +4,7 @@ import argparse
 import os
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,10 +16,11 @@ from sparsemerge.commands.train import main
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.training import contract_training
 from sparsemerge.training.examples import Example
+from sparsemerge.training.language_model import LanguageModelTrainer
 
 TIMED_STEP_COUNT = 3
 # A virtual machine's first accesses to pages are slow, and the limit would multiply that. The allocator keeps them.
-PREFAULTED_BYTES = 300 << 20
+PREFAULTED_BYTES = 128 << 20
 
 
 def install_attack(attack: str) -> None:
@@ -43,23 +45,22 @@ def install_attack(attack: str) -> None:
 
 
 def install_calibration(path: Path) -> None:
-    """Writes the processor time of a step to `path` once the model is loaded, and evaluates on one step's tokens."""
-    load_trainer = contract_training.load_trainer
+    """Writes the processor time of a step to `path` before the first one, and shrinks the held-out sample."""
+    run_step = LanguageModelTrainer.run_step
 
-    def load_timed_trainer(config: Any, settings: Any, options: Any) -> Any:
-        trainer, tokenizer = load_trainer(config, settings, options)
+    def run_first_step(trainer: LanguageModelTrainer, examples: Sequence[Example], rate: float) -> torch.Tensor:
+        LanguageModelTrainer.run_step = run_step
         torch.ones(PREFAULTED_BYTES, dtype=torch.uint8)
-        tokens = list(range(settings.sequence_length + 1))
         for _ in range(TIMED_STEP_COUNT):
             start_time = time.process_time()
-            trainer.compute_gradients([Example(tokens, tokens)] * settings.batch_size)
+            trainer.compute_gradients(examples)
             trainer.optimizer.zero_grad()
         path.write_text(str(time.process_time() - start_time))
-        # The default suits one second of a whole processor.
-        contract_training.EVALUATION_TOKEN_COUNT = settings.sequence_length * settings.batch_size
-        return trainer, tokenizer
+        return run_step(trainer, examples, rate)
 
-    contract_training.load_trainer = load_timed_trainer
+    LanguageModelTrainer.run_step = run_first_step
+    # The sample is sized for one second of a whole processor. This gives its minimum of one sequence.
+    contract_training.EVALUATION_TOKEN_COUNT = 1
 
 
 if __name__ == "__main__":
