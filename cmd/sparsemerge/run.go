@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -26,13 +25,6 @@ func newRunCommand() *cobra.Command {
 		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run permanently"),
 	)
 	return command
-}
-
-// getInitialSettings gives a run one hour, because the length of a round depends on the adapter and the links.
-func getInitialSettings() protocol.RunSettings {
-	settings := protocol.GetDefaultRunSettings()
-	settings.Rounds, settings.DurationSeconds = 0, time.Hour.Seconds()
-	return settings
 }
 
 // addSettingsFlags adds --rounds, --duration, --settings and --set, and returns the function that applies them.
@@ -71,7 +63,7 @@ func newRunCreateCommand() *cobra.Command {
 	overrideSettings := addSettingsFlags(command)
 	requireFlag(command, "adapter")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		settings, err := overrideSettings(getInitialSettings())
+		settings, err := overrideSettings(protocol.GetDefaultRunSettings())
 		if err != nil {
 			return err
 		}
@@ -211,7 +203,7 @@ func newRunDefaultsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "defaults", Short: "Print the default run settings, as a file for `run create --settings`", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings := getInitialSettings()
+			settings := protocol.GetDefaultRunSettings()
 			content, err := toml.Marshal(settings)
 			if err != nil {
 				return err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"log/slog"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -13,5 +14,6 @@ func (c *Client) WaitForResult(ctx context.Context, run protocol.RunID) (protoco
 		if err != nil || !result.IsPending {
 			return result, err
 		}
+		slog.Info("waiting for the members to evaluate the last version", "version", result.LastVersion)
 	}
 }

@@ -93,32 +93,22 @@ func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.
 	return readiness
 }
 
-// recordPresence commits the return of an absent member at once, because many short rounds can pass before the
-// leader's next query. That query repairs a failure.
-func (c *coordinator) recordPresence(ctx context.Context, member uint32) {
-	var command *round.RecordContacts
+// recordContact commits a member's first contact, and the return of an absent member, at once: many short rounds can pass
+// before the leader's next query. The member's next view request repairs a failure.
+func (c *coordinator) recordContact(ctx context.Context, member uint32, isReady bool) {
+	var commands []*round.Command
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
-			command = &round.RecordContacts{Run: run.ID, Present: []uint32{member}}
+		if run := state.GetLastRun(); isReady && run != nil && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
+			commands = append(commands, &round.Command{RecordContacts: &round.RecordContacts{Run: run.ID, Present: []uint32{member}}})
+		}
+		if state.HasFormat(round.PolicyFormatVersion) && !state.GetMember(member).HasConnected {
+			commands = append(commands, &round.Command{RecordConnection: &round.RecordConnection{Member: member}})
 		}
 	})
-	if command != nil {
+	for _, command := range commands {
 		ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
-		defer cancel()
-		_, _ = c.executeCommand(ctx, &round.Command{RecordContacts: command})
-	}
-}
-
-// recordConnection commits a member's first contact. Its next view request repairs a failure.
-func (c *coordinator) recordConnection(ctx context.Context, member uint32) {
-	var isFirst bool
-	c.machine.readState(func(state *round.State) {
-		isFirst = state.HasFormat(round.PolicyFormatVersion) && !state.GetMember(member).HasConnected
-	})
-	if isFirst {
-		ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
-		defer cancel()
-		_, _ = c.executeCommand(ctx, &round.Command{RecordConnection: &round.RecordConnection{Member: member}})
+		_, _ = c.executeCommand(ctx, command)
+		cancel()
 	}
 }
 

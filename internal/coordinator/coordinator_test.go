@@ -82,6 +82,7 @@ func startRun(t *testing.T, memberCount int, adjust func(*protocol.RunSettings))
 		f.members = append(f.members, member)
 	}
 	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.DurationSeconds = 60, 0
 	settings.Screening, settings.MinimumMembers, settings.MinimumUpdates = false, 1, 1
 	settings.TrainingSeconds = 60
 	adjust(&settings)

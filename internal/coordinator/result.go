@@ -61,10 +61,12 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) (roun
 		c.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.
 			awaited, reportCount := run.ListAwaitedEvaluators()
-			awaited = slices.DeleteFunc(awaited, func(member uint32) bool { _, hasTrainer := readiness[member]; return !hasTrainer })
+			running := slices.DeleteFunc(slices.Clone(awaited), func(member uint32) bool { _, hasTrainer := readiness[member]; return !hasTrainer })
 			switch command.RunResult = run.GetResult(); {
 			case len(awaited) == 0 || !state.IsResultPending(run):
-			case len(awaited) < reportCount:
+			case len(running) == 0: // A restarted replica has lost its contacts.
+				timeout = absenceDelay
+			case len(running) < reportCount:
 				timeout = minorityEvaluationTimeout
 			default:
 				timeout = max(minorityEvaluationTimeout, run.GetDeadline())

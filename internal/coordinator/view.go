@@ -33,10 +33,7 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 			}
 		}
 		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness})()
-		c.recordConnection(call.request.Context(), call.member)
-		if readiness.IsReady() {
-			c.recordPresence(call.request.Context(), call.member)
-		}
+		c.recordContact(call.request.Context(), call.member, readiness.IsReady())
 	}
 	timeout := time.After(viewTimeout)
 	for hasTimedOut, hasWaited := false, false; ; hasWaited = true {

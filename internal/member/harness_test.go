@@ -80,6 +80,7 @@ func startCluster(t testing.TB) *testCluster {
 // createRun starts a run that waits for every member and retains every update.
 func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 	settings := protocol.GetDefaultRunSettings()
+	settings.DurationSeconds = 0
 	settings.Rounds, settings.QuorumPercent, settings.PayloadRetention, settings.Screening = 10_000, 100, 10_000, false
 	settings.Learning.Compression = 20 // From the second round on, updates are well above the proxy's uploadThreshold.
 	settings.MinimumMembers, settings.MinimumUpdates, settings.TrainingSeconds, settings.Overlap = 1, 1, 60, false

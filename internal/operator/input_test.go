@@ -66,7 +66,7 @@ func TestRunSettingsOverrideInOrder(t *testing.T) {
 	actual, err := OverrideRunSettings(protocol.GetDefaultRunSettings(), path, []string{"rounds=7", "learning.decay=1"})
 	require.NoError(t, err)
 	expected := protocol.GetDefaultRunSettings()
-	expected.Rounds, expected.DeadlineSeconds, expected.Learning.Gain, expected.Learning.Decay = 7, 90, 3, 1
+	expected.Rounds, expected.DurationSeconds, expected.DeadlineSeconds, expected.Learning.Gain, expected.Learning.Decay = 7, 0, 90, 3, 1
 	require.Equal(t, expected, actual)
 
 	for assignment, expectedMessage := range map[string]string{

@@ -219,6 +219,15 @@ def test_private_pilot_does_not_limit_later_runs(consortium, adapter_directory, 
     assert 8 < status["privacy"]["spent_epsilon"] <= status["privacy"]["epsilon"] <= 16
 
 
+def test_own_budget_lasts_through_a_run_of_short_rounds(consortium, adapter_directory, train_privately):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, duration_seconds=3, local_steps=0)
+    train_privately(directory, epsilon=4)
+    ledger, run = Ledger.read_file(directory), consortium.get_run()
+    assert ledger.runs[run["id"]].step_count == run["trained_round_count"]
+    assert ledger.compute_spent_epsilon() <= 4
+
+
 def test_empty_rounds_spend_nothing(consortium, adapter_directory, train_privately):
     def end_outage():
         wait_until(lambda: (ledger := Ledger.read_file(directory)) and ledger.sequence >= 4)

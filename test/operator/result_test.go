@@ -150,6 +150,25 @@ func TestNextRunDoesNotChangeTheResult(t *testing.T) {
 	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result", "--run", run.ID.String()).Version)
 }
 
+func TestResultIsRetainedAlthoughALaterVersionBecomesTheBest(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=5", "version_retention=2", "checkpoint_interval=1")
+	for _, loss := range []float64{3, 3.03, 3.03, 3.03, 3.03} {
+		run = c.trainWithLosses(firms, loss)
+	}
+	require.NoError(t, firms[0].agent.StopProcess())
+	c.runCommand("export", "first")
+	restarted := c.startAgent("firm-0")
+	c.submitLoss(restarted, c.waitForTask(restarted, run), 2)
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, &run.Version, c.getRun().BestVersion) })
+	c.createRun("initial")
+	c.runCommand("export", "second", "--run", run.ID.String())
+	require.Equal(t, c.readAdapter("initial"), c.readAdapter("second"))
+}
+
 func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

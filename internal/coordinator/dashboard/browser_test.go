@@ -184,7 +184,7 @@ func TestPageFollowsTheClusterThroughAnOutage(t *testing.T) {
 	}}, false)
 	p.WaitForText(".alert.critical", "no majority of the 3 coordinators")
 	p.WaitForText(".alert code", "sparsemerge cluster override-recovery 2")
-	p.WaitForText(".outdated #summary", "37 of 60 rounds")
+	p.WaitForText(".outdated #summary", "of 1 h 0 min trained")
 	require.Equal(t, []string{"state unknown"}, p.ListTexts("#run-state"))
 	p.SaveScreenshot("no-quorum")
 

@@ -38,7 +38,9 @@ func newConsortium(t *testing.T, memberCount int) *consortium {
 	for index := range uint32(memberCount) {
 		state.Members = append(state.Members, &round.Member{ID: index + 1, State: protocol.MemberActive, ContractCount: 1000 * (index + 1)})
 	}
-	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: protocol.GetDefaultRunSettings()}}})
+	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.DurationSeconds = 60, 0
+	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
 	return &consortium{t: t, state: state, run: state.GetLastRun()}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
 )
 
 // journal/round-length.md has the reasons for these values.
@@ -71,7 +72,7 @@ func computeMedianStep(run *round.Run, roster map[uint32]uint32) float64 {
 	for member := range roster {
 		stepSeconds = append(stepSeconds, float64(run.Participants[member].Statistics.StepSeconds))
 	}
-	return computeLowerMedian(stepSeconds)
+	return statistics.ComputeMedian(stepSeconds)
 }
 
 // ComputeTrainedTime returns what the closed round of run adds to its duration. The round closed at the elapsed time closeTime.
@@ -89,7 +90,7 @@ func countRemainingRounds(run *round.Run, roundSeconds float64) int {
 	}
 	leastCount := 1.0
 	if !run.Settings.PlannedClock {
-		roundSeconds = computeLowerMedian(append(slices.Clone(run.RecentRoundTimes), protocol.ConvertSeconds(roundSeconds))).Seconds()
+		roundSeconds = statistics.ComputeMedian(append(slices.Clone(run.RecentRoundTimes), protocol.ConvertSeconds(roundSeconds))).Seconds()
 		if len(run.RecentRoundTimes) == 0 {
 			leastCount = 2 // A quorum can close the round long before its planned end.
 		}

@@ -71,9 +71,3 @@ func buildRecipeInput(run *round.Run, roster map[uint32]uint32) recipe.RoundInpu
 	}
 	return input
 }
-
-// computeLowerMedian sorts values, which is not empty.
-func computeLowerMedian[Value uint32 | float64 | time.Duration](values []Value) Value {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}

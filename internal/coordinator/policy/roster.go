@@ -5,6 +5,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
 )
 
 const (
@@ -66,7 +67,7 @@ func assignWeights(run *round.Run, members []*round.Member, minimumUpdates int) 
 			fullWeights = append(fullWeights, weights[index])
 		}
 	}
-	median := computeLowerMedian(fullWeights)
+	median := statistics.ComputeMedian(fullWeights)
 	roster = map[uint32]uint32{}
 	for index, member := range members {
 		if roster[member.ID] = weights[index]; run.Settings.WeightCapRatio > 1 {

@@ -39,6 +39,7 @@ type simulation struct {
 // newSimulation opens round 1 of a run with at least three honest members and any number of hostile ones.
 func newSimulation(seed uint64) *simulation {
 	settings := protocol.GetDefaultRunSettings()
+	settings.DurationSeconds = 0
 	settings.TrainingSeconds, settings.Overlap, settings.MinimumUpdates = 60, false, 3
 	return newSimulationWithSettings(seed, settings, 3)
 }

@@ -118,9 +118,6 @@ func (s *State) countTrainers(run *Run, round *Round) (count int) {
 func (s *State) advanceLosses(run *Run, rosterCount int, log auditor) {
 	losses, limit := &run.Losses, s.getOldestOpenVersion(run)
 	losses.RosterCount = rosterCount
-	if s.HasFormat(PolicyFormatVersion) {
-		losses.Trend.Revision = regression.CurrentRevision
-	}
 	for version, evaluations := range losses.Reports {
 		if version > limit && 2*len(evaluations) > rosterCount {
 			limit = version - 1
@@ -210,10 +207,14 @@ func getBestVersion(trend regression.Trend, points []protocol.LossPoint) *uint32
 	return findLowestVersion(points)
 }
 
-// upgradeTrend leaves revision 0, and keeps the best version, whose weights are retained.
-func (l *Losses) upgradeTrend() {
-	l.Trend.BestVersion = getBestVersion(l.Trend, l.Final)
-	l.Trend.Revision = max(1, l.Trend.Revision)
+// upgradeTrend selects the rules of the state's format, and keeps the best version, whose weights are retained.
+func (s *State) upgradeTrend(losses *Losses) {
+	if s.HasFormat(StateMarkFormatVersion) {
+		losses.Trend.BestVersion, losses.Trend.Revision = getBestVersion(losses.Trend, losses.Final), 1
+	}
+	if s.HasFormat(PolicyFormatVersion) {
+		losses.Trend.Revision = regression.CurrentRevision
+	}
 }
 
 // findLowestVersion returns the representative version that lowered the loss most, or nil.

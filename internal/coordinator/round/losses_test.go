@@ -16,8 +16,8 @@ const evaluatorCount = 100
 func reportLosses(versionCount uint32, getLoss func(member, version uint32) float64) *Run {
 	const delay = 5
 	run := &Run{Settings: protocol.GetDefaultRunSettings(), Manifests: make([]digest.Digest, delay+1), Losses: Losses{Reports: map[uint32]reports{}}}
-	run.Losses.upgradeTrend()
 	state := &State{FormatVersion: PolicyFormatVersion, Runs: []*Run{run}}
+	state.upgradeTrend(&run.Losses)
 	for range evaluatorCount {
 		state.Members = append(state.Members, &Member{State: protocol.MemberActive})
 	}

@@ -169,9 +169,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Participants: map[uint32]Participant{},
 			Losses:       Losses{Reports: map[uint32]reports{}},
 		})
-		if s.HasFormat(StateMarkFormatVersion) {
-			s.GetLastRun().Losses.upgradeTrend()
-		}
+		s.upgradeTrend(&s.GetLastRun().Losses)
 		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
 	}), nil
 }

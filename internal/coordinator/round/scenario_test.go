@@ -200,6 +200,7 @@ func (s *scenario) parseSettings(settings protocol.RunSettings) protocol.RunSett
 
 func (s *scenario) createRun() string {
 	settings := protocol.GetDefaultRunSettings()
+	settings.DurationSeconds = 0
 	settings.Rounds, settings.MinimumMembers = int(s.getNumber("rounds", 100)), int(s.getNumber("minimum-members", 1))
 	settings.VersionRetention, settings.PayloadRetention, settings.WeightCap = 2, 1, 1000
 	settings.MinimumUpdates, settings.WeightCapRatio, settings.TrainingSeconds, settings.Overlap = 1, 0, 60, false

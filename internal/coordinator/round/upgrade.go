@@ -1,9 +1,6 @@
 package round
 
-import (
-	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/regression"
-)
+import "sparsemerge/internal/format/protocol"
 
 // Format versions of snapshots and commands. While the state has an earlier release's version, every command has exactly
 // that release's effect, so that old log entries replay to the same state and replicas of both releases can share one log.
@@ -48,12 +45,7 @@ func (s *State) upgradeFormat(version int) {
 		if !derivesMinimum {
 			run.Settings.MinimumUpdates = s.upgradeMinimumUpdates(run)
 		}
-		if s.HasFormat(StateMarkFormatVersion) {
-			run.Losses.upgradeTrend()
-		}
-		if s.HasFormat(PolicyFormatVersion) {
-			run.Losses.Trend.Revision = regression.CurrentRevision
-		}
+		s.upgradeTrend(&run.Losses)
 	}
 }
 

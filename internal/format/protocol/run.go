@@ -92,10 +92,10 @@ type RunSettings struct {
 	Privacy   Privacy          `json:"privacy,omitzero" toml:"privacy"`
 }
 
-// GetDefaultRunSettings returns the settings of a run that the operator does not adjust.
+// GetDefaultRunSettings returns the settings of a run that the operator does not adjust. To use Rounds, clear DurationSeconds.
 func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
-		Rounds: 60, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, Overlap: true, SlowestLinkMbit: 5, WeightCap: 2_000_000,
+		DurationSeconds: 3600, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, Overlap: true, SlowestLinkMbit: 5, WeightCap: 2_000_000,
 		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: GetDefaultLearningSettings(),
 		WeightCapRatio: 1, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
 )
 
 type (
@@ -100,7 +101,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	}
 	magnitude = clampValue(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
 	norm = clampValue(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
-	medianWeight := max(1, computeMedian(weights))
+	medianWeight := max(1, statistics.ComputeMedian(weights))
 	plan.Step = settings.StepRatio * magnitude * medianWeight
 	plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
 	plan.NormBound = settings.NormBoundRatio * margin * norm
@@ -111,19 +112,10 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 // combineReports returns the median of reports. A minority can be most of the first quorum, so that quorum's median is
 // kept near the median of the whole roster, in which each missing report counts as estimate.
 func (i RoundInput) combineReports(reports []float64, estimate float64) float64 {
-	median := computeMedian(reports)
+	median := statistics.ComputeMedian(reports)
 	if !i.FollowsFirstQuorum {
 		return median
 	}
-	rosterMedian := computeMedian(append(slices.Repeat([]float64{estimate}, len(i.Members)-len(reports)), reports...))
+	rosterMedian := statistics.ComputeMedian(append(slices.Repeat([]float64{estimate}, len(i.Members)-len(reports)), reports...))
 	return clampValue(median, rosterMedian/firstQuorumMargin, rosterMedian*firstQuorumMargin)
-}
-
-// computeMedian sorts values and returns the lower median, or 0 if there are none.
-func computeMedian(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
 )
 
 // journal/loss-regression.md has the reasons for these constants.
@@ -118,7 +119,7 @@ func (t Trend) setReference(version uint32, evaluations map[uint32]protocol.Eval
 	}
 	t.ReferenceVersion, t.ReferenceChanges = version, changes
 	if t.Revision > 1 {
-		t.MedianChange = computeMedian(slices.Collect(maps.Values(changes)))
+		t.MedianChange = statistics.ComputeMedian(slices.Collect(maps.Values(changes)))
 	}
 	return t
 }
@@ -146,18 +147,12 @@ func (t Trend) computeMedianIncrease(evaluations map[uint32]protocol.Evaluation)
 	for member, evaluation := range evaluations {
 		increases = append(increases, t.getIncrease(member, evaluation))
 	}
-	medianIncrease = computeMedian(increases)
+	medianIncrease = statistics.ComputeMedian(increases)
 	deviations := make([]float64, len(increases))
 	for index, increase := range increases {
 		deviations[index] = math.Abs(increase - medianIncrease)
 	}
-	return medianIncrease, noiseFactor * computeMedian(deviations) / math.Sqrt(float64(len(deviations)))
-}
-
-// computeMedian sorts values and returns the lower median.
-func computeMedian(values []float64) float64 {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
+	return medianIncrease, noiseFactor * statistics.ComputeMedian(deviations) / math.Sqrt(float64(len(deviations)))
 }
 
 // ShouldPause reports whether current pauses a run that lastPause, if it is not zero, has paused before. After the

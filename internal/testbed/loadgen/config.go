@@ -96,7 +96,7 @@ func (c Config) getHonestCount() int { return c.MemberCount - c.AgentCount - c.H
 // getRunSettings returns the default settings, except for a round count that the workload never reaches.
 func (c Config) getRunSettings() protocol.RunSettings {
 	settings := protocol.GetDefaultRunSettings()
-	settings.Rounds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, c.DeadlineSeconds, c.TrainingSeconds
+	settings.Rounds, settings.DurationSeconds, settings.DeadlineSeconds, settings.TrainingSeconds = 1_000_000, 0, c.DeadlineSeconds, c.TrainingSeconds
 	settings.MinimumMembers = min(settings.MinimumMembers, c.MemberCount)
 	settings.MinimumUpdates = min(c.MinimumUpdates, c.getHonestCount())
 	if c.getHonestCount() < protocol.LeastDerivedRoster {
