@@ -2,7 +2,6 @@ package round
 
 import (
 	"errors"
-	"reflect"
 	"slices"
 	"time"
 
@@ -81,11 +80,41 @@ type operation interface {
 	computeDecision(s *State, command *Command) (decision, error)
 }
 
-// getOperation returns the pointer field that is set, or nil.
 func (c *Command) getOperation() operation {
-	for _, field := range reflect.ValueOf(c).Elem().Fields() {
-		if field.Kind() == reflect.Pointer && !field.IsNil() {
-			return field.Interface().(operation)
+	for _, candidate := range []struct {
+		isSet     bool
+		operation operation
+	}{
+		{c.Save != nil, c.Save},
+		{c.RecordDeferral != nil, c.RecordDeferral},
+		{c.Tick != nil, c.Tick},
+		{c.Evaluate != nil, c.Evaluate},
+		{c.Invite != nil, c.Invite},
+		{c.Enrol != nil, c.Enrol},
+		{c.RotateKey != nil, c.RotateKey},
+		{c.ChangeMember != nil, c.ChangeMember},
+		{c.CreateRun != nil, c.CreateRun},
+		{c.ControlRun != nil, c.ControlRun},
+		{c.OpenRound != nil, c.OpenRound},
+		{c.Publish != nil, c.Publish},
+		{c.AddCheckpoint != nil, c.AddCheckpoint},
+		{c.RecordResult != nil, c.RecordResult},
+		{c.Screen != nil, c.Screen},
+		{c.LogRefusal != nil, c.LogRefusal},
+		{c.LogStateLoss != nil, c.LogStateLoss},
+		{c.CountRefusals != nil, c.CountRefusals},
+		{c.ArchiveAudit != nil, c.ArchiveAudit},
+		{c.Restore != nil, c.Restore},
+		{c.Upgrade != nil, c.Upgrade},
+		{c.UpdateRun != nil, c.UpdateRun},
+		{c.RecordContacts != nil, c.RecordContacts},
+		{c.Withdraw != nil, c.Withdraw},
+		{c.RevokeCertificates != nil, c.RevokeCertificates},
+		{c.RecordConnection != nil, c.RecordConnection},
+		{c.RecordStateMark != nil, c.RecordStateMark},
+	} {
+		if candidate.isSet {
+			return candidate.operation
 		}
 	}
 	return nil
