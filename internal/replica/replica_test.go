@@ -236,7 +236,7 @@ func TestCompactionReleasesBlobs(t *testing.T) {
 }
 
 // Without the blob directory every blob write fails, as on a full disk.
-func TestLeaderWithFailingDiskHandsOverAndCatchesUp(t *testing.T) {
+func TestLeaderWithFailingDiskTransfersLeadershipAndCatchesUp(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
 	leader, _ := cluster.findRoles()

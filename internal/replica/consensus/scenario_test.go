@@ -278,7 +278,7 @@ func TestRecoveryIgnoresPositionOfLearner(t *testing.T) {
 	s.requireCommit(t, leader)
 }
 
-func TestLeaderWithHungDiskHandsOver(t *testing.T) {
+func TestLeaderWithHungDiskTransfersLeadership(t *testing.T) {
 	s := newSimulator(1, 3)
 	hung, followers := s.startCluster(t)
 	hung.diskLatency = time.Hour
