@@ -5,7 +5,7 @@ Only deleting mechanisms counts: not denser lines, fewer comments, moved files, 
 
     git ls-files cmd internal python/sparsemerge | grep -E '\.(go|py)$' | grep -v _test.go | xargs cat | wc -l
 
-**The goal is missed by 3,727 lines:** commit `e5ee47b` has 50,993.
+**The goal is missed by 3,954 lines:** commit `a23e12b` has 51,220.
 
 ## Lines per feature
 
@@ -14,26 +14,27 @@ Net lines of the commits since 0.3.0, each counted under its main subject.
 | Feature | Lines |
 | --- | --- |
 | Pipelined rounds in the agent, the trainer and the load generator | +1,090 |
-| Rounds that the leader decides, their derived length, and a run's duration | +576 |
+| A run's result, loss reports and the status page | +634 |
+| Rounds that the leader decides, their derived length, and a run's duration | +601 |
+| The simulator's clock, overlapped DiLoCo, and the trainer's recipe in the simulator | +577 |
+| Download caches, manifest excerpts, slow links, and benchmarks on several machines | +560 |
 | Evaluation on the operator's files | +550 |
-| Download caches, manifest excerpts, slow links, and benchmarks on several machines | +550 |
-| The simulator's clock, overlapped DiLoCo, and the trainer's recipe in the simulator | +542 |
-| A run's result, loss reports and the status page | +535 |
-| Privacy budgets per run, and discarding the residual | +256 |
+| Privacy budgets per run, and discarding the residual | +324 |
+| A larger coordinate map, with quantized factors | +275 |
 | Training on every passage, and grouping drafts | +190 |
 | Revocations on nodes that have lost their disk | +142 |
 | Correct attention gradients, and the check of the fast kernels | +78 |
 | Documents: renderers in place of layout estimates | -158 |
-| The deletions below | -194 |
+| The deletions below | -165 |
+| One rule for step sizes, and keeping the residual | -288 |
 | Deleting protocol level 1, the old recipes and the encoder of delta format 1 | -432 |
-| Other changes | +2 |
+| Other changes | -24 |
 
 ## Deleted
 
 | Mechanism | Lines | Cost |
 | --- | --- | --- |
 | Packed prediction and tiled transposition, which only stored deltas of format 1 still used | 64 | At rank 32 their prediction takes 9.2 to 9.9 ns per sum instead of 1.8 to 2.8, about 0.3 s more for 40M parameters. Format 2 decodes in 5.1 to 6.1 against 4.7 to 5.7. Three alternating runs, one core, busy machine |
-| A second list of the 26 operations of a log entry | 28 | Reflection, once per decision; not measured |
 | Opening a staged coordinate map for a size that the blob store knows | 26 | |
 | Unused declarations, forwarding functions, and a copy of `AggregatorStatus` | 26 | |
 | Two interfaces of the fault injector with one implementation each | 18 | |
@@ -49,7 +50,7 @@ client, the planner and the encoder of the agent, and the simulator uses the tra
 
 ## Rejected
 
-Sizes are estimates from the files' lengths. None of these was measured again.
+Sizes are estimates from the files' lengths. Speeds are those of the linked entries.
 
 | Candidate | Lines | Why it stays |
 | --- | --- | --- |
@@ -63,6 +64,7 @@ Sizes are estimates from the files' lengths. None of these was measured again.
 | Lockstep rounds and plain coordinates in the load generator | 120 | They are the default and a released flag of `bench` |
 | Flushing large blobs in chunks | 40 | A checkpoint would delay a write by up to 330 ms instead of 27 ([blob write path](blob-write-path.md)) |
 | One query between coordinators for both readiness and status | 40 | Coordinators of 0.3.0 use both during an upgrade |
+| Reflection in place of the list of a log entry's operations | 28 | Tried in commit `41ddf5a` and reverted: the compiler no longer checked that each field is an operation, and `unparam` reported nine of them |
 | Five methods of the agent's Go client that only tests call | 30 | They would move to a test file |
 
 Reaching the goal takes the removal of documented features, which is a decision about the product.
