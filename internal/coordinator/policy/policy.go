@@ -46,6 +46,9 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)
 	input.TotalRoundCount = run.TrainedRoundCount + descriptor.RemainingRounds
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
+	if !state.HasFormat(round.PolicyFormatVersion) { // A replica of an earlier release would drop these fields.
+		descriptor.Plan.RoundChange, descriptor.Plan.NoiseTokens = 0, 0
+	}
 
 	if minimumUpdates > 1 {
 		descriptor.MinimumUpdates, descriptor.MinimumEntries = minimumUpdates, computeMinimumEntries(descriptor.Plan)
