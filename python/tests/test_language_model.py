@@ -18,6 +18,7 @@ from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import choose_device
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer, prepare_model
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.map_factors import decompress_levels
 from sparsemerge.training.models import create_lora_config, list_blocks
 from sparsemerge.training.settings import TrainerSettings
 
@@ -76,16 +77,27 @@ def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(
         check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
 
 
+def test_reserved_memory_covers_the_factors_of_a_calibrated_map():
+    model = create_llama(r=2)
+    layout = AdapterLayout(model)
+    tokens = torch.randint(model.config.vocab_size, (64, 32))
+    tensor_maps = calibrate_coordinates(model, layout, tokens).coordinate_map.tensor_maps.values()
+    factor_bytes = 4 * sum(
+        decompress_levels(item.file_entries["factors"], len(item.file_entries["diagonal"])).numel()
+        for item in tensor_maps
+    )
+    adapter_bytes = 4 * layout.parameter_count
+    map_bytes = memory.count_reserved_bytes(model) - memory.ADAPTER_COPY_COUNT * adapter_bytes
+    assert map_bytes == pytest.approx(factor_bytes, rel=0.1)
+
+
 def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkeypatch):
     model = create_llama()
     model.config.use_cache = False
     sequence_bytes = memory.measure_activations(model, TOKENS[:1])
     assert memory.measure_activations(model, TOKENS) == pytest.approx(4 * sequence_bytes, rel=0.05)
-    adapter_bytes = 4 * model.num_parameters(only_trainable=True)
     for sequence_count, expected_batch_size, expected_share in [(9, 4, 1), (2.5, 2, 1), (0.7, 1, 0.6), (-1, 1, 0.1)]:
-        byte_count = (
-            memory.ADAPTER_COPY_COUNT * adapter_bytes + sequence_count * memory.ACTIVATION_OVERHEAD * sequence_bytes
-        )
+        byte_count = memory.count_reserved_bytes(model) + sequence_count * memory.ACTIVATION_OVERHEAD * sequence_bytes
         monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
         assert memory.fit_passes(model, TOKENS[:1], 4) == expected_batch_size
         assert memory.measure_activations(model, TOKENS[:1]) / sequence_bytes == pytest.approx(expected_share, abs=0.1)
@@ -98,7 +110,7 @@ def test_weights_are_packed_only_in_float32_with_spare_memory_and_keep_the_resul
     if not (layers := kernels.list_packable_layers(model, dtype)):
         pytest.skip(f"oneDNN cannot compute in {dtype} here")
     divergence = precision.measure_divergence(model, TOKENS, CPU)
-    required_bytes = memory.ADAPTER_COPY_COUNT * 4 * model.num_parameters(only_trainable=True)
+    required_bytes = memory.count_reserved_bytes(model)
     required_bytes += 4 * memory.ACTIVATION_OVERHEAD * memory.measure_activations(model, TOKENS[:1])
     for byte_count, is_packed in [(required_bytes, False), (2**40, dtype == torch.float32)]:
         monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)

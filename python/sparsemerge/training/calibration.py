@@ -70,6 +70,12 @@ def count_calibration_tokens(model: PeftModel, layout: AdapterLayout) -> int:
     return TOKENS_PER_FACTOR * max((layer.factor_limit for layer in _list_layers(model, layout)), default=1)
 
 
+def count_map_bytes(model: PeftModel, layout: AdapterLayout) -> int:
+    """Returns the approximate memory of the largest map that calibrate_coordinates can give the adapter."""
+    layers = _list_layers(model, layout)
+    return 4 * sum(layer.factor_limit * (layer.factors[0].shape[1] + len(layer.factors[-1])) for layer in layers)
+
+
 def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch.Tensor) -> Calibration:
     """Calibrates on public tokens [sequence, position], and leaves the model unchanged."""
     layers = _list_layers(model, layout)

@@ -13,16 +13,18 @@ import torch
 import torch.utils.checkpoint
 from peft import PeftModel
 
+from sparsemerge.training.calibration import count_map_bytes
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.kernels import list_packable_layers, pack_frozen_layers
+from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import list_blocks
 from sparsemerge.training.processes import count_processes
 
 logger = logging.getLogger(__name__)
 
-# Allocated after the model: the gradient, two AdamW moments, the start point, the coordinate map, the mapped weights
-# and their gradient, and two copies in the agent.
-ADAPTER_COPY_COUNT = 9
+# Allocated after the model: the gradient, two AdamW moments, the mapped weights and their gradient, the reference
+# vector, a prefetched start point and version, the trained values during an evaluation, and four copies in the agent.
+ADAPTER_COPY_COUNT = 13
 # Resident bytes per byte of stored activations, with the logits and the fragmentation of glibc's heap.
 ACTIVATION_OVERHEAD = 2
 # Packed weights are optional, so they leave most of the remaining memory to other programs.
@@ -37,8 +39,7 @@ def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
     layers. In bfloat16 that gains nothing (journal/trainer-throughput.md).
     """
     sequence_bytes = ACTIVATION_OVERHEAD * measure_activations(model, tokens)
-    adapter_bytes = sum(parameter.nbytes for parameter in model.parameters() if parameter.requires_grad)
-    sequence_count = (count_available_bytes() / count_processes() - ADAPTER_COPY_COUNT * adapter_bytes) / sequence_bytes
+    sequence_count = (count_available_bytes() / count_processes() - count_reserved_bytes(model)) / sequence_bytes
     if sequence_count < 1:
         blocks = list_blocks(model)
         selected = blocks[: math.ceil((1 - sequence_count) * len(blocks))]
@@ -49,6 +50,12 @@ def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
     if dtype == torch.float32 and packed_bytes <= PACKED_MEMORY_SHARE * (sequence_count - batch_size) * sequence_bytes:
         pack_frozen_layers(model, dtype, batch_size * tokens.numel())
     return max(1, min(batch_size, int(sequence_count)))
+
+
+def count_reserved_bytes(model: PeftModel) -> int:
+    """Returns the memory that the rounds allocate for copies of the adapter and for its coordinate map."""
+    layout = AdapterLayout(model)
+    return ADAPTER_COPY_COUNT * 4 * layout.parameter_count + count_map_bytes(model, layout)
 
 
 def enable_checkpointing(blocks: Sequence[torch.nn.Module]) -> None:
