@@ -42,7 +42,9 @@ func TestRestoredDirectoryRefusesToTrainWithoutItsNewestExclusions(t *testing.T)
 	restoreCopy(oldCopies["litigation\nboard\n"]) // It lacks only a deletion.
 	m.trainRounds(1)
 
+	task := m.waitForTask()
 	require.NoError(t, os.Remove(filepath.Join(m.directory, "exclusions.txt")))
+	require.ErrorContains(t, m.trainer.SubmitEvaluation(t.Context(), member.EvaluationRequest{Run: task.Run}), "is missing")
 	_, err := m.trainer.GetTask(t.Context(), "")
 	require.ErrorContains(t, err, "is missing")
 	writeExclusions("")

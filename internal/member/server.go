@@ -249,6 +249,9 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	if view := a.view.Load(); readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired() && (view == nil || !view.Privacy.IsRequired()) {
 		return protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only the public losses of a private run")
 	}
+	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
