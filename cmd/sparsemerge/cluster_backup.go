@@ -41,8 +41,8 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(command, summary, "Restored the backup of %s. Repeat the revocations made since then. To continue training:\n"+
-			"  sparsemerge export restored-adapter\n  sparsemerge run create --adapter restored-adapter", summary.Time.Format(time.RFC3339))
+		return printMessage(command, summary, "Restored the backup of %s. Repeat the revocations made since then. To continue training with the run's settings:\n"+
+			"  sparsemerge run continue", summary.Time.Format(time.RFC3339))
 	})
 	return command
 }

@@ -184,7 +184,7 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 
-	c.runCommand("cluster", "restore", "backup")
+	require.Contains(t, c.runCommand("cluster", "restore", "backup"), "sparsemerge run continue", "run create would drop the privacy setting")
 	restored := c.getRun()
 	require.Equal(t, protocol.RunRestored, restored.State)
 	require.Equal(t, original.Version, restored.Version)
