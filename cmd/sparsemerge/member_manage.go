@@ -20,7 +20,7 @@ func newMemberInviteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "invite (NAME --contracts COUNT | --csv FILE)",
 		Short: "Create single-use invitations (operator)",
-		Long: "Create single-use, expiring invitations. The contract count becomes the member's weight.\n\n" +
+		Long: "Create single-use, expiring invitations. The contract count is a weight only if a run's weight_cap_ratio says so.\n\n" +
 			"With NAME, the output is the invitation. With --csv, FILE has the columns \"name\" and \"contracts\", and the output\n" +
 			"is CSV for a mail merge; if one row is refused, nobody is invited. An invitation is a secret and is shown only once.",
 		Example: "  sparsemerge member invite \"Adler & Roth\" --contracts 120000\n" +

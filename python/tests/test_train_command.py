@@ -181,7 +181,7 @@ def test_weight_far_above_the_readable_contracts_is_refused(consortium, adapter_
     consortium.enroll_member("firm", contract_count=50_000)
     consortium.create_run(adapter_directory)
     assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 1
-    assert "weight is that of 50000 contracts, but it can read only 120" in consortium.read_log("firm")
+    assert "declared 50000 contracts, but this member can read only 120" in consortium.read_log("firm")
     assert consortium.get_run()["version"] == 0
 
 

@@ -82,7 +82,7 @@ func ParseInvitation(text string) (Invitation, error) {
 // InvitationRequest registers an invitation.
 type InvitationRequest struct {
 	Name string `json:"name"`
-	// ContractCount becomes the member's weight. With Reinvite, 0 keeps the current count.
+	// ContractCount is the member's weight in a run without equal weights. With Reinvite, 0 keeps the current count.
 	ContractCount uint32        `json:"contract_count"`
 	TokenDigest   digest.Digest `json:"token_digest"`
 	ExpiresAt     time.Time     `json:"expires_at"`

@@ -145,8 +145,8 @@ def _check_corpus(corpus: Corpus, objective: str, declared_count: int) -> None:
         logger.warning("the run's objective is %r, so these records are not used: %s", objective, unused)
     if declared_count > MAXIMUM_DECLARED_RATIO * contract_count:
         raise SparsemergeError(
-            f"this member's weight is that of {declared_count} contracts, but it can read only {contract_count}, which "
-            "would count far too much; check --data, or ask the operator to correct the member's contract count"
+            f"the operator has declared {declared_count} contracts, but this member can read only {contract_count}; "
+            "check --data, or ask the operator to correct the member's contract count"
         )
 
 
