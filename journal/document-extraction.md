@@ -120,3 +120,13 @@ function of the passage count, and each contract stores its smallest omitted dig
 MinHash over five-word shingles grouped all 510 CUAD contracts with a draft that had 3% of its words replaced or a quarter
 cut off, 482 at 5% and 3 at 10%. CUAD itself forms 503 groups. It is written with NumPy because sketches are stored and
 must not change with a library's version.
+
+## Whole scans before the renderers
+
+The times are those of `Corpus.scan_files` with the files in the page cache.
+
+| PDF files, AMD EPYC | Measured first scan | 2 million files, extrapolated |
+| --- | --- | --- |
+| 200,000 hard links to CUAD's 510 contracts, cut to 30,000 characters and saved by LibreOffice | 222 s on 32 threads; 7 s if unchanged | 37 minutes on 32 threads |
+| 3,060 of those | 24 s on 3 threads | 4.4 hours on 3 threads |
+| The 726 agreements of Kleister NDA, a fifth of whose pages draw each glyph separately | 52 ms of CPU time per file | 9.6 hours on 3 threads |

@@ -1,6 +1,17 @@
 # Long runs with scheduled rounds
 
-The figures in `docs/guarantees.md` come from runs that shared 8 cores with each other and with other jobs.
+These runs of 0.2.0 used the command in `docs/guarantees.md`, and shared 8 AMD EPYC cores with each other and with other jobs.
+
+| `FLAGS` | `--faults --fault-count 135 --seed 2027` | `--rounds 1000 --seed 14` |
+| --- | --- | --- |
+| Violations | 0 | 0 |
+| Rounds; faults | 259; 136, of 57 kinds and roles | 1,000; none |
+| Merged updates; refusals; residual checks | 62,160; 13,281; 782 | 240,000; 60,795; 3,003 |
+| Longest pause after the loss of one server; after any fault | 1.9 s; 5.6 s | |
+| Largest server's memory in the first and last tenth | 103 and 102 MiB | 78 and 84 MiB |
+| Largest data directory in the first and last tenth | 12 and 33 MiB | 19 and 52 MiB |
+
+The disk grew by about 38 kB per round. In 150 rounds of 0.3.0 on 2 cores, where a round took about ten cycles, no honest member missed more than 5 in a row.
 
 **A false violation.** The first fault run reported two conservation violations after an agent's disk was rolled back. Each copy
 followed a saved update, and the lost history had only late deltas. The checker adopted the copy's residual, but not that the
