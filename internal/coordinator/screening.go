@@ -6,15 +6,25 @@ import (
 	"math/rand/v2"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 )
 
+// screener is the leader's task that screens published rounds.
+type screener struct {
+	*coordinator
+	// scorer has seen the rounds of scoredRun up to scoredVersion.
+	scorer        *screening.Scorer
+	scoredRun     protocol.RunID
+	scoredVersion uint32
+}
+
 // screenMembers screens the oldest published round that is not yet screened and whose updates are retained.
-func (c *coordinator) screenMembers(ctx context.Context) error {
+func (s *screener) screenMembers(ctx context.Context) error {
 	var command *round.Screen
-	var parameterCount int
+	var parameterCount, memberCount int
 	var updates []screening.Update
-	c.machine.readState(func(state *round.State) {
+	s.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
 		if run == nil || !state.HasFormat(round.PolicyFormatVersion) || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
 			return
@@ -22,30 +32,36 @@ func (c *coordinator) screenMembers(ctx context.Context) error {
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
 		parameterCount = run.ParameterCount
-		// A minority can be most of one round, where its false small norms would make the honest ones oversized.
-		minimumNorm := state.ComputeMedianNorm(run)
+		for _, member := range state.Members {
+			if run.AdmitsMember(member) {
+				memberCount++
+			}
+		}
 		for _, saved := range run.Retained.Payloads[command.Version] {
-			participant := run.Participants[saved.Member]
 			updates = append(updates, screening.Update{
-				Member: saved.Member, Weight: saved.Weight, IsFirst: participant.SavedCount == 1, Norm: float64(max(participant.Statistics.Norm, minimumNorm)),
-				ReadPayload: func() ([]byte, error) { return c.readPayload(ctx, saved.Update) },
+				Member: saved.Member, SavedCount: run.Participants[saved.Member].SavedCount,
+				ReadPayload: func() ([]byte, error) { return s.readPayload(ctx, saved.Update) },
 			})
 		}
 	})
 	if command == nil {
 		return nil
 	}
-	partitioning, err := c.getPartitioning(parameterCount)
-	if err != nil {
-		return err
+	// A round whose result was not committed is scored again, and its updates must not be compared with themselves.
+	if s.scorer == nil || s.scoredRun != command.Run || s.scoredVersion >= command.Version {
+		partitioning, err := s.getPartitioning(parameterCount)
+		if err != nil {
+			return err
+		}
+		s.scorer = screening.NewScorer(partitioning, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
-	// The seed is drawn after the round has closed, so no member can know which coordinates are examined.
-	scores, err := screening.ScoreUpdates(partitioning, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), updates)
+	s.scoredRun, s.scoredVersion = command.Run, command.Version
+	scores, err := s.scorer.ScoreRound(updates, memberCount)
 	if err != nil {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
 	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
 	command.SuspensionEnd = command.Version + screening.SuspensionLength
-	_, err = c.executeCommand(ctx, &round.Command{Screen: command})
+	_, err = s.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

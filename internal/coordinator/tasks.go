@@ -43,7 +43,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "open round", isLeaderOnly: true, step: opener.openRound, getInterval: opener.getInterval, followsProgress: true, events: c.machine.enrolments},
 		{name: "record contacts", isLeaderOnly: true, step: contacts.recordContacts},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
-		{name: "screen members", isLeaderOnly: true, step: c.screenMembers, followsProgress: true},
+		{name: "screen members", isLeaderOnly: true, step: (&screener{coordinator: c}).screenMembers, followsProgress: true},
 		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeWhenPossible, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},

@@ -74,7 +74,7 @@ func TestScreeningSuspendsASignFlipperTemporarily(t *testing.T) {
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(6)
 	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100")
+	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.5") // The residual does not outlast the attack.
 	getFlipper := func() protocol.MemberStatus { return c.getReport().Members[0] }
 
 	run := c.getRun()

@@ -9,23 +9,26 @@ import (
 	"sparsemerge/internal/member"
 )
 
-func TestScreeningLimitsTheWeightOfNoiseUntilItsMemberAgrees(t *testing.T) {
+func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(8)
 	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100")
+	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.1") // The residual does not outlast the attack.
 	getWeightRatio := func() float64 {
 		members := c.getReport().Members
 		return float64(members[0].Weight) / float64(members[1].Weight)
 	}
 
 	for version := uint32(0); version == 0 || getWeightRatio() == 1; version++ {
-		require.Less(t, int(version), 10, "noise still has its full weight")
+		require.Less(t, int(version), 10, "the member that repeats its updates still has its full weight")
 		c.completeRound(firms, func(index int, task *member.Task) {
 			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
 			for position, common := range generateValues(1, parameterCount) {
-				values[position] += float32(min(1, index)) * common / 2
+				values[position] += common / 8
+			}
+			if index == 0 {
+				values = generateValues(2, parameterCount)
 			}
 			c.submitValues(firms[index], task, values)
 		})

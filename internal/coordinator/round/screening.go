@@ -2,8 +2,6 @@ package round
 
 import (
 	"cmp"
-	"math"
-	"slices"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
@@ -51,21 +49,6 @@ func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 			}
 		}
 	}), nil
-}
-
-// ComputeMedianNorm returns the lower median of the active members' latest signed norms. A missing norm counts as the
-// largest, so that a minority cannot lower the result.
-func (s *State) ComputeMedianNorm(run *Run) float32 {
-	var norms []float32
-	for _, member := range s.Members {
-		if member.State == protocol.MemberActive {
-			norms = append(norms, cmp.Or(run.Participants[member.ID].Statistics.Norm, math.MaxFloat32))
-		}
-	}
-	if slices.Sort(norms); len(norms) == 0 {
-		return 0
-	}
-	return norms[(len(norms)-1)/2]
 }
 
 // logWeightLimits records the members whose weight limit the command starts or ends.

@@ -86,7 +86,7 @@ type RunSettings struct {
 	VersionRetention   uint32 `json:"version_retention"   toml:"version_retention"` // in rounds
 	PayloadRetention   uint32 `json:"payload_retention"   toml:"payload_retention"` // in rounds
 
-	// Screening suspends members whose updates persistently oppose or ignore the others'.
+	// Screening suspends members whose updates persistently oppose the others', and limits those that repeat.
 	Screening bool             `json:"screening" toml:"screening"`
 	Learning  LearningSettings `json:"learning"  toml:"learning"`
 	Privacy   Privacy          `json:"privacy,omitzero" toml:"privacy"`

@@ -1,0 +1,120 @@
+package screening_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/screening"
+	"sparsemerge/internal/learning/sparsify"
+)
+
+const parameterCount, partitionPeriod, fullWeight = 16_384, 2, 100
+
+// components are independent standard normal values at one parameter. common is shared by all members and cohort by a
+// cohort, and both are constant. own is drawn for each member and round.
+type components struct {
+	common, cohort, own float64
+	round, index        int
+}
+
+// behavior returns a member's delta at one parameter.
+type behavior func(components) float64
+
+func getHonestValue(c components) float64   { return 0.15*c.common + c.own }
+func getFlippedValue(c components) float64  { return -getHonestValue(c) }
+func getInflatedNoise(c components) float64 { return 100 * c.own }
+
+// limitToRounds returns a behavior that follows attack from round first to round last, and is honest otherwise.
+func limitToRounds(first, last int, attack behavior) behavior {
+	return func(c components) float64 {
+		if c.round < first || c.round > last {
+			return getHonestValue(c)
+		}
+		return attack(c)
+	}
+}
+
+// scenario is a run in which the members 0 to cohortSize-1 follow cohortBehavior, and the others otherBehavior.
+type scenario struct {
+	memberCount, cohortSize, roundCount int
+	cohortBehavior, otherBehavior       behavior
+}
+
+// outcome lists for each member the rounds that suspended it, and those after which its weight was limited.
+type outcome struct{ suspensionRounds, limitedRounds map[uint32][]int }
+
+// runRounds builds the updates as agents do, with error feedback. A round saves the 60% of its roster that have waited
+// longest, and among equals the cohort.
+func (s scenario) runRounds(t *testing.T) outcome {
+	p, err := codec.NewPartitioning(parameterCount)
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(1, 2))
+	scorer, state := screening.NewScorer(p, random), screening.State{}
+	shared := make([]components, parameterCount)
+	for index := range shared {
+		shared[index] = components{common: random.NormFloat64(), cohort: random.NormFloat64(), index: index}
+	}
+	residuals, savedRounds := make([][parameterCount]float32, s.memberCount), slices.Repeat([][]int{{0}}, s.memberCount)
+	result := outcome{map[uint32][]int{}, map[uint32][]int{}}
+	for round := 1; round <= s.roundCount; round++ {
+		var roster []uint32
+		for member := range uint32(s.memberCount) {
+			if rounds := result.suspensionRounds[member]; len(rounds) > 0 && round <= slices.Max(rounds)+screening.SuspensionLength {
+				continue
+			}
+			roster = append(roster, member)
+			getValue := s.otherBehavior
+			if int(member) < s.cohortSize {
+				getValue = s.cohortBehavior
+			}
+			for index, values := range shared {
+				values.own, values.round = random.NormFloat64(), round
+				residuals[member][index] += float32(getValue(values))
+			}
+		}
+		slices.SortStableFunc(roster, func(a, b uint32) int { return slices.Max(savedRounds[a]) - slices.Max(savedRounds[b]) })
+		var updates []screening.Update
+		for _, member := range roster[:(len(roster)*60+99)/100] {
+			savedRounds[member] = append(savedRounds[member], round)
+			payload := buildPayload(t, p, residuals[member][:], round, state.IsWeightLimited(member), random)
+			updates = append(updates, screening.Update{Member: member, SavedCount: len(savedRounds[member]) - 1, ReadPayload: func() ([]byte, error) { return payload, nil }})
+		}
+		scores, err := scorer.ScoreRound(updates, len(roster))
+		require.NoError(t, err)
+		var suspensions []screening.Suspension
+		state, suspensions = screening.AccumulateEvidence(state, scores)
+		for _, suspension := range suspensions {
+			require.Contains(t, suspension.Reason, "opposed")
+			result.suspensionRounds[suspension.Member] = append(result.suspensionRounds[suspension.Member], round)
+		}
+		for member := range state.NoiseSums {
+			if state.IsWeightLimited(member) {
+				result.limitedRounds[member] = append(result.limitedRounds[member], round)
+			}
+		}
+	}
+	return result
+}
+
+// buildPayload subtracts an update from residual. Its plan is that of a run whose deltas have the variance 1.
+func buildPayload(t *testing.T, p *codec.Partitioning, residual []float32, round int, isLimited bool, random *rand.Rand) []byte {
+	const magnitude, entryLimit = 3, parameterCount / partitionPeriod / 4
+	plan := protocol.Plan{
+		Step: magnitude * fullWeight, ReferenceWeight: fullWeight, EntryBound: 4 * magnitude, NormBound: 1.65 * magnitude * math.Sqrt(entryLimit),
+		PartitionPeriod: partitionPeriod, PartitionPhase: (round + round/(2*partitionPeriod)) % partitionPeriod, EntryLimit: entryLimit, ByteLimit: parameterCount,
+	}
+	weight := uint32(fullWeight)
+	if isLimited {
+		weight /= 10
+	}
+	update, err := sparsify.BuildUpdate(p, residual, plan, weight, random)
+	require.NoError(t, err)
+	sparsify.SubtractEntries(residual, 0, update.Entries, sparsify.GetLevelValue(plan, weight))
+	return update.Payload
+}
