@@ -102,7 +102,8 @@ a thousandth of the others' stays nearly empty, because the step follows the med
 | --- | --- |
 | Train again after some empty rounds | not built: it spends budget in an outage, and noise grows only with the root of the round count |
 | Always derive the step from the smallest needed update | not built: one member of three could shrink every round's bounds |
-| **That step only after an empty round, and no decay across empty rounds** | chosen; both cases save the next round |
+| No decay after any empty round | failed the fault tests' conservation check: it changed the decay of members that do train |
+| **That step only after an empty round, and no decay for a resend** | chosen; both cases save the next round |
 
 A stored run does not record whether its `minimum_updates` of 3 was chosen. The upgrade derives the minimum if the roster has six members, since a
 higher minimum discloses less. A stored 1, 2 or higher value is kept.

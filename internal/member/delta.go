@@ -73,7 +73,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
-		Decay: next.Run.takeDecay(plan), Gain: plan.Gain * plan.Anneal,
+		Decay: next.Run.takeDecay(plan, request.StepCount), Gain: plan.Gain * plan.Anneal,
 	}
 	var update *updateRequest
 	if view := a.view.Load(); next.Run.LastUpdateRound < request.Round {

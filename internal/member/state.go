@@ -109,12 +109,12 @@ func (r *runState) hasStepAhead() bool {
 }
 
 // takeDecay returns the decay that applies to the next delta. The stored residual still contains the outbox, which must
-// not decay, so a decay waits until that is resolved. Empty rounds do not decay it, or a member that only resends it
-// would soon have nothing to send.
-func (r *runState) takeDecay(plan recipe.Plan) float64 {
-	followsEmptyRound := r.Residual != nil && r.DeltaProgress == r.Task.Descriptor.Progress
+// not decay, so a decay waits until that is resolved. A delta without steps after an empty round only resends the residual,
+// and does not decay it, or the member would soon have nothing to send.
+func (r *runState) takeDecay(plan recipe.Plan, stepCount int) float64 {
+	isResend := stepCount == 0 && r.DeltaProgress == r.Task.Descriptor.Progress
 	r.DeltaProgress = r.Task.Descriptor.Progress
-	if r.getOutbox() != nil || (!r.IsDecayDue && (followsEmptyRound || (plan.DecaysAfterSave && plan.Decay > 0))) {
+	if r.getOutbox() != nil || (!r.IsDecayDue && (isResend || (plan.DecaysAfterSave && plan.Decay > 0))) {
 		return 1
 	}
 	r.IsDecayDue = false

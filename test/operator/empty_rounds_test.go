@@ -1,9 +1,13 @@
 package operator_test
 
 import (
+	"math"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/weights"
 )
 
 // submitScaledDeltas submits a delta with each scale, and returns the number of updates that the round saves.
@@ -15,14 +19,16 @@ func (c *consortium) submitScaledDeltas(firms []*firm, scales ...float32) int {
 		for position := range values {
 			values[position] *= scales[index]
 		}
-		c.submitValues(trained, task, values)
+		require.NoError(c.t, os.WriteFile(task.ResultPath, weights.ViewBytes(values), 0o600))
+		stepCount := int(math.Ceil(float64(scales[index])))
+		require.NoError(c.t, trained.trainer.SubmitDelta(c.t.Context(), task, stepCount))
 	}
 	run.Version++
 	c.waitForTask(firms[0], run)
 	return c.getRun().LastPublication.SavedCount
 }
 
-// After an empty round, private members submit zeros.
+// After an empty round, private members submit zeros without steps.
 func TestResentUpdateFarBelowTheOthersIsSaved(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)

@@ -39,7 +39,6 @@ type simulation struct {
 // newSimulation opens round 1 of a run with at least three honest members and any number of hostile ones.
 func newSimulation(seed uint64) *simulation {
 	settings := protocol.GetDefaultRunSettings()
-	settings.DurationSeconds = 0
 	settings.TrainingSeconds, settings.Overlap, settings.MinimumUpdates = 60, false, 3
 	return newSimulationWithSettings(seed, settings, 3)
 }
@@ -57,7 +56,7 @@ func newSimulationWithSettings(seed uint64, settings protocol.RunSettings, minim
 		s.state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, ContractCount: 100, TokenDigest: computeDigest(name)}}}})
 		s.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
 	}
-	settings.Rounds, settings.QuorumPercent = 1000, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
+	settings.Rounds, settings.DurationSeconds, settings.QuorumPercent = 1000, 0, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
 	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
 	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.Opening{Next: planRound(s.state, s.state.GetLastRun(), 0)}}})
 	s.run = s.state.GetLastRun()
