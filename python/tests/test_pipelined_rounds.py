@@ -119,7 +119,7 @@ def test_levels_lose_nothing_over_several_submissions(base_directory):
 
 def test_evaluation_takes_a_small_share_of_a_long_run():
     versions = [version for version in range(2000) if version % choose_stride(version, 1, 15) == 0]
-    assert versions[:10] == [0, 1, 2, 3, 4, 5, 6, 7, 8, 10]
+    assert versions[:10] == [0, 1, 2, 3, 4, 5, 6, 7, 8, 12]
     assert 0.01 < len(versions) / (15 * 2000) < 0.02
     assert choose_stride(1999, 0.1, 15) == 1
     assert choose_stride(1, 60, 15) == 64

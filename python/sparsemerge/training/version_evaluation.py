@@ -19,17 +19,14 @@ logger = logging.getLogger(__name__)
 MAXIMUM_TIME_SHARE = 0.02
 # The largest loss that the protocol admits. A version whose loss is not finite has diverged, and is reported with it.
 MAXIMUM_LOSS = 1e9
-# A run overshoots early, so there are at least this many evaluations while the version number doubles, as long as they
-# take at most EARLY_SECONDS_PER_VERSION.
-MINIMUM_COUNT_PER_DOUBLING, EARLY_SECONDS_PER_VERSION = 4, 1.5
+# Evaluation may always take this long per version, and longer before EARLY_VERSION_COUNT, when runs overshoot.
+MINIMUM_BUDGET_SECONDS, EARLY_BUDGET_SECONDS, EARLY_VERSION_COUNT = 0.2, 1.5, 8
 
 
 def choose_stride(version: int, evaluation_seconds: float, round_seconds: float) -> int:
     """Returns the interval of the evaluated versions. It is a power of two, so that members evaluate the same ones."""
-    stride = 1
-    while evaluation_seconds > stride * MAXIMUM_TIME_SHARE * round_seconds and (
-        evaluation_seconds > stride * EARLY_SECONDS_PER_VERSION or 2 * stride * MINIMUM_COUNT_PER_DOUBLING <= version
-    ):
+    stride, minimum_seconds = 1, EARLY_BUDGET_SECONDS if version < EARLY_VERSION_COUNT else MINIMUM_BUDGET_SECONDS
+    while evaluation_seconds > stride * max(minimum_seconds, MAXIMUM_TIME_SHARE * round_seconds):
         stride *= 2
     return stride
 
