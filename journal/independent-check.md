@@ -1,3 +1,100 @@
+# Independent check of 0.4.0
+
+A model that wrote none of the product checked it on one machine while the release was still changing, up to `b409921`.
+No update was lost, doubled or wrongly summed, and every residual matched. The check must be repeated on the final code and on separate
+machines. The [check of 0.3.0](#independent-check-of-030) follows below.
+
+## Clients and checker
+
+The wire client and its codec follow `docs/protocol.md` and `docs/encoding.md`, and the trainer follows `docs/agent.md`. The pipelined requests
+had no documentation yet, so they were taken from the source and later compared with the page. Nothing shares code with the product or is in the repository.
+
+A run has 16 wire clients, 9 real agents, 131,200 parameters and the default pipelined rounds of about 1.1 s, with a duration and a deadline of 8 s.
+Three clients follow the docs of 0.3.0, three trainers use its API, and one agent is its binary. Others upload at once and report 500 s steps,
+upload late, never or invalidly, or have steps of up to three rounds.
+
+- Servers, each in its own network namespace, are killed, paused and partitioned, also in one direction. Coordinators get old or empty disks, also while
+  only lagging or paused replicas remain. Up to all three download caches are lost.
+- Agents and trainers are killed, mostly within milliseconds of a submission. Agents are paused, cut off, told to discard, and get old or empty directories.
+- The operator, the monitor, a member, an aggregator and a coordinator are revoked. The first three keep sending requests.
+- An upgrade replaces one server at a time and then the agents. Afterwards the old evidence is verified, both releases' exports are compared,
+  the old backup is restored and continued, and a run is created from the old export.
+
+| Promise | Check |
+| --- | --- |
+| Exactly once, stable receipts, late updates, admission | Each receipt and refusal against the manifests and the audit log; each merged update's signature and bounds |
+| Weighted sum, identical weights | Each delta against the decoded updates; the digests of each version, of the agents' vectors and of cached downloads |
+| Version order, recovery | Every replica's view every 50 ms, in real-time order; one manifest and one descriptor per round |
+| Round close, duration | The quorum, or the deadline less 0.5 s; no rise of the remaining time above 1.5 s; the announced last round is the last |
+| Conservation, lost disks | Every 13th coordinate of each start point, against all orders of deltas, updates and decays that the record allows |
+| Inclusion, concealment | Consecutive misses outside a member's own faults; `minimum_updates` full updates of equal weight |
+| Result | Members report the last two versions as damaged; `export` and the agents must deliver one earlier version |
+| Learning | Each version improves a synthetic linear objective |
+
+The checker rejected each of 25 altered copies of a record.
+
+## Runs
+
+| Run | Commit | Seed | Server, member faults | Rounds | Merged updates | Residual checks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 coordinators | `f6b4a4e` | 91001 | 40, 143 | 156 | 2,340 | 1,771 | 0 |
+| 5 coordinators | `2206fbe` | 91002 | 46, 151 | 172 | 2,580 | 2,008 | 0 |
+| 576,000 parameters, no decay | `67dc58e` | 91011 | 45, 167 | 168 | 2,520 | 1,990 | 0 |
+| 3 coordinators | `9fd8407` | 91012 | 39, 137 | 156 | 2,340 | 1,733 | 0 |
+| 5 coordinators | `b409921` | 91018 | 43, 138 | 168 | 2,520 | 1,800 | 0 |
+| From 0.1.0, with faults while two releases run | `9fd8407` | 91015 | 30, 23 | 69 | 1,029 | 669 | 0 |
+| The same from 0.2.0 | `9fd8407` | 91014 | 32, 35 | 116 | 1,740 | 1,164 | 1,283, from two descriptors |
+| The same from 0.3.0 | `9fd8407` | 91013 | 30, 25 | 112 | 1,680 | 1,077 | 1,121, from two descriptors |
+| From 0.2.0, after the fix | `b409921` | 91014 | 33, 35 | 115 | 1,725 | 1,180 | 0 |
+| From 0.3.0, after the fix | `b409921` | 91013 | 33, 25 | 118 | 1,770 | 1,179 | 0 |
+| From 0.1.0, every round closes at its deadline | `2206fbe` | 91006 | 7, 0 | 27 | 547 | 288 | 2 honest members suspended |
+| The same from 0.2.0 | `2206fbe` | 91007 | 7, 0 | 30 | 649 | 370 | 0 |
+| The same from 0.3.0 | `2206fbe` | 91008 | 7, 0 | 30 | 650 | 371 | 0 |
+
+Revocations and upgrade steps count as server faults. In the first five runs no live member missed more than 3 rounds in a row, all losses
+in 103 restored directories were reported, and none of 69,343 requests with a revoked key was served.
+
+## Faults that were fixed
+
+- **Replicas of two releases signed different descriptors for one round.** An upgraded leader put `round_change` and `noise_tokens` into the plan, and
+  earlier replicas dropped them. Replaying old logs cannot show that. A test now compares every field of the plan with the released ones.
+- **A slow member was paused again after the operator had set the speed that it asked for.** It took no reservation until its next measurement, so an
+  early quorum kept the rounds short and it lost its progress. In rounds without training time, 3 of 10 runs exceeded 2.34 dense sizes.
+  After the fix four runs took 1.30 to 1.97. A fifth still exceeded the limit, because it had spent 1.53 before its first report, on a machine so busy that the link nearly followed the run.
+
+## Tests changed since 0.3.0
+
+The seeded fault schedules and the restart tests run pipelined rounds, with a pipelined trainer on each agent with an even id. The directed leader
+and server tests run in lockstep, as before.
+
+| Weaker or missing | Now |
+| --- | --- |
+| `training_seconds = 0` came to mean a derived time, so three catch-up tests lost their shortest rounds | Restored. The slowest link takes 1.36 to 1.84 dense sizes in place of 1.10 |
+| The catch-up limit rose from 1.25 to 2.34 dense sizes. That is 10 of the promised 15 minutes, but bytes do not bound the time of a paused download | The test also requires no pause and a saved update. The test of a link that cannot follow has 1.25 again |
+| The test of link jitter, and the property test of uneven contract counts, had no replacement | Both are replaced |
+| No fault test or round invariant used the derived round length or `minimum_updates` | One of each does |
+| A pipelined agent was never killed while it wrote a task, a version or a checkpoint | It is |
+
+The history checker follows the new rules for weights and decay. It skips sums only with several generators, and now takes the order of a delta and a
+timer's update from the agent's ledger. The replay digests omit two fields that nothing reads. The tests of level-1 clients went with that feature.
+Only a benchmark has the catch-up at the reference size, with a map, and its effect on the others' rounds.
+
+## Open findings
+
+- **Screening suspended honest members with small updates**: two with a sixteenth of the others' deltas under default settings (seed 91016, `9fd8407`), and
+  two light members in a run of 0.1.0. Their entries are rounded up to one level, and later updates send the excess back with the opposite sign.
+- A trainer that waits for versions and has steps of 17 rounds missed 16 in a row. A pipelined one with such steps was saved on time.
+- A coordinator without `revocations.json` that reaches no informed peer cannot know of a revocation, so it serves its health and the peer protocol to that
+  certificate. Refusing all peers would prevent a recovery. By the source, it drops Raft messages until its own probes are answered.
+- A run of 0.1.0 keeps contract counts as weights and a `minimum_updates` of 1 until the operator changes them.
+- On the overloaded machine, rounds without a fault lasted up to 1.43 times their planned length.
+
+Not checked: separate machines, power losses, clock steps, real learning, the new map format, balance, bounded memory and disk, documents,
+differential privacy, and that a revoked node is refused.
+
+**Wrong guesses.** The first upgrade runs reported unequal weights and killed processes; both were errors of the check. The fix of the slow member
+seemed to fail, because the test had started a stale binary; those runs are among the 10 above.
+
 # Independent check of 0.3.0
 
 A model that wrote none of the product checked it against the [guarantees](../docs/guarantees.md), first at `d6ba547` and
