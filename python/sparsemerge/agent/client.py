@@ -105,9 +105,9 @@ class AgentClient:
         with contextlib.suppress(AgentUnavailableError):
             self._send_request("GET", "/v1/run", timeout=ANNOUNCEMENT_TIMEOUT_SECONDS)
 
-    def get_task(self, previous: Task | None, *modes: str) -> Task | None:
+    def get_task(self, previous: Task | None, *modes: str, **options: Any) -> Task | None:
         """Returns a task other than `previous`, or None after the long poll. `modes` are flags of the query."""
-        return self._poll_message(Task, "/v1/task", previous.id if previous else "", *modes)
+        return self._poll_message(Task, "/v1/task", previous.id if previous else "", *modes, **options)
 
     def get_result(self, run_id: str) -> dict[str, Any]:
         """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
@@ -150,8 +150,10 @@ class AgentClient:
         """Returns the `round`, `indices` and `values` of the current or last saved update."""
         return self._send_request("GET", "/v1/update")
 
-    def _poll_message(self, message_type: type[Message], path: str, previous_id: str, *modes: str) -> Message | None:
-        message = self._send_request("GET", path, query={"after": previous_id, **dict.fromkeys(modes, "")})
+    def _poll_message(
+        self, message_type: type[Message], path: str, previous_id: str, *modes: str, **options: Any
+    ) -> Message | None:
+        message = self._send_request("GET", path, query={"after": previous_id, **dict.fromkeys(modes, "")}, **options)
         names = {field.name for field in dataclasses.fields(message_type)}
         return message and message_type(**{name: value for name, value in message.items() if name in names})
 

@@ -10,6 +10,8 @@ from sparsemerge.simulation.population import SimulatedMember
 
 VERSION_TIMEOUT_SECONDS = 900
 POLL_INTERVAL_SECONDS = 0.1
+# A suspension does not end the agent's long poll, which would delay the round by 20 s.
+TASK_TIMEOUT_SECONDS = 1
 
 
 class SimulatedAgent:
@@ -37,11 +39,10 @@ class SimulatedAgent:
             if time.monotonic() > deadline:
                 raise self._create_error(f"has no task for version {version} after {VERSION_TIMEOUT_SECONDS} s")
             try:
-                if task := self.client.get_task(self.task, "lockstep"):
-                    self.task = task
-                elif (status := self.client.get_status())["member_state"] == "suspended" and status["round"] > version:
+                if (status := self.client.get_status())["member_state"] == "suspended" and status["round"] > version:
                     self.task = None
                     return
+                self.task = self.client.get_task(self.task, "lockstep", timeout=TASK_TIMEOUT_SECONDS) or self.task
             except AgentUnavailableError:
                 time.sleep(POLL_INTERVAL_SECONDS)
 
