@@ -1,6 +1,6 @@
 # Screening by pairwise agreement
 
-[screening-weight-limit.md](screening-weight-limit.md) extends these rules.
+[screening-weight-limit.md](screening-weight-limit.md) extended these rules, and [screening-by-loss-saved.md](screening-by-loss-saved.md) replaced them.
 
 **Problem.** The rule in [learning-screening.md](learning-screening.md) suspended 112 of 388 honest members for repeating each other when a cohort
 with similar data returned, and caught 2 of 6 sign flippers among 60. Its suspensions never ended.

@@ -1,5 +1,7 @@
 # A weight limit beside the suspension
 
+This entry describes 0.3.0; [screening-by-loss-saved.md](screening-by-loss-saved.md) replaced its detectors.
+
 **Problem.** With 10% hostile members, `steps` kept 0.911 (flip), 0.928 (noise), 0.947 (inflate) and 0.952 (wide-spike) of its improvement. The loss followed the
 attackers' share of the capped weight: 3.7%, 12.1% and 8.0% in the three seeds, where noise cost 2.3%, 9.4% and 10.0%.
 
