@@ -1,6 +1,6 @@
 # Independent check of 0.4.0
 
-A model that wrote none of the product checked it on one machine while the release was still changing, up to `b409921`.
+A model that wrote none of the product checked it on one machine while the release was still changing, up to `f26390d`.
 No update was lost, doubled or wrongly summed, and every residual matched. The check must be repeated on the final code and on separate
 machines. The [check of 0.3.0](#independent-check-of-030) follows below.
 
@@ -42,6 +42,7 @@ The checker rejected each of 25 altered copies of a record.
 | 576,000 parameters, no decay | `67dc58e` | 91011 | 45, 167 | 168 | 2,520 | 1,990 | 0 |
 | 3 coordinators | `9fd8407` | 91012 | 39, 137 | 156 | 2,340 | 1,733 | 0 |
 | 5 coordinators | `b409921` | 91018 | 43, 138 | 168 | 2,520 | 1,800 | 0 |
+| 3 coordinators | `f26390d` | 91019 | 16, 47 | 63 | 945 | 794 | 0 |
 | From 0.1.0, with faults while two releases run | `9fd8407` | 91015 | 30, 23 | 69 | 1,029 | 669 | 0 |
 | The same from 0.2.0 | `9fd8407` | 91014 | 32, 35 | 116 | 1,740 | 1,164 | 1,283, from two descriptors |
 | The same from 0.3.0 | `9fd8407` | 91013 | 30, 25 | 112 | 1,680 | 1,077 | 1,121, from two descriptors |
@@ -83,6 +84,7 @@ Only a benchmark has the catch-up at the reference size, with a map, and its eff
 
 - **Screening suspended honest members with small updates**: two with a sixteenth of the others' deltas under default settings (seed 91016, `9fd8407`), and
   two light members in a run of 0.1.0. Their entries are rounded up to one level, and later updates send the excess back with the opposite sign.
+  With the new screening at `f26390d`, one run of that seed had no suspension. The rounding is unchanged, and the run of 0.1.0 was not repeated.
 - A trainer that waits for versions and has steps of 17 rounds missed 16 in a row. A pipelined one with such steps was saved on time.
 - A coordinator without `revocations.json` that reaches no informed peer cannot know of a revocation, so it serves its health and the peer protocol to that
   certificate. Refusing all peers would prevent a recovery. By the source, it drops Raft messages until its own probes are answered.
