@@ -93,6 +93,20 @@ large roster from 0.16 to 0.11, so the minimum ends at 20. Half of the quorum le
 Rosters of 4 and 5 could run with a quorum raised to 4. That was rejected, because it breaks the 60% rule silently, and leaves no room to limit
 one of 4 or two of 5. They wait, with the command that accepts 3. `run create` does not refuse, because members may be invited later.
 
+## What equal weights cost
+
+Nothing, in three pairs of runs: they learned more, also on the slowest members' own contracts when those members are the largest. The case is
+`quick members=12 size-spread=40 step-seconds=1.875 duration-seconds=900`, with `weight_cap_ratio` 1 and 0. The initial test loss is 4.186.
+
+| Speeds, seed, commit | Test loss: equal, by contracts | Slowest quarter's loss: equal, by contracts |
+| --- | --- | --- |
+| Independent of size, 1, `bdbe017` | 3.855, 3.891 | 3.788, 3.844 |
+| `slow-large-members`, 1, `bdbe017` | 3.869, 3.906 | 3.823, 3.861 |
+| `slow-large-members`, 2, `d198413` | 3.852, 3.896 | 3.829, 3.854 |
+
+Equal weights also make a delta smaller, 0.74 instead of about 1.0 bits per parameter, so more rounds fit the time. The two effects were not separated.
+Larger consortia, and runs long enough for small members to repeat their data, were not measured.
+
 ## Empty rounds that never end
 
 After an empty round, a private member sends its residual again without training. Two cases then never saved a round. A member whose deltas are
