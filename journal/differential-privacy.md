@@ -57,3 +57,31 @@ a private pass applied layer by layer. One sequence of 128 tokens on pythia-14m 
 private pass, 81 ms without the map, and 84 ms with the ordinary step's batched map, which is now used. Clipping adds 1.3 ms.
 The whole command on an idle machine gained less, if anything: 1.21 against 1.23 (1.10 to 1.40). The older figure is noisy and may be
 too low, because it divided by the expected tokens of full sequences and not by those read.
+
+## Figures of 0.2.0 and 0.3.0
+
+The cost with 200 members at rank 32; the other flags are those in `docs/private-training.md`. With 16 members, 0.4.0 keeps only 0.38 at
+epsilon 8. The member count, the rank and the recipe all differ, so that comparison does not say which of them matters.
+
+| Run | Defaults of | Steps x batch | Noise multiplier | Test loss, from 5.024 | Share of the first row's improvement | Of the second's |
+| --- | --- | --- | --- | --- | --- | --- |
+| No privacy, the trainer's default batch size | 0.2.0 | 24 x 4 | | 4.225 | 1 | |
+| No privacy | 0.2.0 | 1 x 96 | | 4.298 | 0.91 | 1 |
+| Stand-in for epsilon 8 | `cde335a` | 1 x 96 | 0.43 | 4.479 | 0.68 | 0.75 |
+| Stand-in for epsilon 3 | `97a404f` | 1 x 96 | 0.66 | 4.537 | 0.61 | 0.67 |
+
+The time and memory, as medians of three runs on an idle AMD EPYC, with the range of the six ratios. For distilgpt2 the benchmark had
+`--sequence-length 256 --local-steps 6`. A step's time is calculated for full sequences.
+
+| `sparsemerge-train`, one CPU thread, rank 32 | ms per token: no privacy, epsilon 3, 8 | Ratio (goal: 1.3) | Seconds per step: ordinary, private | Peak GiB: ordinary, private |
+| --- | --- | --- | --- | --- |
+| distilgpt2, 256 tokens | 5.13, 5.31, 5.30 | 1.03 (1.01 to 1.04) | 5.3 for 4 sequences, 33 for 24 | 2.3, 2.3 |
+| pythia-14m, 128 tokens | 0.77, 0.93, 0.93 | 1.21 (1.21 to 1.35) | 0.40 for 4 sequences, 7.6 for 64 | 1.3, 1.4 |
+
+The leakage at `d6ba547`, with the flags in `docs/privacy.md` at rank 32:
+
+| Training | Found from the final adapter | Found from one firm's updates | Epsilon proved to be exceeded: adapter, updates |
+| --- | --- | --- | --- |
+| Without privacy | 10% | 83% | 1.0, 3.0 |
+| Epsilon 8 | 8% | 4% | 0.2, 0.1 |
+| Epsilon 3 | 6% | 0% | 0.2, 0.1 |
