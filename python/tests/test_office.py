@@ -225,7 +225,7 @@ def test_word_text_boxes_fields_and_special_characters():
     body = format_paragraph(
         "<w:r><w:t>A non</w:t><w:noBreakHyphen/><w:t>party_*</w:t><w:tab/></w:r>",
         '<w:fldSimple w:instr="REF x"><w:r><w:t>2.1</w:t></w:r></w:fldSimple>',
-        f"<w:r><w:pict><v:shape>{box}</v:shape></w:pict></w:r>",
+        f'<w:r><w:pict><v:shape style="width:90pt;height:30pt">{box}</v:shape></w:pict></w:r>',
     )
     assert extract_office_text(create_word_file(body)).text.split() == ["A", "non-party_*", "2.1", "Box"]
 

@@ -89,11 +89,11 @@ def _convert_to_text(root: HtmlElement, styles: Styles) -> str:
         element.text = decode_symbols(fonts[element], element.text or "")
         element.tail = decode_symbols(fonts[element.getparent()], element.tail or "")
     for ordered_list in root.findall(".//ol"):
-        number = _parse_number(ordered_list.get("start", ""), 1)
+        number = int(start) if (start := ordered_list.get("start", "")).isdecimal() else 1
         list_style = styles[ordered_list].get("list-style", "").partition(" ")[0]
         marker = list_style or LIST_MARKERS.get(ordered_list.get("type"), "")
         for item in ordered_list.findall("li"):
-            number = _parse_number(item.get("value", ""), number)
+            number = int(value) if (value := item.get("value", "")).isdecimal() else number
             label = "" if marker == "none" else f"{format_list_number(marker, number)}."
             first = item[0] if len(item) and item[0].tag == "p" and not (item.text or "").strip() else item
             first.text = f"{label} {first.text or ''}"
@@ -103,7 +103,3 @@ def _convert_to_text(root: HtmlElement, styles: Styles) -> str:
         element.tag, element.tail = "span" if element.tag in ("td", "th") else "div", f" {element.tail or ''}"
     lines = Inscriptis(root, ParserConfig(css=CSS_PROFILES["strict"])).get_text().splitlines()
     return "\n".join(filter(None, map(str.strip, lines)))
-
-
-def _parse_number(text: str, default: int) -> int:
-    return int(text) if text.isdecimal() else default

@@ -9,7 +9,7 @@ from sparsemerge.documents.extraction import Extraction, decode_text
 from sparsemerge.documents.html import extract_html_text
 from sparsemerge.documents.package import Package
 from sparsemerge.documents.renderers import convert_with_libreoffice
-from sparsemerge.documents.word import extract_word_text
+from sparsemerge.documents.word import WordReader
 
 # Word 6 to 2003, Word 2, WordPerfect, RTF and Word 2003 XML. LibreOffice would import other bytes as plain text.
 LEGACY_SIGNATURE = re.compile(rb"(?s)\xd0\xcf\x11\xe0|\xdb\xa5|\xffWPC|.{0,8}(\{\\rt|<\?xml.{0,200}Word\.Document)")
@@ -31,7 +31,7 @@ def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
     if content.startswith(b"PK"):
         package = Package(content)
         if (root := package.parse_part("content.xml")) is None:
-            return extract_word_text(package)
+            return WordReader(package).extract_text()
         for element in HIDDEN_OPEN_DOCUMENT_ELEMENTS(root):
             hidden_count += sum(map(len, element.itertext()))
             element.tag = "hidden"
@@ -43,4 +43,6 @@ def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
         raise ValueError("it is damaged, or is not a Word, OpenDocument, RTF or WordPerfect file")
     elif content.startswith(b"{") and rb"\listtext" in content:
         content = RTF_LIST_WORD.sub(b"{}", content)
-    return extract_word_text(Package(convert_with_libreoffice(content, "docx", "read this format")), hidden_count)
+    if content.startswith(b"{"):  # LibreOffice keeps an unknown field, but turns each kind of AUTONUM into SEQ AutoNr.
+        content = re.sub(rb"AUTONUM(?=LGL|OUT)", b"_AUTONUM", content)
+    return WordReader(Package(convert_with_libreoffice(content, "docx", "read it")), hidden_count).extract_text()

@@ -1,5 +1,6 @@
 """Reads the XML parts of a .docx or .odt file, which is a ZIP archive."""
 
+import functools
 import io
 import posixpath
 import zipfile
@@ -11,6 +12,7 @@ WORD_NAMESPACE = "http://schemas.openxmlformats.org/wordprocessingml/2006/main"
 STRICT_WORD_NAMESPACE = "http://purl.oclc.org/ooxml/wordprocessingml/main"
 # The prefix of WordprocessingML's tags and attributes in lxml.
 W = f"{{{WORD_NAMESPACE}}}"
+compile_xpath = functools.partial(etree.XPath, namespaces={"w": WORD_NAMESPACE, "v": "urn:schemas-microsoft-com:vml"})
 
 
 def get_value(element: etree._Element, path: str, default: str = "") -> str:
@@ -23,7 +25,6 @@ class Package:
     """An archive whose part names are case-insensitive."""
 
     def __init__(self, content: bytes) -> None:
-        self.content = content
         self._archive = zipfile.ZipFile(io.BytesIO(content))
         self._entries = {entry.filename.replace("\\", "/").lower(): entry for entry in self._archive.infolist()}
         if sum(entry.file_size for entry in self._entries.values()) > MAXIMUM_EXPANDED_BYTES:

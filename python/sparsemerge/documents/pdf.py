@@ -69,13 +69,15 @@ def extract_pdf_text(content: bytes) -> Extraction:
     return Extraction(join_hyphenated_words(body), omissions)
 
 
-def iterate_page_characters(content: bytes) -> Iterator[tuple[str, set[int]]]:
-    """Yields all characters of each page in drawing order, and the indices of those that a reader cannot see."""
+def iterate_words(content: bytes, pattern: str) -> Iterator[tuple[str, bool]]:
+    """Yields the matches of `pattern` in drawing order, and whether each has a character that a reader cannot see."""
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         for page in document:
             with contextlib.closing(page):
                 objects, text, _ = _load_page(page)
-                yield text.text, find_hidden_characters(page, objects, text)
+                hidden_indices = find_hidden_characters(page, objects, text)
+            for match in re.finditer(pattern, text.text):
+                yield match[0], not hidden_indices.isdisjoint(range(*match.span()))
 
 
 def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText, complex]:

@@ -6,7 +6,6 @@ from collections.abc import Iterable
 
 from lxml import etree
 
-from sparsemerge.documents.alignment import remove_hidden_words
 from sparsemerge.documents.extraction import (
     MAXIMUM_TINY_POINTS,
     MINIMUM_CONTRAST,
@@ -14,9 +13,9 @@ from sparsemerge.documents.extraction import (
     describe_hidden_text,
     parse_opaque_color,
 )
-from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, get_value
-from sparsemerge.documents.renderers import convert_with_libreoffice
+from sparsemerge.documents.package import Package, W, compile_xpath, get_value
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
+from sparsemerge.documents.word_layout import CONTAINERS, Layout
 from sparsemerge.documents.word_numbering import Numbering
 
 MAXIMUM_STYLE_DEPTH = 32
@@ -25,49 +24,36 @@ FALSE_VALUES = ("0", "false", "off")
 PROPERTY_TAGS = (f"{W}tblPr", f"{W}tcPr", f"{W}pPr", f"{W}rPr")
 SKIPPED_TAGS = {*PROPERTY_TAGS, f"{W}del", f"{W}moveFrom", f"{W}sdtPr", f"{W}rt"}
 CHARACTERS = {"tab": "\t", "ptab": "\t", "br": "\n", "cr": "\n", "noBreakHyphen": "-"}
-# DrawingML and VML objects that lie in front of the text instead of displacing it, except straight lines.
-FRONT_DRAWING = etree.XPath(
-    "*[@behindDoc = '0' or @behindDoc = 'false'][*[local-name() = 'wrapNone']]"
-    "[not(*/*/*/*/*[@prst = 'line' or @prst = 'straightConnector1'])]"
+EQUATION_OPERATORS = {"den": "/", "sup": "^", "sub": "_"}
+# NUL encloses a computed field or an equation's operand. It becomes a space where words would run together.
+WORD_BOUNDARY = re.compile(r"(?<=[^\W_]|[.:)])\0+(?=\w)")
+# DrawingML and VML objects in front of the text, except straight lines. Text in a table may not wrap around them.
+FRONT_DRAWING = compile_xpath(
+    "*[@behindDoc = '0' or @behindDoc = 'false'][not(*/*/*/*/*[@prst = 'line' or @prst = 'straightConnector1'])]"
     " | v:*[contains(@style, 'absolute')][not(contains(@style, 'z-index:-') or self::v:line)]"
-    "[not(*[local-name() = 'wrap'][@type != 'none'])]",
-    namespaces={"v": "urn:schemas-microsoft-com:vml"},
 )
-HAS_FLOATING_DRAWING = etree.XPath(
-    "boolean(//w:drawing/*[@behindDoc] | //w:pict/*[contains(@style, 'absolute')])", namespaces={"w": WORD_NAMESPACE}
-)
-HAS_DELETED_MARK = etree.XPath("boolean(w:pPr/w:rPr[w:del or w:moveFrom])", namespaces={"w": WORD_NAMESPACE})
+HAS_FLOATING_DRAWING = compile_xpath("boolean(//w:drawing/*[@behindDoc] | //w:pict/*[contains(@style, 'absolute')])")
+HAS_DELETED_MARK = compile_xpath("boolean(w:pPr/w:rPr[w:del or w:moveFrom])")
+ENDS_EMPTY_FIELD = compile_xpath("(. | ../following-sibling::*[w:t or w:fldChar][1]/*)/@w:fldCharType = 'end'")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 # Maps the name of a property element, such as "color", to its value.
 Properties = dict[str, str]
 
 
-def extract_word_text(package: Package, hidden_count: int = 0) -> Extraction:
-    """Returns the visible body, followed by its notes. `hidden_count` characters were removed before."""
-    reader = _WordReader(package)
-    text = reader.read_document()
-    if reader.needs_layout and text.strip():
-        pdf = convert_with_libreoffice(package.content, "pdf", "check whether its drawings or colors hide text")
-        text, covered_count = remove_hidden_words(text, pdf)
-        hidden_count += covered_count
-    omissions = describe_hidden_text(hidden_count + reader.hidden_count)
-    if not text.strip() and not omissions and reader.has_drawings:
-        omissions = {"scanned": "it has images but no text; run OCR on it"}
-    return Extraction("\n".join(filter(None, map(str.strip, text.split("\n")))), omissions)
+class WordReader:
+    """Converts the elements of one document to text. `hidden_count` characters were removed before."""
 
-
-class _WordReader:
-    """Converts the elements of one document to text, in document order."""
-
-    def __init__(self, package: Package) -> None:
-        self.hidden_count, self.needs_layout, self.has_drawings = 0, False, False
+    def __init__(self, package: Package, hidden_count: int = 0) -> None:
+        self._hidden_count, self._needs_layout, self._has_drawings = hidden_count, False, False
         self._package = package
         documents = package.parse_related_parts("", "officeDocument")
         if [root.tag for root in documents.values()] != [f"{W}document"]:
             raise ValueError("it is a ZIP archive without a Word or OpenDocument text")
         ((self._name, self._root),) = documents.items()
-        self._numbering, styles = Numbering(self._parse_part("numbering")), self._parse_part("styles")
+        self._container_indices = {element: index for index, element in enumerate(CONTAINERS(self._root))}
+        self._render_layout = functools.cache(functools.partial(Layout, package, self._name, self._root))
+        self._numbering, styles = Numbering(package, self._name), self._parse_part("styles")
         self._styles = {style.get(f"{W}styleId"): style for style in styles.iter(f"{W}style")}
         self._styles[""] = styles.find(f"{W}style[@{W}type='paragraph'][@{W}default='1']")
         self._defaults = next(map(_read_properties, styles.iter(f"{W}rPrDefault")), {})
@@ -81,12 +67,17 @@ class _WordReader:
         # The text before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
 
-    def read_document(self) -> str:
+    def extract_text(self) -> Extraction:
+        """Returns the visible body, followed by its notes."""
         text = self._read_elements(self._root, self._defaults)
         for kind in ("footnote", "endnote"):
             notes = {(kind, note.get(f"{W}id")): note for note in self._parse_part(f"{kind}s")}
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
-        return text
+        visible_text = self._render_layout().remove_hidden_words(text) if self._needs_layout and text.strip() else text
+        omissions = describe_hidden_text(self._hidden_count + len(text) - len(visible_text))
+        if not text.strip() and not omissions and self._has_drawings:
+            omissions = {"scanned": "it has images but no text; run OCR on it"}
+        return Extraction("\n".join(filter(None, map(str.strip, visible_text.split("\n")))), omissions)
 
     def _parse_part(self, kind: str) -> etree._Element:
         return next(iter(self._package.parse_related_parts(self._name, kind).values()), etree.Element(kind))
@@ -112,10 +103,18 @@ class _WordReader:
     def _read_elements(self, elements: Iterable[etree._Element], properties: Properties) -> str:
         return "".join([self._read_element(item, properties) for item in elements if item.tag not in SKIPPED_TAGS])
 
+    def _read_container(self, element: etree._Element, properties: Properties) -> str:
+        visible_text = text = self._read_elements(element, self._resolve_properties(element, properties))
+        if element in self._container_indices and text.strip():
+            self._needs_layout = True
+            visible_text = self._render_layout().remove_overflow(text, self._container_indices[element])
+        self._hidden_count += len(text) - len(visible_text)
+        return visible_text
+
     def _read_element(self, element: etree._Element, properties: Properties) -> str:
         match name := element.tag.rpartition("}")[2]:
-            case "r" | "tbl":
-                return self._read_elements(element, self._resolve_properties(element, properties))
+            case "r" | "tbl" | "txbxContent":
+                return self._read_container(element, properties)
             case "t":
                 return self._filter_text(decode_symbols(properties.get("rFonts", ""), element.text or ""), properties)
             case "p":
@@ -127,13 +126,17 @@ class _WordReader:
             case "tc":
                 if (merge := element.find(f"{W}tcPr/{W}vMerge")) is not None and merge.get(f"{W}val") != "restart":
                     return ""  # The cell above is displayed instead.
-                text = self._read_elements(element, self._resolve_properties(element, properties)).strip()
+                text = self._read_container(element, properties).strip()
                 return text and f"{text}\t"
+            case "oMath" | "e" | "num" | "den" | "sup" | "sub":
+                text = self._read_elements(element, properties)
+                return text and f"{EQUATION_OPERATORS.get(name, '')}\0{text}\0"
             case "sym":
                 symbol = decode_symbol(element.get(f"{W}font", ""), int(element.get(f"{W}char", "0"), 16))
                 return self._filter_text(symbol, properties)
-            case "fldChar":
-                return self._filter_text(self._read_field_character(element, properties), properties)
+            case "fldChar" | "fldSimple" if element.find(f".//{W}t") is None:
+                text = self._filter_text(self._read_field(element, properties), properties)
+                return text and f"\0{text}\0"
             case "instrText" if self._instructions:
                 self._instructions[-1] += element.text or ""
             case "AlternateContent":  # The alternatives have the same text.
@@ -142,7 +145,7 @@ class _WordReader:
             case "altChunk":
                 raise ValueError("it embeds another document; open it in Word and save it again")
             case _ if element.getparent().tag == f"{W}r" and _is_marked_hidden(properties):
-                self.hidden_count += sum(map(len, element.itertext(f"{W}t")))
+                self._hidden_count += sum(map(len, element.itertext(f"{W}t")))
                 return ""
             case "footnoteReference" | "endnoteReference":
                 self._note_references.add((name.removesuffix("Reference"), element.get(f"{W}id")))
@@ -150,29 +153,29 @@ class _WordReader:
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
                 return self._read_elements((item for root in parts.values() for item in root.iter("{*}p")), properties)
             case "drawing" | "pict" | "object":
-                self.has_drawings = True
-                self.needs_layout |= bool(FRONT_DRAWING(element))
+                self._has_drawings = True
+                self._needs_layout |= bool(FRONT_DRAWING(element))
                 return self._read_elements(element, self._defaults | {"drawing": name})
         return CHARACTERS.get(name) or self._read_elements(element, properties)
 
-    def _read_field_character(self, element: etree._Element, properties: Properties) -> str:
-        """Returns the displayed text of the fields that store no result: drop-down lists and LISTNUM."""
+    def _read_field(self, element: etree._Element, properties: Properties) -> str:
+        """Returns the displayed text of the fields that store no result: drop-down lists and numbers."""
         if (kind := element.get(f"{W}fldCharType")) == "begin":
             self._instructions.append("")
             index = int(get_value(element, "w:ffData/w:ddList/w:result", "0"))
             self._selected_entry = get_value(element, f"w:ffData/w:ddList/w:listEntry[{index + 1}]")
             return ""
-        if not self._instructions:
-            return ""
+        if not self._instructions or not kind:
+            return self._numbering.count_field(element.get(f"{W}instr", ""), properties)
         instruction, entry, self._selected_entry = self._instructions.pop(), self._selected_entry, ""
-        return entry or (self._numbering.count_field(instruction, properties) if kind == "end" else "")
+        return entry or (self._numbering.count_field(instruction, properties) if ENDS_EMPTY_FIELD(element) else "")
 
     def _read_paragraph(self, paragraph: etree._Element, properties: Properties) -> str:
         is_deleted = HAS_DELETED_MARK(paragraph)
         is_section_break = paragraph.find(f"{W}pPr/{W}sectPr") is not None and paragraph.find(f".//{W}t") is None
         label = "" if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
         text, self._pending_text = self._pending_text, ""
-        text += self._read_elements(paragraph, properties)
+        text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
         self._instructions = []  # Some writers omit the end of a field.
         if is_deleted and next(paragraph.itersiblings(f"{W}p"), None) is not None:
             text, self._pending_text = "", text
@@ -189,8 +192,8 @@ class _WordReader:
                 # A table style or a drawing can paint another background.
                 is_decided = properties.keys().isdisjoint(("tblStyle", "drawing")) and not self._has_floating_drawings
                 is_hidden |= is_decided
-                self.needs_layout |= not is_hidden
-        self.hidden_count += len(text) * is_hidden
+                self._needs_layout |= not is_hidden
+        self._hidden_count += len(text) * is_hidden
         return "" if is_hidden else text
 
 

@@ -1,29 +1,33 @@
 """Counts the automatic numbers of a .docx file as Word does."""
 
 import collections
-import functools
-import io
 import re
-import zipfile
 
 from lxml import etree
 
 from sparsemerge.documents.extraction import format_list_number
-from sparsemerge.documents.package import WORD_NAMESPACE, W, get_value
+from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, get_value
 from sparsemerge.documents.renderers import convert_with_libreoffice
 
 LEVEL_COUNT = 9
 PLACEHOLDER = re.compile("%([1-9])")
 LIST_FIELD = re.compile(r'\s*LISTNUM\s*"?([^"\\]*)', re.IGNORECASE)
 FIELD_SWITCH = re.compile(r"\\([ls])\s*(\d+)")
+NUMBER_FIELD = re.compile(r'(?i)[\s_]*(?:AUTONUM|SEQ AutoNr)(LGL|OUT|)(?=.*\*\s*(roman|alpha)|)(?=.*\\s\s*"?(.)|)')
+# The label of AUTONUMOUT at each level, with the name of a format for the number.
+OUTLINE_LABELS = ["upperroman.", "upperalpha.", "decimal.", "alpha)", "(decimal)", *["(alpha)", "(roman)"] * 3]
 # LibreOffice spells out this many consecutive numbers in one run.
 NUMBER_BATCH_SIZE = 200
+_rendered_batches: dict[tuple[str, str, int], list[str]] = {}
 
 
 class Numbering:
     """The counters of one document. Lists (w:num) that have the same definition (w:abstractNum) share theirs."""
 
-    def __init__(self, root: etree._Element) -> None:
+    def __init__(self, package: Package, document_name: str) -> None:
+        parts = package.parse_related_parts(document_name, "numbering")
+        part_name, root = next(iter(parts.items()), ("", etree.Element("numbering")))
+        self._package, self._part_names = package, {"document": document_name, "numbering": part_name}
         definitions = {item.get(f"{W}abstractNumId"): item for item in root.iter(f"{W}abstractNum")}
         styles = {name: item for item in definitions.values() if (name := get_value(item, "w:styleLink"))}
         counters = collections.defaultdict[etree._Element, dict[int, int]](dict)
@@ -34,6 +38,8 @@ class Numbering:
         # For LISTNUM fields. The name "" selects the list that was used last.
         self._named_lists: dict[str, str] = {}
         self._field_depth = 0
+        # For AUTONUM fields, by outline level. Body text has the level LEVEL_COUNT.
+        self._field_counters: dict[int, int] = {}
         for item in root.iter(f"{W}num"):
             list_id, definition = item.get(f"{W}numId"), definitions.get(get_value(item, "w:abstractNumId"), item)
             self._counters[list_id] = counters[definition]
@@ -56,7 +62,9 @@ class Numbering:
         return self._count_item(list_id, depth, properties)
 
     def count_field(self, instruction: str, properties: dict[str, str]) -> str:
-        """Returns the number of a LISTNUM field, whose result Word does not store, and "" for other fields."""
+        """Returns the number of a LISTNUM or AUTONUM field, whose result Word does not store, and "" for others."""
+        if match := NUMBER_FIELD.match(instruction):
+            return self._count_automatic_field(match, min(int(properties.get("outlineLvl", LEVEL_COUNT)), LEVEL_COUNT))
         if not (match := LIST_FIELD.match(instruction)):
             return ""
         list_id, switches = self._named_lists.get(match[1].strip(), ""), dict(FIELD_SWITCH.findall(instruction))
@@ -65,6 +73,16 @@ class Numbering:
         if "s" in switches:
             self._counters[list_id][depth] = int(switches["s"]) - 1
         return self._count_item(list_id, depth, properties)
+
+    def _count_automatic_field(self, match: re.Match[str], depth: int) -> str:
+        counters = self._field_counters = {key: count for key, count in self._field_counters.items() if key <= depth}
+        number = counters[depth] = counters.get(depth, 0) + 1
+        kind, number_format, separator = match.groups("")
+        if kind.upper() == "OUT" and depth < LEVEL_COUNT:
+            return re.sub(r"\w+", lambda name: format_list_number(name[0], number), OUTLINE_LABELS[depth])
+        numbers = counters.values() if kind.upper() == "LGL" else [number]
+        label = ".".join(format_list_number(number_format.lower(), number) for number in numbers)
+        return (label.upper() if number_format.isupper() else label) + (separator or "." * ("\\e" not in match.string))
 
     def _count_item(self, list_id: str, depth: int, properties: dict[str, str]) -> str:
         counters, levels, level = self._counters[list_id], self._levels[list_id], self._levels[list_id][depth]
@@ -88,53 +106,36 @@ class Numbering:
             number_format = get_value(levels.get(index, level), ".//w:numFmt", "decimal")
             if level.find(f"{W}isLgl") is not None and number_format != "decimalZero":
                 number_format = "decimal"
-            return _format_number(counters.get(index, 0), number_format, properties.get("lang", "en-US"))
+            return self._format_number(counters.get(index, 0), number_format, properties.get("lang", "en-US"))
 
         if get_value(level, "w:numFmt") == "bullet":
             return "-"
         return PLACEHOLDER.sub(format_counter, get_value(level, "w:lvlText")).strip()
 
+    def _format_number(self, number: int, number_format: str, language: str) -> str:
+        match number_format:
+            case "none" | "bullet":
+                return ""
+            case "decimalZero":
+                return f"{number:02}"
+            case "decimal" | "lowerLetter" | "upperLetter" | "lowerRoman" | "upperRoman":
+                return format_list_number(number_format.lower(), number)
+        if (key := (number_format, language, number - number % NUMBER_BATCH_SIZE)) not in _rendered_batches:
+            _rendered_batches[key] = self._render_numbers(*key)
+        return _rendered_batches[key][number % NUMBER_BATCH_SIZE]
 
-def _format_number(number: int, number_format: str, language: str) -> str:
-    match number_format:
-        case "none" | "bullet":
-            return ""
-        case "decimalZero":
-            return f"{number:02}"
-        case "decimal" | "lowerLetter" | "upperLetter" | "lowerRoman" | "upperRoman":
-            return format_list_number(number_format.lower(), number)
-    batch_index, offset = divmod(number, NUMBER_BATCH_SIZE)
-    return _render_numbers(number_format, language, batch_index * NUMBER_BATCH_SIZE)[offset]
-
-
-@functools.lru_cache(maxsize=256)
-def _render_numbers(number_format: str, language: str, start: int) -> list[str]:
-    """Returns NUMBER_BATCH_SIZE numbers in one of Word's 60 other formats, such as Chinese numerals or "Tercero"."""
-    schema = "http://schemas.openxmlformats.org"
-    paragraph = (
-        f'<w:p><w:pPr><w:numPr><w:ilvl w:val="0"/><w:numId w:val="1"/></w:numPr><w:rPr><w:lang w:val="{language}"/>'
-        f'</w:rPr></w:pPr><w:r><w:rPr><w:lang w:val="{language}"/></w:rPr><w:t>|</w:t></w:r></w:p>'
-    )
-    numbering = (
-        f'<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="{start}"/>'
-        f'<w:numFmt w:val="{number_format}"/><w:lvlText w:val="%1"/></w:lvl></w:abstractNum>'
-        '<w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>'
-    )
-    with zipfile.ZipFile(output := io.BytesIO(), "w") as archive:
-        archive.writestr(
-            "[Content_Types].xml",
-            f'<Types xmlns="{schema}/package/2006/content-types"><Override PartName="/word/document.xml" ContentType='
-            '"application/vnd.openxmlformats-officedocument.wordprocessingml.document.main+xml"/></Types>',
-        )
-        for source, kind, name, children in [
-            ("_rels/", "officeDocument", "document", f"<w:body>{paragraph * NUMBER_BATCH_SIZE}</w:body>"),
-            ("word/_rels/document.xml", "numbering", "numbering", numbering),
-        ]:
-            archive.writestr(f"word/{name}.xml", f'<w:{name} xmlns:w="{WORD_NAMESPACE}">{children}</w:{name}>')
-            archive.writestr(
-                f"{source}.rels",
-                f'<Relationships xmlns="{schema}/package/2006/relationships"><Relationship Id="rId1" '
-                f'Type="{schema}/officeDocument/2006/relationships/{kind}" Target="/word/{name}.xml"/></Relationships>',
-            )
-    text = convert_with_libreoffice(output.getvalue(), "txt:Text (encoded):UTF8", f"write {number_format} numbers")
-    return [label.strip() for label in text.decode("utf-8-sig").split("|")]
+    def _render_numbers(self, number_format: str, language: str, start: int) -> list[str]:
+        """Returns NUMBER_BATCH_SIZE numbers in one of Word's 60 other formats, such as Chinese or "Tercero"."""
+        style = f'<rPr><lang w:val="{language}"/></rPr>'
+        paragraph = f'<p><pPr><numPr><ilvl w:val="0"/><numId w:val="1"/></numPr>{style}</pPr><r>{style}<t>|</t></r></p>'
+        children = {
+            "document": f"<body>{paragraph * NUMBER_BATCH_SIZE}</body>",
+            "numbering": f'<abstractNum w:abstractNumId="0"><lvl w:ilvl="0"><start w:val="{start}"/>'
+            f'<numFmt w:val="{number_format}"/><lvlText w:val="%1"/></lvl></abstractNum>'
+            '<num w:numId="1"><abstractNumId w:val="0"/></num>',
+        }
+        root = f'<{{0}} xmlns="{WORD_NAMESPACE}" xmlns:w="{WORD_NAMESPACE}">{{1}}</{{0}}>'
+        parts = {name: root.format(tag, children[tag]).encode() for tag, name in self._part_names.items()}
+        content = self._package.replace_parts(parts)
+        text = convert_with_libreoffice(content, "txt:Text (encoded):UTF8", f"write {number_format} numbers")
+        return [label.strip() for label in text.decode("utf-8-sig").split("|")]
