@@ -48,7 +48,7 @@ class SimulationOptions:
     )
 
     hostile: float = define_option(0.0, "fraction of hostile members", 0)
-    attack: str = define_option("flip", "bounded-flip", "behavior of the hostile members", choices=ATTACK_NAMES)
+    attack: str = define_option("flip", "behavior of the hostile members", choices=ATTACK_NAMES)
     attack_start_round: int = define_option(1, "first round in which they attack; they are honest before", 1)
 
     canaries: int | None = define_option(None, "measure leakage with this many canary contracts", 20, type=int)
