@@ -17,6 +17,7 @@ import time
 import torch
 import transformers
 
+from sparsemerge.training.calibration import FACTORS_PER_RANK, MAXIMUM_FACTOR_COUNT
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap, is_output_factor
 from sparsemerge.training.examples import ExampleEncoder, read_public_text
 from sparsemerge.training.hardware import choose_device
@@ -83,11 +84,17 @@ def measure_step_seconds(name: str, arguments: argparse.Namespace) -> float:
 
 
 def create_coordinate_map(layout: AdapterLayout) -> CoordinateMap:
-    """Returns an identity map that costs as much as a calibrated one."""
+    """Returns an identity map that has as many factors as a calibrated one can have."""
+    shapes = {name: tensor.shape for name, tensor in zip(layout.names, layout.tensors, strict=True)}
     tensor_maps = {}
-    for name, tensor in zip(layout.names, layout.tensors, strict=True):
-        width = tensor.shape[0 if is_output_factor(name) else 1]
-        tensor_maps[name] = TensorMap(name, tensor.shape, torch.ones(width), torch.randn(width, 32), torch.zeros(32))
+    for output_name in filter(is_output_factor, shapes):
+        input_name = output_name.replace("lora_B", "lora_A")
+        rank, input_width = shapes[input_name]
+        widths = {input_name: input_width, output_name: shapes[output_name][0]}
+        factor_count = min(FACTORS_PER_RANK * rank, MAXIMUM_FACTOR_COUNT, max(widths.values()) // 2)
+        for name, width in widths.items():
+            parts = torch.ones(width), torch.randn(width, factor_count), torch.zeros(factor_count)
+            tensor_maps[name] = TensorMap(name, shapes[name], *parts)
     return CoordinateMap(tensor_maps)
 
 

@@ -62,7 +62,11 @@ def test_fused_layers_have_the_stock_gradients(base_directory, architecture, opt
 
 
 @pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
-def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(dtype, tolerance):
+@pytest.mark.parametrize("map_batch_size", [1, 2**16])
+def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(
+    monkeypatch, map_batch_size, dtype, tolerance
+):
+    monkeypatch.setattr("sparsemerge.training.factor_cache.CPU_BATCH_SIZE", map_batch_size)
     reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
     model.config.use_cache = False
     prepare_model(model, DEVICE, dtype)

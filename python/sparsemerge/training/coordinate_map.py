@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -69,7 +69,7 @@ class TensorMap(torch.nn.Module):
             rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
         return (rows.T if self.maps_columns else rows).reshape(plain.shape).to(plain.dtype)
 
-    def forward(self, values: torch.Tensor) -> torch.Tensor:
+    def forward(self, values: torch.Tensor, multiply_matrices: Callable[..., torch.Tensor] = torch.mm) -> torch.Tensor:
         """Returns the plain tensor. Leading dimensions of `values` are preserved."""
         self.parts = [part.to(values.device) for part in self.parts]
         parts = [part.to(values.dtype) for part in self.parts]
@@ -79,10 +79,11 @@ class TensorMap(torch.nn.Module):
         rows = stack.reshape(-1, width)
         with torch.autocast(values.device.type, enabled=False):
             if len(parts) == 1:
-                plain = rows @ parts[0]
+                plain = multiply_matrices(rows, parts[0])
             else:
                 diagonal, vectors, coefficients = parts
-                plain = torch.addmm(rows, rows @ vectors * coefficients, vectors.T) * diagonal
+                components = multiply_matrices(rows, vectors) * coefficients
+                plain = multiply_matrices(components, vectors.T).add_(rows) * diagonal
         return (plain.view(stack.shape).mT.contiguous() if self.maps_columns else plain).reshape(values.shape)
 
 

@@ -10,9 +10,10 @@ import torch
 from torch.nn.utils import parametrize
 
 from sparsemerge.training.coordinate_map import TensorMap
+from sparsemerge.training.products import ConstantProduct
 
-# The elements in one batch. On a CPU they should stay in the cache.
-GPU_BATCH_SIZE, CPU_BATCH_SIZE_PER_THREAD = 2**24, 2**16
+# The elements of the tensors and maps in one batch, which copies them. On a CPU that pays only for very small ones.
+GPU_BATCH_SIZE, CPU_BATCH_SIZE = 2**26, 2**16
 
 
 def get_factor(module: Any) -> torch.Tensor:
@@ -42,32 +43,39 @@ def cache_factors(modules: list[Any], dtype: torch.dtype) -> Iterator[None]:
             vars(module).pop("cached_factor", None)
 
 
+def _get_tensor_map(module: Any) -> TensorMap | None:
+    """Returns the map of the module's weight, if that is its only parametrization."""
+    items = list(module.parametrizations.weight) if parametrize.is_parametrized(module, "weight") else []
+    return items[0] if len(items) == 1 and isinstance(items[0], TensorMap) else None
+
+
 def _split_batches(modules: list[Any]) -> Iterator[list[Any]]:
     """Yields single modules, and lists of modules whose only parametrizations are maps of one shape."""
     groups = collections.defaultdict(list)
     for module in modules:
-        match list(module.parametrizations.weight) if parametrize.is_parametrized(module, "weight") else []:
-            case [TensorMap() as item]:
-                groups[item.shape, item.parts[-1].shape, item.maps_columns].append(module)
-            case _:
-                yield [module]
+        if item := _get_tensor_map(module):
+            groups[item.shape, item.parts[-1].shape, item.maps_columns].append(module)
+        else:
+            yield [module]
     for group in groups.values():
-        parameter = group[0].parametrizations.weight.original
-        limit = CPU_BATCH_SIZE_PER_THREAD * torch.get_num_threads() if parameter.is_cpu else GPU_BATCH_SIZE
-        count = max(1, limit // parameter.numel())
+        entry = group[0].parametrizations.weight
+        limit = CPU_BATCH_SIZE if entry.original.is_cpu else GPU_BATCH_SIZE
+        count = max(1, limit // sum(tensor.numel() for tensor in (entry.original, *entry[0].parts)))
         yield from (group[start : start + count] for start in range(0, len(group), count))
 
 
 def _compute_factors(batch: list[Any]) -> torch.Tensor:
-    if len(batch) == 1:
+    if not (first_map := _get_tensor_map(batch[0])):
         return batch[0].weight.unsqueeze(0)
     entries = [module.parametrizations.weight for module in batch]
+    if len(batch) == 1:
+        return first_map(entries[0].original, ConstantProduct.apply).unsqueeze(0)
     values, maps = torch.stack([entry.original for entry in entries]), [entry[0] for entry in entries]
     for item in maps:
         item.parts = [part.to(values.device) for part in item.parts]
 
     def map_values(values: torch.Tensor, *parts: torch.Tensor) -> torch.Tensor:
-        tensor_map = copy.copy(maps[0])
+        tensor_map = copy.copy(first_map)
         tensor_map.parts = parts
         return tensor_map(values)
 

@@ -6,7 +6,6 @@ passes over the output. journal/trainer-throughput.md has the gain of each diffe
 
 import contextlib
 import functools
-import platform
 from collections.abc import Iterator
 from typing import Any
 
@@ -17,9 +16,7 @@ from torch.utils.checkpoint import checkpoint
 from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.training.factor_cache import get_factor
-
-# For float32, torch.mm calls MKL, which reaches less than half of oneDNN's speed on AMD processors.
-USES_ONEDNN = torch.backends.mkldnn.is_available() and platform.machine() == "x86_64"
+from sparsemerge.training.products import compute_product
 
 
 def fuse_linear_layers(model: torch.nn.Module) -> list[torch.Tensor]:
@@ -116,18 +113,6 @@ def _apply_reference_linear(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
     return torch.nn.functional.linear(inputs, _get_weight(layer).to(inputs.dtype), layer.bias)
 
 
-def _compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
-    """Returns inputs @ weight.T + addend in the dtype of `inputs`. It may overwrite `addend`."""
-    weight = weight.to(inputs.dtype)
-    if not inputs.numel():  # An expert may get no token, and oneDNN refuses empty matrices.
-        return inputs.new_zeros(len(inputs), len(weight)) if addend is None else addend
-    if weight.is_mkldnn or (USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32):
-        if addend is None:
-            return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, None, "none", [], "")
-        return torch.ops.mkldnn._linear_pointwise.binary(inputs, addend, weight, None, "add")
-    return inputs.mm(weight.T) if addend is None else addend.addmm_(inputs, weight.T)
-
-
 class _FrozenLinear(torch.autograd.Function):
     """inputs @ (weight + scaling * up @ down).T + bias, with gradients for `inputs`, `down` and `up`."""
 
@@ -136,29 +121,29 @@ class _FrozenLinear(torch.autograd.Function):
         context: Any, inputs: Any, weight: Any, transpose: Any, bias: Any, down: Any, up: Any, scaling: float
     ) -> torch.Tensor:
         context.transpose = transpose
-        outputs = _compute_product(inputs, weight)
+        outputs = compute_product(inputs, weight)
         if bias is not None:
             outputs += bias
         if down is None:
             return outputs
-        hidden = _compute_product(inputs, down)
+        hidden = compute_product(inputs, down)
         if scaling != 1:
             hidden *= scaling
         context.scaling = scaling
         context.save_for_backward(inputs, hidden, down, up)
-        return _compute_product(hidden, up, outputs)
+        return compute_product(hidden, up, outputs)
 
     @staticmethod
     def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
         gradient = gradient.contiguous()
-        input_gradient = _compute_product(gradient, context.transpose) if context.needs_input_grad[0] else None
+        input_gradient = compute_product(gradient, context.transpose) if context.needs_input_grad[0] else None
         if not (lora_tensors := context.saved_tensors):
             return input_gradient, None, None, None, None, None, None
         inputs, hidden, down, up = lora_tensors
-        hidden_gradient = _compute_product(gradient, up.T)
+        hidden_gradient = compute_product(gradient, up.T)
         if context.scaling != 1:
             hidden_gradient *= context.scaling
         if input_gradient is not None:
-            input_gradient = _compute_product(hidden_gradient, down.T, input_gradient)
-        down_gradient = _compute_product(hidden_gradient.T, inputs.T)
+            input_gradient = compute_product(hidden_gradient, down.T, input_gradient)
+        down_gradient = compute_product(hidden_gradient.T, inputs.T)
         return input_gradient, None, None, None, down_gradient, gradient.T.mm(hidden), None

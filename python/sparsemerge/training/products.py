@@ -1,0 +1,34 @@
+"""Matrix products through the fastest library for their device and dtype."""
+
+import platform
+from typing import Any
+
+import torch
+
+# For float32, torch.mm calls MKL, which reaches less than half of oneDNN's speed on AMD processors.
+USES_ONEDNN = torch.backends.mkldnn.is_available() and platform.machine() == "x86_64"
+
+
+def compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
+    """Returns inputs @ weight.T + addend in the dtype of `inputs`. It may overwrite `addend`."""
+    weight = weight.to(inputs.dtype)
+    if not inputs.numel():  # An expert may get no token, and oneDNN refuses empty matrices.
+        return inputs.new_zeros(len(inputs), len(weight)) if addend is None else addend
+    if weight.is_mkldnn or (USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32):
+        if addend is None:
+            return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, None, "none", [], "")
+        return torch.ops.mkldnn._linear_pointwise.binary(inputs, addend, weight, None, "add")
+    return inputs.mm(weight.T) if addend is None else addend.addmm_(inputs, weight.T)
+
+
+class ConstantProduct(torch.autograd.Function):
+    """rows @ matrix through compute_product, with a gradient for `rows` only."""
+
+    @staticmethod
+    def forward(context: Any, rows: torch.Tensor, matrix: torch.Tensor) -> torch.Tensor:
+        context.matrix = matrix
+        return compute_product(rows, matrix.T)
+
+    @staticmethod
+    def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, None]:
+        return compute_product(gradient, context.matrix), None
