@@ -1,8 +1,11 @@
 package localcluster
 
 import (
+	"fmt"
 	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -18,6 +21,16 @@ func TestReservedPortIsFreeForTCPButNotReservedTwice(t *testing.T) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
+}
+
+func TestEphemeralPortsAreTriedLast(t *testing.T) {
+	for _, test := range []struct{ first, last, expectedIndex int }{{32768, 60999, 27304}, {16000, 65535, 6000}, {1024, 65535, 0}} {
+		rangePath := filepath.Join(t.TempDir(), "ip_local_port_range")
+		require.NoError(t, os.WriteFile(rangePath, fmt.Appendf(nil, "%d\t%d\n", test.first, test.last), 0o600))
+		ports := listPorts(rangePath)
+		require.Len(t, ports, highestPort-lowestPort+1)
+		require.Equal(t, test.expectedIndex, slices.IndexFunc(ports, func(port int) bool { return port >= test.first && port <= test.last }))
+	}
 }
 
 func TestStopEndsAPausedProcess(t *testing.T) {
