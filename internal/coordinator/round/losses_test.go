@@ -74,6 +74,20 @@ func TestSmallRiseDoesNotDeliverAnOutdatedBestVersion(t *testing.T) {
 	require.Equal(t, run.GetVersion(), run.GetResult().Version)
 }
 
+// Both increases are far below the tolerance that follows from the base loss.
+func TestResultKeepsMostOfASmallImprovement(t *testing.T) {
+	for increase, expectedVersion := range map[float64]uint32{0.001: 25, 0.005: 10} {
+		run := reportLosses(20, func(_, version uint32) float64 {
+			if version > 10 {
+				return 2.95 + increase
+			}
+			return 3 - float64(version)/200
+		})
+		require.False(t, run.Paused)
+		require.Equal(t, expectedVersion, run.GetResult().Version, "increase %g", increase)
+	}
+}
+
 // The noise is that of the run with 400 members.
 func TestPlateauOfThousandsOfVersionsDoesNotPause(t *testing.T) {
 	random, versionNoise := rand.New(rand.NewPCG(1, 2)), 0.0

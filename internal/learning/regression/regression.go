@@ -23,6 +23,8 @@ const (
 	// A tolerance is the rise that is not a regression, as a fraction of a member's base loss. maximumTolerance covers the
 	// noise of one report. minimumTolerance covers the noise of a version, which more reports do not reduce.
 	minimumTolerance, maximumTolerance = 0.004, 0.02
+	// improvementTolerance is the fraction of the reference version's improvement that the result may lack.
+	improvementTolerance = 0.03
 	// outlierPercent of a roster report a clear rise even while the model improves.
 	outlierPercent = 2
 	// The median rise must exceed noiseFactor times the median absolute deviation over the root of the report count.
@@ -44,7 +46,8 @@ type Trend struct {
 	// MedianChange is the median of ReferenceChanges. A member without an entry is compared with it.
 	MedianChange float64 `json:"median_change,omitzero"`
 	// IsWorse is true if the newest version that more than half of the roster evaluated is above the reference by more than
-	// minimumTolerance. That can be less than a regression, because a wrong choice of the result costs less than a pause.
+	// minimumTolerance or improvementTolerance. That can be less than a regression, because a wrong choice of the result
+	// costs less than a pause.
 	IsWorse bool `json:"is_worse,omitzero"`
 	// Regression is zero unless the newest evaluated version has regressed.
 	Regression protocol.LossRegression `json:"regression,omitzero"`
@@ -60,7 +63,9 @@ func (t Trend) AddVersion(version uint32, evaluations map[uint32]protocol.Evalua
 		return t
 	}
 	if t.Revision > 1 && 2*len(evaluations) > rosterCount {
-		_, t.IsWorse = t.measureRise(evaluations, minimumTolerance)
+		_, exceedsMinimum := t.measureRise(evaluations, minimumTolerance)
+		increase, isSignificant := t.measureRise(evaluations, 0)
+		t.IsWorse = exceedsMinimum || (isSignificant && increase > -improvementTolerance*t.MedianChange)
 	}
 	medianIncrease, hasRisen := t.measureRise(evaluations, t.getTolerance(len(evaluations)))
 	if hasRisen {
