@@ -19,6 +19,8 @@ const (
 	firstDeltaUpdateCount = 4
 	// computeSpread is how many times longer than the median a supported member's step is.
 	computeSpread = 4
+	// pipelinedRoundsPerStep is the most rounds that the median member's step spans.
+	pipelinedRoundsPerStep = 2
 	// fixedTrainingSeconds applies where steps do not follow the round: with local_steps, and in a private run, whose
 	// members size one batch by the round.
 	fixedTrainingSeconds = 60
@@ -47,6 +49,8 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 		stepSeconds := computeMedianStep(run, next.Roster)
 		if !settings.Overlap { // A blocking member uploads only after a whole step.
 			stepSeconds *= computeSpread
+		} else { // In the other rounds a member sends from its residual, which the partitions' turns need.
+			stepSeconds /= pipelinedRoundsPerStep
 		}
 		trainingSeconds = min(max(transferSeconds+latencySeconds, stepSeconds), longestSeconds)
 	}

@@ -19,7 +19,7 @@ func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
 		trainingSeconds, roundSeconds float64
 	}{
 		{"", 1, 13, 13},
-		{"", 40, 40, 40},
+		{"", 40, 20, 20},
 		{"deadline_seconds = 110", 1000, 90, 90},
 		{"slowest_link_mbit = 60", 1, 2, 2},
 		{"training_seconds = 30", 40, 30, 30},
@@ -47,7 +47,7 @@ func TestAMinorityCannotSteerTheRoundLength(t *testing.T) {
 		c.openRound()
 		for range 3 { // The minority is most of the first quorum.
 			c.submitUpdates(c.listRoster()[:4], falseSeconds)
-			c.submitUpdates(c.listRoster()[4:], 20)
+			c.submitUpdates(c.listRoster()[4:], 40)
 			c.publishAtDeadline()
 			require.LessOrEqual(t, c.run.Round.Descriptor.RoundSeconds, 20.0)
 		}

@@ -47,7 +47,7 @@ type LearningSettings struct {
 // GetDefaultLearningSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultLearningSettings() LearningSettings {
 	return LearningSettings{
-		Decay: DefaultDecay, StepAhead: 0.6, AnnealFraction: 0.6,
+		Decay: DefaultDecay, StepAhead: 0.85, AnnealFraction: 0.6,
 		StepRatio: 1.3, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }

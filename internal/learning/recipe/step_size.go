@@ -10,18 +10,19 @@ import (
 // journal/one-step-size-rule.md has the measurements behind these values.
 const (
 	// fullGain suits defaultCompression and decay 1. Beyond it the sharpest directions oscillate, at any member count.
-	fullGain = 4.0
+	fullGain = 6.0
 	// A smaller update, or a residual that decays, carries less of a delta.
 	compressionExponent, decayCompensation = 0.6, 3
 	// At first all members move the same way, so the gain rises from initialGainShare over warmupRoundCount rounds.
-	initialGainShare, warmupRoundCount = 0.6, 20
+	initialGainShare, warmupRoundCount = 0.4, 30
 
 	// referenceChange is fullGain times Plan.RoundChange in a run with as many rounds as members. More members average
 	// more noise away, and more rounds add more of it up.
-	referenceChange, changeExponent = 0.022, 0.33
+	referenceChange, changeExponent = 0.024, 0.22
 	// noiseTokensPerParameter is the size of the run, over all members and rounds, that gets half the squared change.
 	noiseTokensPerParameter = 1.5
-	defaultLocalDivergence  = 0.09
+	// The divergence sets the rate of a member without a planned change, and otherwise only guards against a poor map.
+	defaultLocalDivergence, plannedLocalDivergence = 0.09, 0.25
 
 	learningRatePerRMS  = 0.25
 	maximumLearningRate = 4e-3
@@ -56,6 +57,7 @@ func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 	default:
 		p.RoundChange = referenceChange / gain * math.Pow(memberCount/roundCount, changeExponent)
 		p.NoiseTokens = noiseTokensPerParameter * float64(input.ParameterCount) / (memberCount * roundCount)
+		p.LocalDivergence = cmp.Or(settings.LocalDivergence, plannedLocalDivergence)
 		p.LearningRate = p.RoundChange // This is the size of one step of AdamW.
 	}
 	compression := estimateCompression(*p, input.ParameterCount) / defaultCompression

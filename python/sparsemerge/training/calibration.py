@@ -11,6 +11,7 @@ import statistics
 import torch
 from peft import PeftModel
 from peft.tuners.lora import LoraLayer
+from tqdm import tqdm
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
@@ -23,11 +24,11 @@ PASS_COUNT = 3
 TOKENS_PER_BATCH = 256
 # The map of a tensor has at most this many times its elements, which bounds the download and a member's memory.
 FACTORS_PER_RANK = 8
-MAXIMUM_FACTOR_COUNT, TOKENS_PER_FACTOR = 256, 128
+MAXIMUM_FACTOR_COUNT, TOKENS_PER_FACTOR = 256, 64
 # The trace of the divergence's curvature over the run's vector, at version 0.
 TOTAL_SENSITIVITY = 333.0
 # The root mean square of A in the run's coordinates, at any width. Training diverges once B has grown beyond A.
-PROJECTION_SIZE = 0.035
+PROJECTION_SIZE = 0.03
 # Attention has the sharpest directions, which limit the gain. Its layers get this share of the others' sensitivity.
 ATTENTION_SHARE = 0.25
 # A new head needs larger steps than a trained layer. As it grows, it amplifies every change to the layers below it.
@@ -151,7 +152,8 @@ def _measure_moments(
             for layer in layers if pass_index else ():
                 layer.inputs.start_next_pass()
                 layer.gradients.start_next_pass()
-            for batch in tokens.split(max(1, TOKENS_PER_BATCH // tokens.shape[1])):
+            batches = tokens.split(max(1, TOKENS_PER_BATCH // tokens.shape[1]))
+            for batch in tqdm(batches, f"calibration {pass_index + 1} of {PASS_COUNT}", disable=None):
                 gradients = torch.autograd.grad(
                     compute_predictions(model, batch).sample_loss(), tensors, allow_unused=True
                 )

@@ -15,9 +15,7 @@ ROUND_ADAM_BETAS = (0.0, 0.95)
 # A change is scaled back to this multiple of its expected size. Rounds differ by a step, so a tight limit loses work.
 LIMIT_RATIO = 1.5
 # The rate follows this power of a round's correction, which is at most MAXIMUM_CORRECTION.
-DAMPING, MAXIMUM_CORRECTION = 0.3, 4.0
-# A smaller divergence cannot be told from the rounding noise of bfloat16.
-MINIMUM_DIVERGENCE = 0.008
+DAMPING, MAXIMUM_CORRECTION = 0.4, 4.0
 # The steps between two measurements of the divergence grow by this ratio, up to the interval.
 MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
 # The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
@@ -102,11 +100,10 @@ class RateController:
             self.next_measurement_step = min(
                 MEASUREMENT_RATIO * total_step_count, total_step_count + MEASUREMENT_INTERVAL
             )
-        divergence_limit = max(MINIMUM_DIVERGENCE, self.sizes.local_divergence * progress)
         for _ in range(MEASUREMENT_ATTEMPT_COUNT if is_measured else 1):
             if is_measured:
                 self.sensitivity = min(LARGEST_DIVERGENCE, change.measure_divergence()) / rms**2
-            safe_rms = math.sqrt(divergence_limit / self.sensitivity) if self.sensitivity > 0 else math.inf
+            safe_rms = math.sqrt(self.sizes.local_divergence / self.sensitivity) if self.sensitivity > 0 else math.inf
             expected_rms = min(safe_rms, self._compute_planned_rms(step_count, progress))
             factor = min(1.0, (LIMIT_RATIO if self.previous_step_count else 1) * expected_rms / rms)
             if factor < 1:
