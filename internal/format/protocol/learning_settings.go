@@ -25,7 +25,7 @@ type LearningSettings struct {
 	// LocalDivergence is the largest change of the predictions, in nats per token, by one member's round. 0 derives it.
 	LocalDivergence float64 `json:"local_divergence,omitzero" toml:"local_divergence"`
 	// VersionDivergence occurs only in settings that 0.2.0 and 0.3.0 stored, and has no effect.
-	VersionDivergence float64 `json:"version_divergence,omitzero" toml:"-"`
+	VersionDivergence float64 `json:"version_divergence,omitzero" toml:"version_divergence,omitempty"`
 	// PartitionPeriod restricts each round to one in this many partitions, in turn, which shrinks the download.
 	// 0 derives it; a run without a coordinate map then uses all partitions.
 	PartitionPeriod int `json:"partition_period,omitzero" toml:"partition_period"`
