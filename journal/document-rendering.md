@@ -52,7 +52,8 @@ The target was 0.5% for both rates, and the measured ones miss it. These causes 
 - Extra words that a reader probably can see: floating tables, text boxes or footnotes that LibreOffice's PDF lacks in 6, equations in 2, and
   a label joined to its drop-down value in 4. Two more files are unexplained.
 
-Removing every word that the rendering lacks would close the first three, but would take visible text from eight, so overflow is not claimed.
+Removing every word that the rendering lacks would close the first three, but would take visible text from eight, so overflow was not claimed.
+document-overflow.md corrects these labels from the page images, and has the fix.
 
 ## Wrong guesses
 
