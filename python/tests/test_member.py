@@ -73,7 +73,7 @@ def test_preflight_names_each_mismatch(consortium, base_directory, tmp_path):
         assert member.get_status()["accepted_sequence"] == 0
 
 
-def test_run_that_is_replaced_during_a_round_names_the_restart(consortium, base_directory):
+def test_run_that_is_replaced_during_a_round_ends_with_its_result(consortium, base_directory):
     model = create_model(base_directory)
     member_directory = start_run(consortium, model, base_directory)
     with sparsemerge.Member(member_directory) as member:
@@ -81,14 +81,14 @@ def test_run_that_is_replaced_during_a_round_names_the_restart(consortium, base_
         next(rounds)
         old_files = list((member_directory / "tensors").glob("*-version-*"))
         assert old_files
-        consortium.run_command("run", "stop")
+        run_id = consortium.run_command("run", "stop")["id"]
         consortium.create_run(consortium.directory / "initial")
         deadline = time.monotonic() + 60
         while any(path.exists() for path in old_files):
             assert time.monotonic() < deadline, "the agent did not leave the old run"
             time.sleep(0.05)
-        with pytest.raises(sparsemerge.SparsemergeError, match="replaced the run"):
-            next(rounds)
+        assert list(rounds) == []
+        assert (member.final_task.run_id, member.final_task.state, member.result_version) == (run_id, "finished", 1)
 
 
 def test_directory_admits_one_trainer_and_a_copy_has_its_own_agent(consortium, tmp_path):
