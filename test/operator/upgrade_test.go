@@ -86,6 +86,8 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	require.Equal(t, len(firms), run.LastPublication.SavedCount, "the suspension has ended")
 
 	require.Positive(t, run.Round.Descriptor.RoundSeconds, "the round follows the current policy")
+	require.Equal(t, protocol.LeastDerivedMinimum, run.Round.Descriptor.MinimumUpdates)
+	require.True(t, run.Settings.HasEqualWeights())
 	c.updateRounds(run.TrainedRoundCount + 1)
 	trainRound()
 	require.Equal(t, protocol.RunFinished, run.State)

@@ -1,6 +1,10 @@
 package round
 
-import "sparsemerge/internal/format/protocol"
+import (
+	"cmp"
+
+	"sparsemerge/internal/format/protocol"
+)
 
 // Format versions of snapshots and commands. While the state has an earlier release's version, every command has exactly
 // that release's effect, so that old log entries replay to the same state and replicas of both releases can share one log.
@@ -42,25 +46,35 @@ func (s *State) upgradeFormat(version int) {
 		s.upgradeScreening()
 	}
 	for _, run := range s.Runs {
-		if !derivesMinimum {
-			run.Settings.MinimumUpdates = s.upgradeMinimumUpdates(run)
+		if !s.HasFormat(PolicyFormatVersion) {
+			run.Settings.MinimumUpdates = max(1, run.Settings.MinimumUpdates)
+		} else if !derivesMinimum {
+			s.upgradeSettings(run)
 		}
 		s.upgradeTrend(&run.Losses)
 	}
 }
 
-// upgradeMinimumUpdates replaces the earlier defaults, none and 3, by the derived minimum if the roster is large enough for it.
-func (s *State) upgradeMinimumUpdates(run *Run) int {
-	stored, rosterCount := run.Settings.MinimumUpdates, 0
+// upgradeSettings replaces the earlier defaults of minimum_updates and weight_cap_ratio. A roster that is too small for
+// the derived minimum gets one that it can reach, because the operator cannot lower it once an update is saved.
+func (s *State) upgradeSettings(run *Run) {
+	const previousDefaultMinimum = 3
+	settings, rosterCount := &run.Settings, 0
 	for _, member := range s.Members {
-		if run.AdmitsMember(member) {
+		if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
 			rosterCount++
 		}
 	}
-	if s.HasFormat(PolicyFormatVersion) && (stored == 0 || stored == 3) && rosterCount >= protocol.LeastDerivedRoster {
-		return 0
+	// Only a run of BaseFormatVersion has no privacy.delta. An earlier upgrade has raised its minimum_updates from 0 to 1.
+	if settings.Privacy.Delta == 0 && settings.MinimumUpdates <= 1 {
+		settings.MinimumUpdates, settings.WeightCapRatio = 0, cmp.Or(settings.WeightCapRatio, 1)
+		if run.TrainedRoundCount > 0 || run.Round != nil {
+			settings.MinimumUpdates = min(previousDefaultMinimum, rosterCount)
+		}
 	}
-	return max(1, stored)
+	if settings.MinimumUpdates == previousDefaultMinimum && rosterCount >= protocol.LeastDerivedRoster {
+		settings.MinimumUpdates = 0
+	}
 }
 
 // GetRequiredFormat returns the lowest format version of a state to which the command may be proposed. A replica of an

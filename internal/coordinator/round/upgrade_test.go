@@ -1,0 +1,41 @@
+package round_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestUpgradeReplacesOnlyTheDefaultsOfEarlierReleases(t *testing.T) {
+	privacy := protocol.GetDefaultRunSettings().Privacy
+	for name, test := range map[string]struct {
+		stored                                          protocol.RunSettings
+		memberCount, trainedRoundCount, expectedMinimum int
+		expectedRatio                                   float64
+	}{
+		"0.1.0 with 6 members":    {protocol.RunSettings{}, 6, 1, 0, 1},
+		"0.1.0 with 5 members":    {protocol.RunSettings{}, 5, 1, 3, 1},
+		"0.1.0 with 2 members":    {protocol.RunSettings{}, 2, 1, 2, 1},
+		"0.1.0 before its start":  {protocol.RunSettings{}, 1, 0, 0, 1},
+		"0.1.0 upgraded by 0.3.0": {protocol.RunSettings{MinimumUpdates: 1}, 6, 1, 0, 1},
+		"default of 0.3.0":        {protocol.RunSettings{MinimumUpdates: 3, WeightCapRatio: 0.5, Privacy: privacy}, 6, 1, 0, 0.5},
+		"explicit values":         {protocol.RunSettings{MinimumUpdates: 1, Privacy: privacy}, 6, 1, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := round.NewState()
+			for index := range test.memberCount {
+				state.Members = append(state.Members, &round.Member{ID: uint32(index + 1), State: protocol.MemberActive})
+			}
+			state.Members[0].State = protocol.MemberSuspended
+			state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: test.stored}}})
+			run := state.GetLastRun()
+			run.TrainedRoundCount = test.trainedRoundCount
+			state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
+			require.Equal(t, test.expectedMinimum, run.Settings.MinimumUpdates)
+			require.InDelta(t, test.expectedRatio, run.Settings.WeightCapRatio, 0)
+		})
+	}
+}
