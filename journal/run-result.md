@@ -41,3 +41,6 @@ The first change also keeps the best version recent when most members stop, so t
 finished would let one member block it. A run is replaced only after it has finished, so the trainer treats that as its end and requests the result.
 
 **Private runs** report the loss of one short public text, whose noise does not fall with the number of reports. They fall back only after a rise of 2%.
+That tolerance delivered a version of four tiny members with a loss of 5.048, against the base model's 5.024. Above the base model's loss, the ordinary
+0.4% now applies. This can discard a small gain: in 60 steps of plain LoRA training of Pythia-14M (one seed), the public loss was 0.6% above the base
+model's after 3 and 6 steps on mixed legal text, while the held-out loss was 2 to 3% below it. From step 20 on, and throughout on CUAD, both were below.

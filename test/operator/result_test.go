@@ -94,9 +94,19 @@ func TestPrivateRunDeliversTheBestVersionOnlyAfterALargeRise(t *testing.T) {
 	firms := c.inviteFirms(1)
 	c.writeAdapter("initial")
 	c.createRun("initial", "privacy.epsilon=8")
-	c.trainWithLosses(firms, 6)
-	require.EqualValues(t, 2, c.trainWithLosses(firms, 6.1).ResultVersion)
-	require.EqualValues(t, 0, c.trainWithLosses(firms, 6.2).ResultVersion)
+	c.trainWithLosses(firms, 3)
+	require.EqualValues(t, 2, c.trainWithLosses(firms, 3.05).ResultVersion)
+	require.EqualValues(t, 0, c.trainWithLosses(firms, 3.1).ResultVersion)
+}
+
+func TestPrivateRunHasNoToleranceAboveTheBaseLoss(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "privacy.epsilon=8")
+	c.trainWithLosses(firms, 4)
+	require.EqualValues(t, 0, c.trainWithLosses(firms, 4.019).ResultVersion)
 }
 
 func TestStrictStatusFailsWithTooFewTrainers(t *testing.T) {

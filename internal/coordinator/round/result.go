@@ -6,7 +6,7 @@ import (
 )
 
 // publicTextTolerance is the noise of a private run's loss, as a fraction of it. All members evaluate one short text,
-// so more reports do not reduce it.
+// so more reports do not reduce it. It does not apply to a version that is worse than the base model.
 const publicTextTolerance = 0.02
 
 // GetResult returns the version that the run delivers; see journal/run-result.md.
@@ -26,8 +26,9 @@ func (r *Run) selectResult() uint32 {
 	}
 	if r.Settings.Privacy.IsRequired() {
 		points := r.Losses.ListPoints()
+		current := findCurrentLoss(points)
 		for _, best := range points {
-			if best.Version == *bestVersion && findCurrentLoss(points).Change-best.Change <= publicTextTolerance*best.Loss {
+			if best.Version == *bestVersion && current.Change <= 0 && current.Change-best.Change <= publicTextTolerance*best.Loss {
 				return r.GetVersion()
 			}
 		}
