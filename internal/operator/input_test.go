@@ -77,3 +77,16 @@ func TestRunSettingsOverrideInOrder(t *testing.T) {
 		require.Empty(t, protocol.GetCode(err), "a local error is not a refusal by the cluster")
 	}
 }
+
+func TestVersionDivergenceIsAcceptedOnlyAsZero(t *testing.T) {
+	settings := protocol.GetDefaultRunSettings()
+	actual, err := OverrideRunSettings(settings, writeTestFile(t, "[learning]\nversion_divergence = 0.0\n"), nil)
+	require.NoError(t, err)
+	require.Equal(t, settings, actual)
+	_, err = OverrideRunSettings(settings, "", []string{"learning.version_divergence=0.1"})
+	require.ErrorContains(t, err, "learning.delta_bound_ratio")
+
+	settings.Learning.VersionDivergence = 0.1
+	_, err = OverrideRunSettings(settings, "", []string{"rounds=7"})
+	require.NoError(t, err, "a stored value must not prevent an update of the run")
+}

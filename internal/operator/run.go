@@ -21,6 +21,7 @@ import (
 
 // OverrideRunSettings returns settings, overridden by the TOML file at path (if any) and then by each KEY=VALUE assignment.
 func OverrideRunSettings(settings protocol.RunSettings, path string, assignments []string) (protocol.RunSettings, error) {
+	storedDivergence := settings.Learning.VersionDivergence
 	// A run has either rounds or a duration, so setting one clears the other.
 	applySource := func(decode func(target any) error) error {
 		var given protocol.RunSettings
@@ -42,6 +43,10 @@ func OverrideRunSettings(settings protocol.RunSettings, path string, assignments
 		if err := applySource(func(target any) error { return config.DecodeTOML(name, []byte(assignment), target) }); err != nil {
 			return settings, fmt.Errorf("%w; expected KEY=VALUE with a key that `sparsemerge run defaults` lists, such as training_seconds=120", err)
 		}
+	}
+	if value := settings.Learning.VersionDivergence; value != 0 && value != storedDivergence {
+		return settings, fmt.Errorf("learning.version_divergence is %g, expected 0, because it no longer has an effect; "+
+			"remove it, and limit a version's change with learning.delta_bound_ratio", value)
 	}
 	if err := settings.ValidateFields(); err != nil {
 		return settings, fmt.Errorf("invalid run settings: %s", getRefusalMessage(err))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"strings"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -75,7 +76,7 @@ func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 // listChanges describes each setting that differs between two structs of one type, by its TOML key.
 func listChanges(prefix string, previous, next reflect.Value) (changes []string) {
 	for field := range previous.Type().Fields() {
-		key := prefix + field.Tag.Get("toml")
+		key, _, _ := strings.Cut(prefix+field.Tag.Get("toml"), ",")
 		previousValue, nextValue := previous.FieldByIndex(field.Index), next.FieldByIndex(field.Index)
 		if field.Type.Kind() == reflect.Struct {
 			changes = append(changes, listChanges(key+".", previousValue, nextValue)...)
