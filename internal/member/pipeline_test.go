@@ -166,7 +166,7 @@ func TestLockstepStartFileEqualsThePipelinedStartPointAfterADelta(t *testing.T) 
 // Invariant 9 for a member whose step outlasts many rounds.
 func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
 	t.Parallel()
-	for mode, expectedRounds := range map[member.TrainerMode][]uint32{member.ModePipelined: {2, 4, 6}, member.ModeBlocking: {3}, member.ModeLockstep: nil} {
+	for mode, expectedRounds := range map[member.TrainerMode][]uint32{member.ModePipelined: {2, 4, 6}, member.ModeBlocking: {3, 6}, member.ModeLockstep: nil} {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t)

@@ -26,6 +26,9 @@ type trainerActivity struct {
 	taskRequestCount, startRequestCount int // in progress
 	// lastActive is in the future during training.
 	lastActive, lastDelta time.Time
+	// taskDuration is the time from the previous task to its delta. A trainer with long steps is silent for that long.
+	lastTask     time.Time
+	taskDuration time.Duration
 	// mode is that of the last request for a task, and readsFiles is false before the first.
 	mode       TrainerMode
 	readsFiles atomic.Bool
@@ -71,7 +74,8 @@ func (t *trainerActivity) endTaskRequest(task *Task) {
 	defer t.mutex.Unlock()
 	t.taskRequestCount--
 	if t.lastActive = time.Now(); task != nil {
-		t.lastActive = t.lastActive.Add(protocol.ConvertSeconds(task.TrainingSeconds))
+		t.lastTask = t.lastActive
+		t.lastActive = t.lastActive.Add(max(protocol.ConvertSeconds(task.TrainingSeconds), t.taskDuration))
 	}
 }
 
@@ -80,6 +84,9 @@ func (t *trainerActivity) recordRequest(isDelta bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now := time.Now(); isDelta {
+		if t.lastTask.After(t.lastDelta) {
+			t.taskDuration = min(now.Sub(t.lastTask), deltaTimeout)
+		}
 		t.lastActive, t.lastDelta = now, now
 	} else if now.After(t.lastActive) {
 		t.lastActive = now

@@ -17,7 +17,7 @@ func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
 	}
 	missedCount := view.Version - run.LastSavedRound
 	mode := a.trainer.getMode()
-	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && run.isDeltaUnsent() && missedCount >= blockingMissLimit)
+	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
 }
 
 // fillOutbox takes an update from the residual when the upload must start and no delta has come, so that a member's
