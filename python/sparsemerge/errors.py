@@ -23,3 +23,11 @@ class RunReplacedError(SparsemergeError):
 
     def __init__(self, message: str = "the operator has replaced the run with a new one; restart the trainer") -> None:
         super().__init__(message)
+
+
+class RunReplacedBeforeTrainingError(RunReplacedError):
+    """The run for which the model was prepared was replaced before its first task."""
+
+
+class ContractWithdrawnError(SparsemergeError):
+    """A contract was withdrawn during training, so the model and the optimizer's state must be dropped."""

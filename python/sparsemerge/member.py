@@ -15,7 +15,7 @@ from transformers import PreTrainedTokenizerBase
 from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import ObsoleteTaskError, Run, Task
 from sparsemerge.agent.progress import format_counters
-from sparsemerge.errors import RunReplacedError
+from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
@@ -146,7 +146,7 @@ class Member:
         check_precision(model, settings.probe_tokens)
         task = self._agent.wait_for_task()
         if task.run_id != run.run_id:
-            raise RunReplacedError
+            raise RunReplacedBeforeTrainingError
         map_path = task.coordinate_map_path
         self.coordinate_map = CoordinateMap.read_file(map_path, layout) if map_path else None
         with contextlib.ExitStack() as self._model_changes:

@@ -20,7 +20,7 @@ from sparsemerge.agent.client import AgentClient
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
-from sparsemerge.privacy.withdrawal import DISCARD_REQUEST_FILE_NAME, record_contracts
+from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME, DISCARD_REQUEST_FILE_NAME, record_contracts
 from sparsemerge.training.step_size import RateController
 
 PRIVATE_RUN = {"privacy.epsilon": 8}
@@ -288,8 +288,18 @@ def test_discarded_residual_is_not_sent(consortium, adapter_directory, base_dire
 @pytest.mark.parametrize(("digests", "is_discarded"), [([2, 1], False), ([1, 2, 3], False), ([1, 3], True)])
 def test_only_a_missing_contract_requests_a_discard(tmp_path, digests, is_discarded):
     record_contracts(tmp_path, numpy.array([1, 2]))
+    (tmp_path / DISCARD_REQUEST_FILE_NAME).unlink()
     record_contracts(tmp_path, numpy.array(digests))
     assert (tmp_path / DISCARD_REQUEST_FILE_NAME).exists() == is_discarded
+
+
+@pytest.mark.parametrize("content", [None, b"", b"damaged"])
+def test_lost_digests_request_a_discard(tmp_path, content):
+    if content is not None:
+        (tmp_path / DIGESTS_FILE_NAME).write_bytes(content)
+    record_contracts(tmp_path, numpy.array([1, 2]))
+    assert (tmp_path / DISCARD_REQUEST_FILE_NAME).exists()
+    assert not record_contracts(tmp_path, numpy.array([1, 2]))
 
 
 SAMPLING_PROGRAM = """

@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 LOGGED_PROBLEM_COUNT = 20
 EXCLUSIONS_FILE_NAME = "exclusions.txt"
+PROBLEMS_FILE_NAME = "data-problems.log"
 
 
 def add_scan_arguments(parser: argparse.ArgumentParser) -> None:
@@ -64,7 +65,7 @@ def run_scan(arguments: argparse.Namespace) -> None:
             tempfile.TemporaryDirectory() as directory,
             contextlib.closing(Corpus(Path(directory, "corpus"))) as corpus,
         ):
-            _scan_contracts(corpus, arguments.data, _list_exclusions(arguments), problems_path=None)
+            scan_contracts(corpus, arguments.data, list_exclusions(arguments), problems_path=None)
 
 
 @contextlib.contextmanager
@@ -76,20 +77,20 @@ def open_corpus(arguments: argparse.Namespace) -> Iterator[Corpus]:
     except filelock.Timeout:
         raise SparsemergeError(f"another trainer is using {directory}; stop it first") from None
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
-        exclusions = _list_exclusions(arguments) if arguments.scan_only else store_exclusions(arguments)
-        _scan_contracts(corpus, arguments.data, exclusions, directory / "data-problems.log")
+        exclusions = list_exclusions(arguments) if arguments.scan_only else store_exclusions(arguments)
+        scan_contracts(corpus, arguments.data, exclusions, directory / PROBLEMS_FILE_NAME)
         yield corpus
 
 
 def store_exclusions(arguments: argparse.Namespace) -> list[str]:
     """Adds the --exclude patterns to those in the member directory, and returns all of them."""
-    exclusions = _list_exclusions(arguments)
+    exclusions = list_exclusions(arguments)
     if arguments.exclude:
         replace_file(arguments.directory / EXCLUSIONS_FILE_NAME, os.fsencode("\n".join(exclusions) + "\n"))
     return exclusions
 
 
-def _list_exclusions(arguments: argparse.Namespace) -> list[str]:
+def list_exclusions(arguments: argparse.Namespace) -> list[str]:
     """Adds the patterns of earlier training, so that a restart without --exclude reads nothing that was withheld.
 
     Raises SparsemergeError if a new pattern matches nothing. The files of a stored pattern may have been deleted.
@@ -101,7 +102,7 @@ def _list_exclusions(arguments: argparse.Namespace) -> list[str]:
     return list(dict.fromkeys(filter(None, stored_patterns + arguments.exclude)))
 
 
-def _scan_contracts(corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None) -> None:
+def scan_contracts(corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None) -> None:
     """Updates `corpus` and logs the counts. Every problem is written to `problems_path`, or else logged."""
     summary = corpus.scan_files(data_path, exclusions)
     for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT if problems_path else None):
@@ -130,7 +131,7 @@ def _get_record(contract: Contract) -> dict[str, Any]:
 
 def _print_contracts(arguments: argparse.Namespace) -> None:
     contract_count = 0
-    items = list_files_with_progress(arguments.data, _list_exclusions(arguments), arguments.directory)
+    items = list_files_with_progress(arguments.data, list_exclusions(arguments), arguments.directory)
     try:
         for path, results in read_files(items, _get_record):
             for result in results:

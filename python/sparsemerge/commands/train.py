@@ -9,10 +9,16 @@ from pathlib import Path
 
 from sparsemerge.agent.binary import run_command
 from sparsemerge.agent.connection import acquire_trainer_lock
+from sparsemerge.commands.corpus_monitor import CorpusMonitor
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
-from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan, store_exclusions
+from sparsemerge.commands.scan import add_scan_arguments, list_exclusions, open_corpus, run_scan, store_exclusions
 from sparsemerge.documents.corpus import Corpus
-from sparsemerge.errors import RunReplacedError
+from sparsemerge.errors import (
+    ContractWithdrawnError,
+    RunReplacedBeforeTrainingError,
+    RunReplacedError,
+    SparsemergeError,
+)
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import release_unknown_budget, store_own_budget
 from sparsemerge.privacy.withdrawal import record_contracts
@@ -115,9 +121,12 @@ def _store_restrictions(arguments: argparse.Namespace) -> None:
             _update_corpus(arguments, resources)
 
 
-def _update_corpus(arguments: argparse.Namespace, resources: contextlib.ExitStack) -> None:
+def _update_corpus(arguments: argparse.Namespace, resources: contextlib.ExitStack) -> CorpusMonitor:
     """Scans the contracts and records withdrawals. The corpus stays locked until `resources` closes."""
-    record_contracts(arguments.directory, resources.enter_context(open_corpus(arguments)).list_digests())
+    exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
+    corpus = resources.enter_context(open_corpus(arguments))
+    record_contracts(arguments.directory, corpus.list_digests())
+    return CorpusMonitor(arguments, corpus, exclusions)
 
 
 def _train_in_runs(arguments: argparse.Namespace) -> None:
@@ -127,15 +136,24 @@ def _train_in_runs(arguments: argparse.Namespace) -> None:
     from sparsemerge.training.contract_training import train_on_corpus
     from sparsemerge.training.language_model import ModelOptions
 
+    required_privacy = None
+
     def train_in_run(member: Member) -> None:
+        nonlocal required_privacy
         with contextlib.ExitStack() as resources:
             member.announce_preparation()
-            processes.run_on_main(lambda: _update_corpus(arguments, resources))
+            monitors: list[CorpusMonitor] = []  # Only the main process has one.
+            processes.run_on_main(lambda: monitors.append(_update_corpus(arguments, resources)))
+            privacy = member.get_run().privacy
+            if required_privacy not in (None, privacy) and not arguments.follow:
+                raise SparsemergeError("the run was replaced by one whose privacy settings differ; restart to join it")
+            required_privacy = privacy
             corpus = resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite")))
             options = ModelOptions.from_arguments(arguments)
             train_on_corpus(
                 member,
                 corpus,
+                lambda: monitors[0].check_contracts(),
                 options,
                 arguments.batch_size,
                 arguments.gradient_accumulation_steps,
@@ -147,13 +165,15 @@ def _train_in_runs(arguments: argparse.Namespace) -> None:
         if processes.get_rank():
             logging.getLogger("sparsemerge").setLevel(logging.ERROR)
         with Member(arguments.directory) as member:
-            while arguments.follow:
-                with contextlib.suppress(RunReplacedError):
+            replacement_error = RunReplacedError if arguments.follow else RunReplacedBeforeTrainingError
+            while True:
+                with contextlib.suppress(replacement_error, ContractWithdrawnError):
                     train_in_run(member)
+                    if not arguments.follow:
+                        return
                     logger.info("waiting for the next run")
                     member.wait_for_next_run()
                 gc.collect()  # The model has reference cycles, and the next one needs its memory.
-            train_in_run(member)
 
 
 def main() -> None:

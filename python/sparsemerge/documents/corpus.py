@@ -135,6 +135,14 @@ class Corpus:
             self._query_number("SELECT count(*) FROM contracts WHERE unit != group_key"),
         )
 
+    def iterate_file_checks(self) -> Iterator[bool]:
+        """Yields for each file with contracts whether it was changed or removed since the last scan."""
+        query, file_id = "SELECT id, path, signature FROM files WHERE id > ? AND contract_count ORDER BY id LIMIT 1", 0
+        while rows := self._database.execute(query, [file_id]).fetchall():
+            file_id, path, stored_signature = rows[0]
+            signature = _get_signature(Path(os.fsdecode(path)))
+            yield not signature or stored_signature not in (None, signature)
+
     def list_problems(self) -> Iterator[str]:
         """Yields one message per problem of the last scan."""
         return (message for (message,) in self._database.execute("SELECT message FROM problems"))

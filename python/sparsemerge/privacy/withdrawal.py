@@ -7,7 +7,6 @@ from pathlib import Path
 import numpy
 
 from sparsemerge.durable import replace_file
-from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
@@ -21,16 +20,20 @@ def request_discard(directory: Path) -> None:
     replace_file(directory / DISCARD_REQUEST_FILE_NAME, b"")
 
 
-def record_contracts(directory: Path, digests: numpy.ndarray) -> None:
-    """Stores the `digests` of the contracts to train on, and requests a discard if an earlier one is gone."""
+def record_contracts(directory: Path, digests: numpy.ndarray) -> bool:
+    """Stores the `digests` of the contracts to train on. Returns whether it has requested a discard.
+
+    It does so if an earlier contract is gone, or if the earlier digests are missing or damaged.
+    """
     path = directory / DIGESTS_FILE_NAME
     try:
-        previous_digests = numpy.load(path) if path.exists() else digests
-    except (ValueError, EOFError) as error:
-        request_discard(directory)
-        raise SparsemergeError(f"{path} is damaged ({error}); delete it") from error
-    if withdrawn_count := numpy.isin(previous_digests, digests, invert=True).sum():
-        logger.info("%d contracts were removed, changed or excluded; unsent training is discarded", withdrawn_count)
+        if withdrawn_count := numpy.isin(numpy.load(path), digests, invert=True).sum():
+            logger.info("%d contracts were removed, changed or excluded; unsent training is discarded", withdrawn_count)
+        needs_discard = bool(withdrawn_count)
+    except (FileNotFoundError, ValueError, EOFError):
+        needs_discard = True
+    if needs_discard:
         request_discard(directory)
     numpy.save(content := io.BytesIO(), digests)
     replace_file(path, content.getvalue())
+    return needs_discard

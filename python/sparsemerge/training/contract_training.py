@@ -7,7 +7,7 @@ import logging
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import torch
 from peft import PeftModel
@@ -15,7 +15,7 @@ from safetensors.torch import save_file
 from torch.utils.tensorboard import SummaryWriter
 
 from sparsemerge.documents.corpus import Corpus
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import RunReplacedBeforeTrainingError, SparsemergeError
 from sparsemerge.member import Member
 from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
@@ -38,6 +38,7 @@ MAXIMUM_DECLARED_RATIO = 50
 def train_on_corpus(
     member: Member,
     corpus: Corpus,
+    check_contracts: Callable[[], None],
     options: ModelOptions,
     batch_size: int | None = None,
     accumulation_steps: int = 1,
@@ -47,7 +48,8 @@ def train_on_corpus(
     """Trains until the run finishes, and saves its result in the member's directory.
 
     A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
-    member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`.
+    member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`. The main process calls
+    `check_contracts` before each submission, which an exception prevents.
     """
     run, config, settings = member.get_run(), member.get_adapter_config(), member.get_trainer_settings()
     objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
@@ -71,6 +73,8 @@ def train_on_corpus(
         examples_per_step = batch_size * accumulation_steps * count_processes()
         privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)
         next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
+    if member.get_run().run_id != run.run_id:
+        raise RunReplacedBeforeTrainingError
     record = RunRecord.resume_run(member.directory, run.run_id)
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
         rounds = member.iterate_rounds(
@@ -88,6 +92,7 @@ def train_on_corpus(
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
+            run_on_main(check_contracts)
             record.step_count += current_round.step_count
             record.training_seconds += current_round.training_seconds
             record.write_file(member.directory)
