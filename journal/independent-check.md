@@ -86,9 +86,9 @@ Only a benchmark has the catch-up at the reference size, with a map, and its eff
   two light members in a run of 0.1.0. Their entries are rounded up to one level, and later updates send the excess back with the opposite sign.
   With the new screening at `f26390d`, one run of that seed had no suspension. The rounding is unchanged, and the run of 0.1.0 was not repeated.
 - A trainer that waits for versions and has steps of 17 rounds missed 16 in a row. A pipelined one with such steps was saved on time.
+  The agent sent only one update per delta for it, and took it for idle after 10 s. Both are fixed and have directed tests; this check was not repeated.
 - A coordinator without `revocations.json` that reaches no informed peer cannot know of a revocation, so it serves its health and the peer protocol to that
   certificate. Refusing all peers would prevent a recovery. By the source, it drops Raft messages until its own probes are answered.
-- A run of 0.1.0 keeps contract counts as weights and a `minimum_updates` of 1 until the operator changes them.
 - On the overloaded machine, rounds without a fault lasted up to 1.43 times their planned length.
 
 Not checked: separate machines, power losses, clock steps, real learning, the new map format, balance, bounded memory and disk, documents,

@@ -121,3 +121,7 @@ a thousandth of the others' stays nearly empty, because the step follows the med
 
 A stored run does not record whether its `minimum_updates` of 3 was chosen. The upgrade derives the minimum if the roster has six members, since a
 higher minimum discloses less. A stored 1, 2 or higher value is kept.
+
+Release 0.1.0 had neither setting, so its operators chose nothing. Its runs are recognized by their missing `privacy.delta`, also after an earlier upgrade has
+stored a minimum of 1. They get equal weights and the derived minimum. That would halt a started run of up to three members, and the minimum cannot be lowered
+afterwards, so a started run of fewer than six gets 3, or its member count if that is less.
