@@ -29,7 +29,7 @@ the container's text that is in the PDF is read. Text is thus removed only if bo
 | Remove every word that the rendering lacks | Not built: it takes visible text from the 4 files whose rendering is wrong. |
 | Prefixes without a marker | In effect tried when the marker `[[1]]` was not found in a right-to-left paragraph: a fitting Arabic text was removed whole. |
 | Markers at both ends, at 25% width | PDFium split them, and their digits counted as hidden words: "£4.5m" became "£4.m". The score ignores digits, so only a comparison with the earlier output showed it. |
-| One marker of letters and digits, after a space (chosen) | Without the space, the marker made the last word wrap and be clipped in 5 files. |
+| One marker of letters and digits, after a space (chosen) | Without the space, the marker made the last word wrap and be clipped in at least 5 files. |
 
 Of 597 `.docx` files, 72 now need LibreOffice instead of 37, and the mean CPU time rose from 0.13 to 0.27 s (one run each, on a busy machine).
 A line that fits in Word but not in LibreOffice is lost, and reported as hidden.
@@ -54,7 +54,7 @@ The unseen set misses the target of 0.5% for lost text. Version 0.3.0 also faile
 
 - An `.odt` file loses 59%. Converting it to `.docx` brings shapes from behind the text to the front.
 - An `.odt` file loses two words, 1.5%, beside pictures in a table. Rendering the original instead of its conversion may fix both.
-- A `.doc` file loses 50%, a table that is absent from the converted text, probably an embedded spreadsheet. No problem is reported.
+- A `.doc` file loses 50%, a table that is an embedded WMF picture. No problem is reported.
 - LibreOffice fails on one `.docx` file, which is refused.
 
 The other raw losses are a damaged file, a page number, a date field, and content controls that LibreOffice fills wrongly.
