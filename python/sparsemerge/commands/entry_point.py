@@ -28,6 +28,12 @@ def run_entry_point(function: Callable[[], None]) -> None:
     except (SparsemergeError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(getattr(error, "exit_code", SparsemergeError.exit_code))
+    except RuntimeError as error:
+        from torch import OutOfMemoryError  # A scan does not need PyTorch, whose import takes seconds.
+
+        if not isinstance(error, OutOfMemoryError):
+            raise
+        sys.exit(f"error: {error}\ndocs/sizing.md lists the flags that save memory, such as --gradient-checkpointing")
     except KeyboardInterrupt:
         sys.exit(EXIT_INTERRUPTED)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.processes import count_processes
 
 logger = logging.getLogger(__name__)
 
@@ -30,8 +31,9 @@ def choose_device(device_type: str = "auto") -> torch.device:
         raise SparsemergeError(f"LOCAL_RANK is {index}, but there are {torch.cuda.device_count()} GPUs; start fewer")
     problem = _initialize_gpu(index)
     if problem is None:
-        return torch.device("cuda")
-    if device_type == "cuda":
+        return torch.device("cuda", torch.cuda.current_device())  # In other threads, "cuda" alone means GPU 0.
+    # A process on the CPU would sum its gradients with Gloo, while the others wait for it in NCCL.
+    if device_type == "cuda" or (count_processes() > 1 and torch.cuda.is_available()):
         raise SparsemergeError(f"PyTorch cannot use a GPU: {problem}")
     if _is_gpu_expected():
         logger.warning("PyTorch cannot use this machine's GPU, so training runs on the much slower CPU: %s", problem)
