@@ -7,13 +7,16 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.initial_adapter import save_initial_adapter
-from sparsemerge.process_pool import count_cores, create_process_pool
+from sparsemerge.process_pool import create_process_pool
 from sparsemerge.simulation.machines import MachineGroup
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.training.examples import encode_public_text
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.language_model import prepare_model
 from sparsemerge.training.precision import choose_dtype
+
+# Read before the simulator sets it to 1. It follows the cores of this process and OMP_NUM_THREADS.
+DEFAULT_THREAD_COUNT = torch.get_num_threads()
 
 _model: PeftModel  # Inherited by fork.
 
@@ -29,7 +32,7 @@ def create_adapter_directory(
 
 
 def _save_adapter(options: SimulationOptions, tokenizer: PreTrainedTokenizerBase, directory: Path) -> None:
-    torch.set_num_threads(options.workers or count_cores())
+    torch.set_num_threads(min(options.workers or DEFAULT_THREAD_COUNT, DEFAULT_THREAD_COUNT))
     configure_allocator()
     device, dtype = choose_device(), torch.float32
     if options.precision != "float32":
