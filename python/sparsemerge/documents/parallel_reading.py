@@ -50,7 +50,12 @@ def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Re
         finally:
             executor.shutdown(cancel_futures=True)
         for item in itertools.chain.from_iterable(pending):
-            yield from _complete_batch([item], _read_in_isolation(item, convert), convert)
+            try:
+                with create_process_pool(1) as executor:
+                    documents = executor.submit(_read_documents, [item], convert).result()
+            except BrokenProcessPool:
+                documents = {item: [Problem(str(item), "unreadable", "its parser crashed or ran out of memory")]}
+            yield from _complete_batch([item], documents, convert)
 
 
 def list_files_with_progress(root: Path, exclusions: Sequence[str], own_directory: Path) -> Iterator[Path | Problem]:
@@ -74,14 +79,6 @@ def _convert_file(path: Path, convert: Callable[[Contract], Result]) -> Iterator
 def _read_documents(batch: Batch, convert: Callable[[Contract], Result]) -> Documents[Result]:
     paths = (item for item in batch if isinstance(item, Path) and not is_json_lines(item))
     return {path: list(_convert_file(path, convert)) for path in paths}
-
-
-def _read_in_isolation(item: Path | Problem, convert: Callable[[Contract], Result]) -> Documents[Result]:
-    try:
-        with create_process_pool(1) as executor:
-            return executor.submit(_read_documents, [item], convert).result()
-    except BrokenProcessPool:
-        return {item: [Problem(str(item), "unreadable", "its parser crashed or ran out of memory")]}
 
 
 def _complete_batch(batch: Batch, documents: Documents[Result], convert: Callable[[Contract], Result]) -> Files[Result]:

@@ -29,7 +29,13 @@ def remove_undisplayed_actual_text(page: pypdfium2.PdfPage, objects: PageObjects
         raw.FPDFPageObjMark_GetParamBlobValue(handles[1], KEY, value := (ctypes.c_ubyte * size.value)(), size, size)
         raw.FPDFPageObjMark_RemoveParam(*handles, KEY)
         entries.append((handles, members, value))
-    glyphs = _read_glyphs(page.get_textpage())
+    text_page = page.get_textpage()
+    columns = [text_page.raw] * text_page.count_chars(), range(text_page.count_chars())
+    functions = raw.FPDFText_GetTextObject, raw.FPDFText_GetUnicode, raw.FPDFText_HasUnicodeMapError
+    # The text of each object by its address, with NUL for a glyph that has no Unicode value.
+    glyphs = collections.defaultdict[int, str](str)
+    for address, code, is_unmapped in zip(*(call_for_each(function, *columns) for function in functions), strict=True):
+        glyphs[address] += "\0" if is_unmapped else chr(code & 0x1FFFFF)
     for handles, members, value in entries:
         encoding = "utf-16" if bytes(value[:2]) in (b"\xfe\xff", b"\xff\xfe") else "latin-1"
         actual = bytes(value).decode(encoding, "ignore")
@@ -37,13 +43,3 @@ def remove_undisplayed_actual_text(page: pypdfium2.PdfPage, objects: PageObjects
         added = set(unicodedata.normalize("NFKD", actual)) - set(unicodedata.normalize("NFKD", displayed))
         if not any(map(str.isalnum, added)) or not displayed or "\0" in displayed:
             raw.FPDFPageObjMark_SetBlobParam(page.pdf, *handles, KEY, value, len(value))
-
-
-def _read_glyphs(text_page: pypdfium2.PdfTextPage) -> dict[int, str]:
-    """Returns the text of each object by its address, with NUL for a glyph that has no Unicode value."""
-    columns = [text_page.raw] * text_page.count_chars(), range(text_page.count_chars())
-    functions = raw.FPDFText_GetTextObject, raw.FPDFText_GetUnicode, raw.FPDFText_HasUnicodeMapError
-    glyphs = collections.defaultdict[int, str](str)
-    for address, code, is_unmapped in zip(*(call_for_each(function, *columns) for function in functions), strict=True):
-        glyphs[address] += "\0" if is_unmapped else chr(code & 0x1FFFFF)
-    return glyphs
