@@ -113,13 +113,12 @@ class Numbering:
         return PLACEHOLDER.sub(format_counter, get_value(level, "w:lvlText")).strip()
 
     def _format_number(self, number: int, number_format: str, language: str) -> str:
-        match number_format:
-            case "none" | "bullet":
-                return ""
-            case "decimalZero":
-                return f"{number:02}"
-            case "decimal" | "lowerLetter" | "upperLetter" | "lowerRoman" | "upperRoman":
-                return format_list_number(number_format.lower(), number)
+        if number_format in ("none", "bullet"):
+            return ""
+        if number_format == "decimalZero":
+            return f"{number:02}"
+        if number_format in ("decimal", "lowerLetter", "upperLetter", "lowerRoman", "upperRoman"):
+            return format_list_number(number_format.lower(), number)
         if (key := (number_format, language, number - number % NUMBER_BATCH_SIZE)) not in _rendered_batches:
             _rendered_batches[key] = self._render_numbers(*key)
         return _rendered_batches[key][number % NUMBER_BATCH_SIZE]
