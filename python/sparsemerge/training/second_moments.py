@@ -11,7 +11,7 @@ OVERSAMPLING = 8
 FACTOR_MULTIPLE = 16
 MINIMUM_SAMPLES_PER_FACTOR = 32
 # Eigenvalues below this share of their mean are not equalized: that would cost more time than it saves.
-MINIMUM_RELATIVE_EIGENVALUE = 0.5
+MINIMUM_RELATIVE_EIGENVALUE = 0.3
 # A feature that the public text hardly uses may be common in contracts.
 MINIMUM_RELATIVE_VARIANCE = 0.1
 
