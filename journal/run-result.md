@@ -14,6 +14,10 @@ downloads that version into a file of its own, so the version that it holds stay
 | The result in the view | A view shows only the newest run. `run continue` would take the result from a member that still downloads it. |
 | The best version whenever the trend has regressed | If most members stop reporting at version 5, a small rise at version 500 would deliver version 5. The regressed loss must also be above the best version's. |
 
+**A small improvement.** 0.4% of the base loss was at first the only tolerance. One member on a tiny model went from 5.917 to 5.777 and ended at 5.791,
+so the delivered last version lacked 10% of the improvement, and could have lacked 17%. A significant rise now also counts if it exceeds 3% of the
+improvement. That fraction is what 0.4% was in the run with 400 members (0.0106 of 0.37), so such runs decide as before. It was not tuned further.
+
 **One result for all.** The first design computed the result at each request, so that late reports of damage would count. Two adapters of
 one run could then differ, and creating the next run changed the result too, because it drops the reports. A log entry now records it.
 

@@ -165,6 +165,19 @@ def test_ledger_of_release_0_2_0_limits_the_next_run(consortium, adapter_directo
         assert Ledger.read_file(directory).runs[run_id] == RunEntry({6: expected.pop("divergence")}, 6, **expected)
 
 
+def test_ledger_of_release_0_4_0_keeps_its_spending(consortium):
+    directory = consortium.enroll_member("firm")
+    shutil.copy(Path(__file__).parent / "testdata" / "privacy-ledger-0.4.0.json", directory / FILE_NAME)
+    stored = json.loads((directory / FILE_NAME).read_text())
+    status = consortium.run_command("member", "status", "--directory=firm")["privacy"]
+    assert status["spent_epsilon"] == stored["spent_epsilon"] and not status["is_lost"]
+    ledger = Ledger.read_file(directory)
+    assert (ledger.budget, ledger.budget_source, ledger.sequence) == (Budget(3, 1e-7), "member", 15)
+    assert ledger.compute_spent_epsilon() == pytest.approx(stored["spent_epsilon"])
+    for run_id, expected in stored["runs"].items():
+        assert ledger.runs[run_id] == RunEntry(dict(expected.pop("divergences")), **expected)
+
+
 def test_member_that_an_earlier_release_locked_out_can_rejoin(
     consortium, adapter_directory, base_directory, contracts_directory, train_privately
 ):

@@ -3,11 +3,16 @@ package operator_test
 import (
 	"archive/zip"
 	"bytes"
+	"compress/zlib"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,7 +20,9 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/platform/config"
@@ -46,12 +53,21 @@ func TestWriteStoredFormats(t *testing.T) {
 	coordinator := s.startCoordinator()
 	saved, outbox := s.inviteFirm(savedMemberPath), s.inviteFirm(outboxMemberPath)
 	s.writeAdapterOfSize("initial", storedParameterCount)
-	s.writeCoordinateMap("initial")
+	s.writeFactoredMap("initial")
 	s.createRun("initial", "learning.partition_period=2")
 	s.trainRound(saved, outbox)
 	s.trainRound(saved, outbox)
 	s.forceSnapshotAndAuditArchive(proxyURL)
-	run := s.trainRound(saved, outbox)
+
+	// Only the agent of a pipelined trainer with int8 deltas keeps logs of its version and its residual.
+	outbox.trainer.Mode = member.ModePipelined
+	run := s.completeRound([]*firm{saved, outbox}, func(index int, task *member.Task) {
+		if index == 0 {
+			s.submitDelta(saved, task, index)
+		} else {
+			s.submitInt8Delta(outbox, task)
+		}
+	})
 
 	s.submitDelta(saved, s.waitForTask(saved, run), 0)
 	s.waitUntil(func(t *assert.CollectT) {
@@ -60,6 +76,9 @@ func TestWriteStoredFormats(t *testing.T) {
 		require.Equal(t, run.Version+1, status.LastSavedRound)
 	})
 	task := s.waitForTask(outbox, run)
+	held, err := outbox.trainer.GetVector(t.Context(), run.ID, run.Version, false)
+	require.NoError(t, err)
+	require.Equal(t, run.Version, held.Version)
 	s.runCommand("cluster", "backup", backupPath)
 	s.runCommand("evidence", evidencePath)
 	events := s.listAuditEvents()
@@ -70,7 +89,7 @@ func TestWriteStoredFormats(t *testing.T) {
 
 	// Without a coordinator, the second member's update stays in its outbox.
 	require.NoError(t, coordinator.StopProcess())
-	s.submitDelta(outbox, task, 1)
+	s.submitInt8Delta(outbox, task)
 	require.NoError(t, saved.agent.StopProcess())
 	require.NoError(t, outbox.agent.StopProcess())
 	expected.Members = map[string]storedMember{
@@ -78,6 +97,36 @@ func TestWriteStoredFormats(t *testing.T) {
 	}
 	s.requireSnapshotAndLogTail()
 	s.writeArchive(archivePath, expected)
+}
+
+// generateLevels returns storedParameterCount int8 values from -3 to 3.
+func generateLevels(seed uint64) []byte {
+	random, levels := rand.New(rand.NewPCG(seed, 0)), make([]byte, storedParameterCount)
+	for index := range levels {
+		levels[index] = byte(random.IntN(7) - 3)
+	}
+	return levels
+}
+
+// writeFactoredMap gives an adapter a coordinate map with one row of compressed factors.
+func (s shell) writeFactoredMap(adapterName string) {
+	var factors bytes.Buffer
+	compressor := zlib.NewWriter(&factors)
+	_, err := compressor.Write(generateLevels(0))
+	require.NoError(s.t, err)
+	require.NoError(s.t, compressor.Close())
+	diagonal := weights.ViewBytes(slices.Repeat([]float32{4}, storedParameterCount))
+	header := fmt.Appendf(nil, `{"layer.lora_A.weight.diagonal":{"dtype":"F32","shape":[%[1]d],"data_offsets":[0,%[2]d]},
+		"layer.lora_A.weight.factors":{"dtype":"U8","shape":[%[3]d],"data_offsets":[%[2]d,%[4]d]}}`,
+		storedParameterCount, len(diagonal), factors.Len(), len(diagonal)+factors.Len())
+	content := slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header, diagonal, factors.Bytes())
+	s.writeFile(filepath.Join(adapterName, adapter.CoordinateMapFileName), string(content))
+}
+
+func (s shell) submitInt8Delta(trained *firm, task *member.Task) {
+	require.NoError(s.t, os.WriteFile(task.ResultPath, generateLevels(uint64(task.Round)), 0o600))
+	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1, Scale: 5e-4, StepSeconds: 0.1}
+	require.NoError(s.t, trained.trainer.SubmitDeltaRequest(s.t.Context(), request))
 }
 
 // forceSnapshotAndAuditArchive commits snapshotEntryCount commands that each add an audit record.
