@@ -76,7 +76,7 @@ def _compute_factors(batch: list[Any]) -> torch.Tensor:
 
     def map_values(values: torch.Tensor, *parts: torch.Tensor) -> torch.Tensor:
         tensor_map = copy.copy(first_map)
-        tensor_map.parts = parts
+        tensor_map.parts = list(parts)
         return tensor_map(values)
 
     return torch.vmap(map_values)(values, *map(torch.stack, zip(*(item.parts for item in maps), strict=True)))
