@@ -43,3 +43,16 @@ replacement of a coordinator, heartbeats, and every request to an aggregator tha
 The other paths now need a quorum. What remains without one is a node's report on its own health, from which `status` learns
 that an override is needed, and the peer protocol, through which the node recovers. For those, coordinators also store the list
 beside their credentials. Aggregators have no writable disk, so they wait for a heartbeat's reply instead.
+
+## Aggregators that have missed a revocation
+
+On separate machines, two aggregators accepted a merge request from a revoked coordinator 0.06 and 0.08 s after `cluster revoke` had returned.
+They learn of it with their next heartbeat, and one that was cut off would have obeyed indefinitely. The test polled until the refusal, so it passed.
+
+| Option | Cost |
+| --- | --- |
+| Ask a coordinator before each merge request, as the download cache does | A round trip and a read barrier in every merge, and a stall if that coordinator is paused |
+| The command sends the list to each aggregator | It misses one that the operator cannot reach |
+| **A lease of 3 s from each accepted heartbeat, which the command outlasts** | The command takes 6 s |
+
+A coordinator without a quorum now refuses an aggregator at once. It used to wait for a barrier, but had written the header before it.

@@ -65,6 +65,7 @@ func (s *Server) RunHeartbeats(ctx context.Context) error {
 
 func (s *Server) sendHeartbeats(ctx context.Context, address string, message []byte, replies chan<- shard.HeartbeatReply) {
 	for failing := false; ; {
+		leaseEnd := time.Now().Add(shard.LeaseDuration)
 		reply, err := s.sendHeartbeat(ctx, address, message)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.config.Logger.Warn("coordinator does not accept heartbeats", "coordinator", address, "error", err)
@@ -72,7 +73,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 		interval := busyHeartbeatInterval
 		if failing = err != nil; !failing {
 			interval = shard.HeartbeatInterval
-			s.markRegistered()
+			s.extendLease(leaseEnd)
 		}
 		select {
 		case replies <- reply:

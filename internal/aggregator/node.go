@@ -56,7 +56,7 @@ func newHandler(credentials *identity.Credentials, server *Server, cache http.Ha
 		Namespace: monitoring.Namespace, Name: "merge_request_duration_seconds", Help: "Duration of the coordinators' merge requests, by HTTP status.",
 	}, []string{"code"})
 	mux := http.NewServeMux()
-	mux.Handle("/", server.requireRegistration(restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
+	mux.Handle("/", server.requireLease(restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
 
 	sizes := prometheus.NewSummaryVec(prometheus.SummaryOpts{
 		Namespace: monitoring.Namespace, Name: "cache_response_bytes", Help: "Size of the download cache's responses to members, by HTTP status.",
@@ -67,20 +67,39 @@ func newHandler(credentials *identity.Credentials, server *Server, cache http.Ha
 	monitors := []identity.Role{identity.RoleOperator, identity.RoleMonitor}
 	acknowledge := restrict(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") }), monitors...)
 	mux.Handle(string(protocol.RouteHealth), acknowledge)
-	mux.Handle(string(protocol.RouteReadiness), server.requireRegistration(acknowledge))
+	mux.Handle(string(protocol.RouteReadiness), server.requireLease(acknowledge))
 	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations, sizes), monitors...))
 	return mux
 }
 
-// requireRegistration refuses requests until the aggregator knows which certificates are revoked. It waits briefly,
-// because the leader's first request can overtake its reply to the first heartbeat.
-func (s *Server) requireRegistration(handler http.Handler) http.Handler {
+// requireLease refuses requests while the aggregator may have missed a revocation. It waits briefly, because the
+// leader's first request can overtake its reply to a heartbeat.
+func (s *Server) requireLease(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		select {
-		case <-s.registered:
-			handler.ServeHTTP(writer, request)
-		case <-time.After(shard.HeartbeatInterval):
-			http.Error(writer, "no coordinator with a quorum has answered this aggregator since its start", http.StatusServiceUnavailable)
+		timeout := time.After(shard.HeartbeatInterval)
+		for extension := s.leaseSignal.GetChannel(); !s.hasLease(); extension = s.leaseSignal.GetChannel() {
+			select {
+			case <-extension:
+			case <-timeout:
+				http.Error(writer, fmt.Sprintf("no coordinator with a quorum has answered this aggregator in the last %s", shard.LeaseDuration), http.StatusServiceUnavailable)
+				return
+			}
 		}
+		handler.ServeHTTP(writer, request)
 	})
+}
+
+func (s *Server) hasLease() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.leaseEnd)
+}
+
+func (s *Server) extendLease(leaseEnd time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if leaseEnd.After(s.leaseEnd) {
+		s.leaseEnd = leaseEnd
+		s.leaseSignal.NotifySubscribers()
+	}
 }

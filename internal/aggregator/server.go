@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
@@ -34,11 +35,11 @@ type Server struct {
 	origin *client.Client
 	// heartbeatSignal requests a heartbeat at once.
 	heartbeatSignal wait.Broadcaster
-	// registered closes at the first accepted heartbeat, whose reply carries the cluster's current revocations.
-	registered     chan struct{}
-	markRegistered func()
+	// leaseSignal reports an accepted heartbeat, whose reply carries the cluster's current revocations.
+	leaseSignal wait.Broadcaster
 
-	mutex sync.Mutex
+	mutex    sync.Mutex
+	leaseEnd time.Time
 	// sessions holds the idle sessions, least recently used first. A request takes its session out.
 	sessions []serverSession
 }
@@ -50,9 +51,8 @@ type serverSession struct {
 
 // NewServer returns a server. The caller serves NewHandler and calls RunHeartbeats.
 func NewServer(config ServerConfig) *Server {
-	registered := make(chan struct{})
 	origin := client.NewClient(client.Config{HTTP: config.Client, Coordinators: config.Coordinators, AttemptLimit: len(config.Coordinators)})
-	return &Server{config: config, origin: origin, registered: registered, markRegistered: sync.OnceFunc(func() { close(registered) })}
+	return &Server{config: config, origin: origin}
 }
 
 // NewHandler serves shard.UpdatesPath and shard.SumsPath. The caller admits only coordinators.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -127,10 +128,13 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 	if !slices.Contains(rule.roles, call.peer.Role) {
 		return nil, protocol.NewRefusal(protocol.CodeForbidden, "role %s may not call %s", call.peer.Role, call.request.Pattern)
 	}
+	// A barrier would not help an aggregator, because the response's header already lists the known revocations.
+	if call.peer.Role == identity.RoleAggregator && !c.isConnected.Load() {
+		return nil, fmt.Errorf("replica %d has no quorum or is catching up", c.Node.ID)
+	}
 	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
-	needsQuorum := needsRoster || call.peer.Role == identity.RoleAggregator
-	// A replica that is cut off or catching up answers no member or aggregator, and only a current roster may refuse a member.
-	if !rule.skipsBarrier || (needsQuorum && !c.isConnected.Load()) || (needsRoster && c.authenticateMember(call) != nil) {
+	// A replica that is cut off or catching up answers no member, and only a current roster may refuse a member.
+	if !rule.skipsBarrier || (needsRoster && !c.isConnected.Load()) || (needsRoster && c.authenticateMember(call) != nil) {
 		if err := c.waitForBarrier(ctx); err != nil {
 			return nil, err
 		}

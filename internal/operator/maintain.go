@@ -12,10 +12,16 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 )
+
+// revocationDelay is the time after which each aggregator has learnt of a revocation or lost its lease. A coordinator
+// that is cut off extends leases for up to 3 s, until its probe of the quorum fails.
+const revocationDelay = shard.LeaseDuration + 3*time.Second
 
 // RestartNodes calls restart for each node, only while all nodes are healthy, in the order of an upgrade: the
 // followers, the leader, and then the aggregators. It returns the nodes in that order.
@@ -119,5 +125,6 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protoco
 	if err := reopened.addRevocations(ctx, revocations); err != nil {
 		return nil, fmt.Errorf("the earlier certificates of %s may still be valid; repeat the command: %w", name, err)
 	}
+	wait.SleepForDuration(ctx, revocationDelay)
 	return revocations, nil
 }

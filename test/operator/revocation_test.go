@@ -110,7 +110,13 @@ func TestRevocationEndsEveryEarlierCertificate(t *testing.T) {
 		superseded := c.copyCredentials(name)
 		c.runCommand("cluster", "renew")
 		revoked = append(revoked, superseded, c.copyCredentials(name))
-		c.requireRevocation(superseded, c.cluster.ListNodes(), func() { c.runCommand("cluster", "revoke", name) })
+		c.requireRevocation(superseded, c.cluster.ListNodes(), func() {
+			c.runCommand("cluster", "revoke", name)
+			for _, node := range c.cluster.Aggregators {
+				_, isRefused := c.openConnection(superseded, node, getPermittedPath(superseded, node))
+				require.True(t, isRefused, "%s accepts %s after the command has returned", node.Name, name)
+			}
+		})
 		require.Contains(t, c.runCommand("cluster", "revocations"), name)
 	}
 	require.Contains(t, c.runCommand("audit"), protocol.EventCertificatesRevoked)
