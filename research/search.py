@@ -5,12 +5,13 @@ value than the best case's have been tried. The best case then runs with the oth
 """
 
 import argparse
+import collections
 import itertools
 import math
-import statistics
 from pathlib import Path
 
 from research.cases import RESULTS_DIRECTORY, TIMED_WORKLOADS, WORKLOADS, Case, Results, read_results
+from sparsemerge.simulation.clock import BASELINE_TRANSFER_SECONDS
 
 SEEDS = (1, 2, 3)
 TUNING_SEED = 1
@@ -58,15 +59,23 @@ def get_stages(workload: str) -> dict[str, tuple[list[str], list[str]]]:
 def get_validation_losses(results: Results, workload: str, baseline: str) -> dict[Case, float]:
     """Returns the validation loss of each case of one search. That of a diverged run is infinite.
 
-    The search is at the duration that has the most cases.
+    The search is at the longest duration that has several cases.
     """
     losses = {
         case: row["validation_loss"] or math.inf
         for case, row in results.items()
         if (case.workload, case.get_value("baseline"), case.get_value("seed")) == (workload, baseline, str(TUNING_SEED))
     }
-    duration = statistics.mode([case.get_value("duration-seconds") for case in losses] or [""])
+    counts = collections.Counter(case.get_value("duration-seconds") for case in losses)
+    duration = max(counts, key=lambda value: (counts[value] > 1, float(value or 0)), default="")
     return {case: loss for case, loss in losses.items() if case.get_value("duration-seconds") == duration}
+
+
+def has_shortest_overlapped_round(case: Case) -> bool:
+    """Returns whether the transfers set the round length, so that fewer local steps would change nothing."""
+    if case.get_value("baseline") != "diloco-overlap":
+        return False
+    return float(case.get_value(LOCAL_STEPS)) * float(case.get_value("step-seconds")) <= BASELINE_TRANSFER_SECONDS
 
 
 def list_edges(best: Case, losses: dict[Case, float], names: list[str]) -> list[tuple[str, float]]:
@@ -75,6 +84,8 @@ def list_edges(best: Case, losses: dict[Case, float], names: list[str]) -> list[
     for name in names:
         value = float(best.get_value(name))
         for direction in (-1, 1):
+            if (name, direction) == (LOCAL_STEPS, -1) and has_shortest_overlapped_round(best):
+                continue
             beyond = [item for item in GRIDS[name][::direction] if direction * (item - value) > 0]
             if beyond and all(direction * (float(case.get_value(name)) - value) <= 0 for case in losses):
                 edges.append((name, beyond[0]))

@@ -33,6 +33,7 @@ class BaselineSettings:
     adam_beta1: float = 0.8
     adam_beta2: float = 0.99
     own_delta_factor: float = 1.0
+    # Off, because 0.3 gained at most 0.001 and 1 diverged. Try it in a new search (journal/diloco-on-the-clock.md).
     eager_factor: float = 0.0
 
     def compute_server_step(self, round_number: int, round_count: int) -> float:
