@@ -44,3 +44,19 @@ func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testin
 	require.Contains(t, c.runCommand("audit"), protocol.EventWeightRestored)
 	c.runCommand("status", "--strict")
 }
+
+func TestScreeningSuspendsASignFlipperAmongFourMembers(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(4)
+	c.writeAdapter("initial")
+	c.createRun("initial", "screening=true", "rounds=100")
+
+	for run := c.getRun(); run.Round == nil || run.Round.Descriptor.RosterCount == len(firms); {
+		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
+		run = c.trainWithCommonDirection(firms, firms[0])
+	}
+	for index, status := range c.getReport().Members {
+		require.Equal(t, index == 0, status.State == protocol.MemberSuspended, status.Name)
+	}
+}
