@@ -72,7 +72,8 @@ A member whose whole CPU share is limited runs 30 to 300 times slower, and its l
 
 - Python's work around the steps is about 27 ms a round, which becomes 1 to 3 s. Emulated trainers therefore train for only 0.7 to 0.9 of the time.
 - Expanding the map and checking the gradients made round 1 last 90 s. The limit now begins with the first step.
-- Handshakes and views do not grow with the adapter, so only messages above 4 kB are scaled.
+- Handshakes and views do not grow with the adapter, so only messages above 4 kB were scaled. That passed with 12 members, but
+  the manifest of 400 has 26 kB, which then took 4 s. After 15 rounds, 87 members were late. Downloads are now scaled only above 30 kB.
 - One TLS record took 2.6 s, above the stall timeout, so each download was restarted: 75 kB a round for a delta of 53 kB. I first blamed the
   handshakes. With `extra_stall_seconds` there were no stalls.
 - A loss that rose from version 6 looked like an overshoot from staleness. The ten members of that trial all had one type of contract, and their own loss kept falling.

@@ -10,8 +10,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 BYTES_PER_MEGABIT = 125_000
 # Connections take turns in packets of this transfer time, so that a download does not hold back a heartbeat.
 PACKET_SECONDS, LARGEST_MESSAGE_BYTES = 0.02, 1 << 20
-# Bytes that arrive within LATENCY_SECONDS are one message. Handshakes, views and receipts are not larger than this.
-LATENCY_SECONDS, CONTROL_MESSAGE_BYTES = 0.01, 4096
+# Bytes that arrive within LATENCY_SECONDS are one message.
+LATENCY_SECONDS = 0.01
+# The largest messages that do not grow with the adapter: a handshake, and the manifest of 400 members.
+UNSCALED_UPLOAD_BYTES, UNSCALED_DOWNLOAD_BYTES = 4096, 30_000
 
 
 class Link(ThreadingHTTPServer):
@@ -26,18 +28,19 @@ class Link(ThreadingHTTPServer):
         self._lock, self._idle_time = threading.Lock(), 0.0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
+    def forward_bytes(self, source: socket.socket, destination: socket.socket, unscaled_bytes: int) -> None:
         """Copies until either side closes its connection."""
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(OSError):
             while source.recv(1, socket.MSG_PEEK):
                 time.sleep(LATENCY_SECONDS)
-                self._send_message(source.recv(LARGEST_MESSAGE_BYTES), destination)
+                message = source.recv(LARGEST_MESSAGE_BYTES)
+                self._send_message(message, destination, self._scale if len(message) > unscaled_bytes else 1)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
 
-    def _send_message(self, message: bytes, destination: socket.socket) -> None:
-        bytes_per_second = self.mbit * BYTES_PER_MEGABIT / (self._scale if len(message) > CONTROL_MESSAGE_BYTES else 1)
+    def _send_message(self, message: bytes, destination: socket.socket, scale: float) -> None:
+        bytes_per_second = self.mbit * BYTES_PER_MEGABIT / scale
         packet_size = math.ceil(min(bytes_per_second * PACKET_SECONDS, len(message)))
         for start in range(0, len(message), packet_size):
             packet = message[start : start + packet_size]
@@ -55,5 +58,7 @@ class _TunnelHandler(BaseHTTPRequestHandler):
         host, _, port = self.path.rpartition(":")
         with contextlib.suppress(OSError), socket.create_connection((host, int(port))) as upstream:
             self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            threading.Thread(target=self.server.forward_bytes, args=(self.connection, upstream), daemon=True).start()
-            self.server.forward_bytes(upstream, self.connection)
+            threading.Thread(
+                target=self.server.forward_bytes, args=(self.connection, upstream, UNSCALED_UPLOAD_BYTES), daemon=True
+            ).start()
+            self.server.forward_bytes(upstream, self.connection, UNSCALED_DOWNLOAD_BYTES)
