@@ -1,10 +1,14 @@
 """Pictures, shapes and text boxes in word-processor files."""
 
+import base64
 import gzip
+import io
 from pathlib import Path
 
+import docx
 import pytest
 from document_files import create_open_document, create_word_file, format_paragraph
+from PIL import Image
 
 from sparsemerge.documents.extraction import Extraction
 from sparsemerge.documents.office import extract_office_text
@@ -67,9 +71,10 @@ def test_only_covered_text_is_skipped(create_file):
     assert extract_office_text(create_file(left_points=200)) == Extraction("Rent\nSum\nTax")
 
 
-@pytest.mark.parametrize("create_file", [create_drawing_file, create_vml_file, create_open_document_file])
+@pytest.mark.parametrize(
+    "create_file", [create_drawing_file, create_vml_file, create_open_document_file, create_rtf_file]
+)
 def test_shape_behind_text_covers_nothing(create_file):
-    """RTF is absent, because LibreOffice 7.4 displays its shapes in front of the text."""
     assert extract_office_text(create_file(is_behind=True)) == Extraction("Rent\nSum\nTax")
 
 
@@ -104,3 +109,61 @@ def test_binary_word_drawings(name, expected):
     """LibreOffice saved the files. Both have a header, and the second has a comment and hidden text in its box."""
     content = gzip.decompress(Path(__file__).with_name("testdata").joinpath(f"{name}.doc.gz").read_bytes())
     assert extract_office_text(content).text.split() == expected.split()
+
+
+@pytest.mark.parametrize(("fill_color", "expected"), [(0, "Rent\nTax"), (0xCCFFFF, "Rent\nSum\nTax")])
+def test_only_a_black_rtf_background_hides_text(fill_color, expected):
+    fill = rb"{\sp{\sn fillColor}{\sv %d}}{\sp{\sn fFilled}{\sv 1}}" % fill_color
+    content = create_rtf_file(is_behind=True).replace(rb"{\sp{\sn fBehind", fill + rb"{\sp{\sn fBehind")
+    assert extract_office_text(content).text == expected
+
+
+def create_picture(color):
+    Image.new("RGBA", (9, 9), color).save(output := io.BytesIO(), "PNG")
+    return output.getvalue()
+
+
+def format_frame(color, attributes):
+    data = f"<office:binary-data>{base64.b64encode(create_picture(color)).decode()}</office:binary-data>"
+    image = f"<draw:image>{data}</draw:image>"
+    return f'<draw:frame {DRAWING_NAMESPACES} draw:style-name="G" {attributes}>{image}</draw:frame>'
+
+
+FOREGROUND_STYLE = (
+    '<style:style style:name="G" style:family="graphic"><style:graphic-properties style:wrap="run-through" '
+    'style:run-through="foreground" style:vertical-pos="from-top" style:horizontal-pos="from-left" {}/></style:style>'
+)
+
+
+@pytest.mark.parametrize(("color", "expected"), [("#ff000010", "Rent"), ("#ff0000ff", "")])
+def test_text_under_a_page_picture_is_read_if_it_is_transparent(color, expected):
+    frame = format_frame(
+        color, 'text:anchor-type="paragraph" svg:x="0cm" svg:y="0cm" svg:width="17cm" svg:height="24cm"'
+    )
+    content = create_open_document(f"<text:p>{frame}Rent</text:p>", FOREGROUND_STYLE.format(""))
+    assert extract_office_text(content).text == expected
+
+
+def test_open_document_picture_has_its_original_position():
+    """A .docx file cannot position a picture relative to the end margin of a paragraph."""
+    frame = format_frame(
+        "black", 'text:anchor-type="paragraph" svg:x="0cm" svg:y="0cm" svg:width="1.5cm" svg:height="1cm"'
+    )
+    style = FOREGROUND_STYLE.format('style:horizontal-rel="paragraph-end-margin"')
+    assert extract_office_text(create_open_document(f"<text:p>{frame}Rent</text:p>", style)) == Extraction("Rent")
+
+
+@pytest.mark.parametrize(("width_points", "expected"), [(100, []), (400, ["partly unsupported"])])
+def test_wide_picture_beside_text_is_reported(width_points, expected):
+    document = docx.Document()
+    document.add_paragraph("Rent")
+    document.add_picture(io.BytesIO(create_picture("gray")), width=12700 * width_points)
+    document.save(output := io.BytesIO())
+    vml = create_word_body(f'<w:pict><v:shape style="width:{width_points}pt"><v:imagedata/></v:shape></w:pict>')
+    rtf = rf"{{\rtf1 Rent{{\pict\pngblip\picwgoal{20 * width_points}\pichgoal900 {create_picture('gray').hex()}}}}}"
+    for content in (output.getvalue(), vml, rtf.encode()):
+        assert list(extract_office_text(content).omissions) == expected
+
+
+def test_embedded_object_is_reported():
+    assert list(extract_office_text(create_word_body("<w:object/>")).omissions) == ["partly unsupported"]

@@ -210,3 +210,19 @@ def test_stamped_scan_is_reported_unless_it_has_ocr_text():
     extraction = extract_pdf_text(create_pdf(stamped, PAGE_IMAGE + "3 Tr " + PRICE_LINE))
     assert extraction.text == "Pay him 5 million today."
     assert extraction.omissions["scanned"].startswith("1 of 2 pages")
+
+
+def test_form_labels_that_reach_the_margin_are_kept():
+    form = "".join(draw_lines("Name and signature", top=top) for top in (400, 100)) + draw_lines("York Lease", top=30)
+    assert read_lines(form, form, form) == ["Name and signature"] * 6
+
+
+def test_header_that_repeats_the_title_is_removed():
+    header, title = draw_lines("York Lease", top=810), draw_lines("York Lease", top=500)
+    assert read_lines(header + title, header + draw_lines(*COLUMNS[0])) == ["York Lease", *COLUMNS[0]]
+
+
+def test_text_between_a_background_and_a_large_image_is_read():
+    lines = [f"{letter * 20} clause" for letter in "abcdefghijklmnopqrstuvwxyz"]
+    image = "q 595 0 0 {} 0 0 cm BI /W 1 /H 1 /CS /G /BPC 8 ID z EI Q\n"
+    assert read_lines(image.format(842) + draw_lines(*lines, top=800) + image.format(440)) == lines

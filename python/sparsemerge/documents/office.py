@@ -16,6 +16,8 @@ LEGACY_SIGNATURE = re.compile(rb"(?s)\xd0\xcf\x11\xe0|\xdb\xa5|\xffWPC|.{0,8}(\{
 HTML_SIGNATURE = re.compile(rb"(?i)(\xef\xbb\xbf)?\s*(<[!?][^<>]*>\s*)*<html")
 # RTF stores each displayed number as a label. Without these control words it is text, and is not counted again.
 RTF_LIST_WORD = re.compile(rb"(?<!\\)\\(listtext|ls\d+)\b ?")
+# LibreOffice draws these shapes in front of the text, so their fill is removed, unless it is black (group 1).
+RTF_BACKGROUND_SHAPE = re.compile(rb"(?s)(fillColor\W+sv 0\}(?:(?!\\shpinst).)*+)|fBehindDocument\W+sv 1")
 # LibreOffice would export these to .docx as ordinary text.
 HIDDEN_OPEN_DOCUMENT_ELEMENTS = etree.XPath(
     "//text:section[@text:display = 'none' or @text:is-hidden = 'true']"
@@ -45,4 +47,5 @@ def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
         content = RTF_LIST_WORD.sub(b"{}", content)
     if content.startswith(b"{"):  # LibreOffice keeps an unknown field, but turns each kind of AUTONUM into SEQ AutoNr.
         content = re.sub(rb"AUTONUM(?=LGL|OUT)", b"_AUTONUM", content)
-    return WordReader(Package(convert_with_libreoffice(content, "docx", "read it")), hidden_count).extract_text()
+        content = RTF_BACKGROUND_SHAPE.sub(lambda match: match[1] or match[0] + rb"}}{\sp{\sn fFilled}{\sv 0", content)
+    return WordReader(Package(convert_with_libreoffice(content, "docx", "read it")), hidden_count).extract_text(content)

@@ -65,10 +65,13 @@ def remove_running_lines(pages: list[Page]) -> None:
             for pattern in (pattern for _, patterns in margin for pattern in patterns):
                 page_indices[pattern].add(index)
     removed = [set(_find_page_numbers(page, rows)) for page, rows in zip(pages, page_rows, strict=True)]
-    minimum_count = 2 if len(pages) <= 6 else 3
+    # A row that is as frequent in the body as in a margin is a label of a repeated form.
+    body_counts = collections.Counter(_merge_fragments(sorted(row)).text for rows in page_rows for row in rows)
+    body_counts.subtract(_merge_fragments(sorted(row)).text for _, margin in margins for row, _ in margin)
     for index, margin in margins:
         for row, patterns in margin:
             occurrences = [page_indices[pattern] for pattern in patterns]
+            minimum_count = max(2 if len(pages) <= 6 else 3, body_counts[_merge_fragments(sorted(row)).text] + 1)
             nearby = {index - 2, index - 1, index + 1, index + 2}  # Odd and even pages can have different headers.
             if any(len(indices) >= minimum_count and indices & nearby for indices in occurrences):
                 removed[index].update(row)
@@ -92,8 +95,6 @@ def order_lines(page: Page) -> Iterator[str]:
 
 
 def _merge_fragments(fragments: list[Fragment]) -> Fragment:
-    if len(fragments) == 1:
-        return fragments[0]
     texts, lefts, bottoms, rights, tops = zip(*fragments, strict=True)
     return Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
 

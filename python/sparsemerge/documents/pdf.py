@@ -158,7 +158,6 @@ def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
     first, last = start_boxes[is_first], end_boxes[is_last]
     boxes = numpy.hstack([numpy.minimum(first, last)[:, :2], numpy.maximum(first, last)[:, 2:]]).tolist()
     for start, end, box in zip(text.starts[is_first].tolist(), text.ends[is_last].tolist(), boxes, strict=True):
-        if "  " in (content := text.text[start : end + 1]) or not content.isprintable():
-            content = " ".join(content.translate(HYPHEN_MARKS).split())
-            content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+        content = " ".join(text.text[start : end + 1].translate(HYPHEN_MARKS).split())
+        content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
         yield Fragment(content, *box)

@@ -36,13 +36,12 @@ def select_invisible_glyphs(
     owners = objects.find_owners(text)
     is_tested = (owners >= 0) & is_candidate[owners]
 
-    # The result of OCR is not drawn, or is drawn before the page's image. The image then shows whether it is legible.
+    # OCR text is not drawn, or precedes the page's image. If it leaves no mark, the image shows whether it is legible.
     is_image = objects.kinds == raw.FPDF_PAGEOBJ_IMAGE
     is_scan = is_image & ((objects.boxes[:, 2:] - objects.boxes[:, :2]).prod(axis=1) > math.prod(page.get_size()) / 2)
     is_undrawn = objects.render_modes[owners] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
     scan_index = is_scan.nonzero()[0].max(initial=-1)
     is_recognized = is_tested & (is_undrawn | (owners < scan_index)) & text.select_glyphs(objects.boxes[is_image])
-    is_tested &= ~is_recognized
 
     def render_glyphs(is_drawn: ndarray, glyph_mask: ndarray) -> ndarray:
         call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
@@ -52,28 +51,27 @@ def select_invisible_glyphs(
         words = text.is_boundary[:-1].cumsum()
         return numpy.bincount(words, values)[words] / numpy.bincount(words)[words]
 
-    is_sampled = is_tested | is_recognized
-    background = render_glyphs(~objects.is_text, is_sampled)
+    background = render_glyphs(~objects.is_text, is_tested)
     groups = _separate_overlapping_objects(text.glyph_boxes[is_tested], owners[is_tested], len(is_candidate))
     extents = numpy.where(is_tested, 0.0, 1.0)
-    for group in numpy.unique(groups[owners[is_tested]])[:MAXIMUM_GROUP_COUNT]:
+    for group in numpy.unique(groups[owners[is_tested & ~is_undrawn]])[:MAXIMUM_GROUP_COUNT]:
         is_member = is_tested & (groups[owners] == group)
         is_drawn = ~objects.is_text
         is_drawn[owners[is_member]] = True
-        changes = abs(render_glyphs(is_drawn, is_member) - background[:, is_member[is_sampled]])
+        changes = abs(render_glyphs(is_drawn, is_member) - background[:, is_member[is_tested]])
         is_marked = changes.max(axis=0) >= MINIMUM_CONTRAST
         extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
     # A glyph that only protrudes from a cover is hidden with the rest of its word.
     is_alphanumeric = numpy.array([text.text[index].isalnum() for index in text.glyph_indices.tolist()])
     is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & is_alphanumeric) > 0))
     if is_recognized.any():
-        levels = background[:, is_recognized[is_sampled]].min(axis=0)
+        levels = background[:, is_recognized[is_tested]].min(axis=0)
         is_cover[: max(scan_index, is_image.argmax()) + 1] = False
         is_covered = text.select_glyphs([*objects.boxes[is_cover], *annotation_boxes]) | ~is_undrawn
         is_blank, brightest = is_recognized.copy(), levels.max(axis=(1, 2))
         is_blank[is_recognized] = brightest - levels.min(axis=(1, 2)) < MINIMUM_CONTRAST
         is_blank[is_recognized] &= (brightest <= MAXIMUM_DARK_LEVEL) | is_covered[is_recognized]
-        is_invisible |= is_recognized & (average_over_word(is_blank) >= 0.5)
+        is_invisible &= ~is_recognized | (average_over_word(is_blank) >= 0.5)
     return is_invisible
 
 

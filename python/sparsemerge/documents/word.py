@@ -33,6 +33,11 @@ FRONT_DRAWING = compile_xpath(
     " | v:*[contains(@style, 'absolute')][not(contains(@style, 'z-index:-') or self::v:line)]"
 )
 HAS_FLOATING_DRAWING = compile_xpath("boolean(//w:drawing/*[@behindDoc] | //w:pict/*[contains(@style, 'absolute')])")
+# Embedded objects, and pictures and charts that are at least $width_points wide.
+FIGURES = compile_xpath(
+    "//w:object | //w:drawing/*[*/@cx >= 12700 * $width_points]//*[local-name() = 'pic' or local-name() = 'chart']"
+    " | //w:pict/*[v:imagedata][not(substring-before(substring-after(@style, 'width:'), 'pt') < $width_points)]"
+)
 HAS_DELETED_MARK = compile_xpath("boolean(w:pPr/w:rPr[w:del or w:moveFrom])")
 ENDS_EMPTY_FIELD = compile_xpath("(. | ../following-sibling::*[w:t or w:fldChar][1]/*)/@w:fldCharType = 'end'")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
@@ -45,7 +50,7 @@ class WordReader:
     """Converts the elements of one document to text. `hidden_count` characters were removed before."""
 
     def __init__(self, package: Package, hidden_count: int = 0) -> None:
-        self._hidden_count, self._needs_layout, self._has_drawings = hidden_count, False, False
+        self._hidden_count, self._needs_layout = hidden_count, False
         self._package = package
         documents = package.parse_related_parts("", "officeDocument")
         if [root.tag for root in documents.values()] != [f"{W}document"]:
@@ -59,7 +64,9 @@ class WordReader:
         self._defaults = next(map(_read_properties, styles.iter(f"{W}rPrDefault")), {})
         for background in self._root.iterfind(f"{W}background"):
             self._defaults["shading"] = background.get(f"{W}color", "")
-        self._resolved_styles: dict[str | None, Properties] = {}
+        headers = package.parse_related_parts(self._name, "header")
+        self._has_floating_drawings = any(map(HAS_FLOATING_DRAWING, [self._root, *headers.values()]))
+        self._get_style = functools.cache(self._resolve_style)
         self._note_references: set[tuple[str, str]] = set()
         # The instruction of each open field whose displayed result has not begun.
         self._instructions: list[str] = []
@@ -67,38 +74,31 @@ class WordReader:
         # The text before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
 
-    def extract_text(self) -> Extraction:
-        """Returns the visible body, followed by its notes."""
+    def extract_text(self, original: bytes | None = None) -> Extraction:
+        """Returns the visible body and notes. `original` is the file before its conversion, which moves drawings."""
         text = self._read_elements(self._root, self._defaults)
         for kind in ("footnote", "endnote"):
             notes = {(kind, note.get(f"{W}id")): note for note in self._parse_part(f"{kind}s")}
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
-        visible_text = self._render_layout().remove_hidden_words(text) if self._needs_layout and text.strip() else text
+        visible_text = self._render_layout(original).remove_hidden_words(text) if self._needs_layout and text else text
         omissions = describe_hidden_text(self._hidden_count + len(text) - len(visible_text))
-        if not text.strip() and not omissions and self._has_drawings:
-            omissions = {"scanned": "it has images but no text; run OCR on it"}
+        if FIGURES(self._root, width_points=280 if text else 0):  # Narrower pictures are usually logos or signatures.
+            omissions["partly unsupported" if text else "scanned"] = "any text in its pictures or objects needs OCR"
         return Extraction("\n".join(filter(None, map(str.strip, visible_text.split("\n")))), omissions)
 
     def _parse_part(self, kind: str) -> etree._Element:
         return next(iter(self._package.parse_related_parts(self._name, kind).values()), etree.Element(kind))
 
-    @functools.cached_property
-    def _has_floating_drawings(self) -> bool:
-        headers = self._package.parse_related_parts(self._name, "header")
-        return any(map(HAS_FLOATING_DRAWING, [self._root, *headers.values()]))
-
     def _resolve_style(self, style_id: str | None, depth: int = 0) -> Properties:
         if style_id is None or (style := self._styles.get(style_id)) is None or depth > MAXIMUM_STYLE_DEPTH:
             return {}
-        if style_id not in self._resolved_styles:
-            inherited = self._resolve_style(get_value(style, "w:basedOn") or None, depth + 1)
-            self._resolved_styles[style_id] = inherited | _read_properties(style)
-        return self._resolved_styles[style_id]
+        inherited = self._resolve_style(get_value(style, "w:basedOn") or None, depth + 1)
+        return inherited | _read_properties(style)
 
     def _resolve_properties(self, element: etree._Element, inherited: Properties) -> Properties:
         own = _read_properties(element)
         style_id = own.get("pStyle", "") if element.tag == f"{W}p" else own.get("rStyle") or own.get("tblStyle")
-        return inherited | self._resolve_style(style_id) | own
+        return inherited | self._get_style(style_id) | own
 
     def _read_elements(self, elements: Iterable[etree._Element], properties: Properties) -> str:
         return "".join([self._read_element(item, properties) for item in elements if item.tag not in SKIPPED_TAGS])
@@ -107,7 +107,7 @@ class WordReader:
         visible_text = text = self._read_elements(element, self._resolve_properties(element, properties))
         if element in self._container_indices and text.strip():
             self._needs_layout = True
-            visible_text = self._render_layout().remove_overflow(text, self._container_indices[element])
+            visible_text = self._render_layout(None).remove_overflow(text, self._container_indices[element])
         self._hidden_count += len(text) - len(visible_text)
         return visible_text
 
@@ -153,7 +153,6 @@ class WordReader:
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
                 return self._read_elements((item for root in parts.values() for item in root.iter("{*}p")), properties)
             case "drawing" | "pict" | "object":
-                self._has_drawings = True
                 self._needs_layout |= bool(FRONT_DRAWING(element))
                 return self._read_elements(element, self._defaults | {"drawing": name})
         return CHARACTERS.get(name) or self._read_elements(element, properties)

@@ -1,4 +1,4 @@
-"""Renders a .docx file, and removes what the rendering does not display from the text that was read from its markup."""
+"""Renders a document, and removes what the rendering does not display from the text that was read from its markup."""
 
 import bisect
 import copy
@@ -25,14 +25,14 @@ CONTEXT_WORD_COUNT = 16
 
 
 class Layout:
-    """LibreOffice's rendering of `package`, whose main part `part_name` has the element `root`."""
+    """LibreOffice's rendering of `original`, or else of `package`, whose main part `part_name` has `root`."""
 
-    def __init__(self, package: Package, part_name: str, root: etree._Element) -> None:
+    def __init__(self, package: Package, part_name: str, root: etree._Element, original: bytes | None) -> None:
         for index, container in enumerate(CONTAINERS(root := copy.deepcopy(root))):
             for paragraph in LAST_PARAGRAPH(container):
                 paragraph.append(etree.XML(MARKER_RUN.format(WORD_NAMESPACE, index)))
-        pdf = convert_with_libreoffice(package.replace_parts({part_name: etree.tostring(root)}), "pdf", "lay it out")
-        words = list(iterate_words(pdf, rf"Q\d+Q|{WORD.pattern}"))
+        content = original or package.replace_parts({part_name: etree.tostring(root)})
+        words = list(iterate_words(convert_with_libreoffice(content, "pdf", "lay it out"), rf"Q\d+Q|{WORD.pattern}"))
         self._markers = {word for word, _ in words if not WORD.fullmatch(word)}
         self._words = [word for word, _ in words if word not in self._markers]
         self._is_hidden = numpy.array([is_hidden for word, is_hidden in words if word not in self._markers], bool)
