@@ -14,7 +14,7 @@ Each run lasts a third of DiLoCo's time. *Cluster* is `sparsemerge-simulate`.
 | Option | Cost | Outcome |
 | --- | --- | --- |
 | Members gather statistics while they train | 15 to 30% of a step on pythia-14m (calculated), and a member of `quick` sees only 20,000 tokens in the whole run | Not built |
-| Members calibrate before round 1 | 32,768 tokens are 256 steps, twice what the median member takes in the run | Not built |
+| Members calibrate before round 1 | 16,384 tokens are 128 steps, about what the median member takes in the run | Not built |
 | Eigenvectors in float16 | 140 s for 32 of them | Replaced |
 | **Factors `sqrt(eigenvalue / threshold - 1) * eigenvector` on one grid, entropy-coded** | 55 to 90 s for a quarter to a half of every layer | **Kept** |
 
@@ -30,7 +30,7 @@ in a random direction. The wrong guess was that the leading eigenvectors need a 
 Once the multiplications are charged too (9% of a 128-token step at threshold 0.3, 6% at 0.55), the optimum is flat: 3.7548 and 3.7526 through the cluster.
 The smaller map leaves sharper directions, and `tokens` oscillated with it at a high gain. On `long`, the full map at threshold 0.1 gained about 0.01 in the model.
 
-For a width of 4,096 the map has 8 factors per unit of rank, at most 256. It then takes 8 times the adapter's memory, and 64 times the rank in operations per adapter parameter and step.
+For a width of 4,096 the map has 8 factors per unit of rank, at most 256. It then takes 8 times the adapter's memory, and up to 2,048 operations per adapter parameter and step.
 
 ## The size of A
 
