@@ -14,9 +14,8 @@ over 1% of their letters. We inspected the rendered pages of all 23. The labels 
 | The reference is wrong: it lacks equations or a heading, shows other footnotes, or puts a landscape table on a portrait page | 4 | Still counted in the raw rate |
 | Undecided: LibreOffice puts a map mostly off its page, or omits the label of a cell that has room for it | 2 | Still read |
 
-Of the 6 losses, 2 are struck-through text and 2 are table headers that the reference repeats on each page. Two are real and remain:
-form labels that recur in the bottom margin of a PDF file count as a footer, and the title of a slide counts as the stamp of a scan.
-Each would need a new estimate.
+Of the 6 losses, 2 are struck-through text and 2 are table headers that the reference repeats on each page. Two are real:
+form labels that recur in the bottom margin of a PDF file, and the title of a slide. The last section fixes them.
 
 ## Decision
 
@@ -43,7 +42,7 @@ the second level are not checked against Word.
 
 The reference and the score are those of document-rendering.md, unchanged. The unseen set has 319 files from 45 other repositories: 79 `.docx`,
 77 `.odt`, 74 `.doc`, 44 `.pdf`, 29 `.rtf` and 16 `.html`. They are mostly specifications, reports, bylaws and licences, in several languages,
-and few are contracts. Files were taken in hash order with a limit per repository. The readers were not changed after this measurement.
+and few are contracts. Files were taken in hash order with a limit per repository. The readers were not changed between drawing the set and this measurement.
 
 | Files | Refused or lose over 1%: raw | Inspected | 3 or more extra words: raw | Inspected |
 | --- | --- | --- | --- | --- |
@@ -52,8 +51,8 @@ and few are contracts. Files were taken in hash order with a limit per repositor
 
 The unseen set misses the target of 0.5% for lost text. Version 0.3.0 also failed on each of these four:
 
-- An `.odt` file loses 59%. Converting it to `.docx` brings shapes from behind the text to the front.
-- An `.odt` file loses two words, 1.5%, beside pictures in a table. Rendering the original instead of its conversion may fix both.
+- An `.odt` file loses 59%. Its pages have a picture as a border.
+- An `.odt` file loses two words, 1.5%, beside pictures in a table. The conversion to `.docx` changes its layout.
 - A `.doc` file loses 50%, a table that is an embedded WMF picture. No problem is reported.
 - LibreOffice fails on one `.docx` file, which is refused.
 
@@ -64,3 +63,22 @@ pages, printing duplicates a heading or table headers.
 The judgments still have 19,355 of 19,363 numbers right. The unseen set has only 73 numbers with a publisher's text. 70 match, and the other 3 are
 right but precede quotation marks that the publisher's file has corrupted. Of 1,116 list numbers in LibreOffice's text export of the unseen files, 1,113
 match: all 502 of `.docx`, 492 of `.doc` and 87 of `.odt`. In one `.rtf` file, 3 numbers have an extra bullet before them.
+
+## Fixes for the lost text
+
+We guessed that the conversion to `.docx` caused both `.odt` losses, and that the slide's title counted as the stamp of a scan. Rendering the
+original fixed only the 1.5%, and the stamp rule was not involved.
+
+| Loss | Cause | Fix |
+| --- | --- | --- |
+| 59% of an `.odt` file, and the slide's title | Text drawn before an image of over half the page counted as OCR, and was judged only by the image. Here the image was transparent, or beside the text. | Such text gets the usual visibility check first. The image decides only for text that leaves no mark. |
+| 1.5% of an `.odt` file | Pictures cover words only in the conversion. | Covered words come from a rendering of the original. Overflow markers still need the conversion, so a converted file with a text box is rendered twice. |
+| Text in front of an RTF shape | LibreOffice 7.4 draws the shape in front, also in the original. Changing `\shpz`, `\shpwr` or the shape type did not help. | The fill is removed, unless it is black. Text in the color of another fill is now read. Only generated files test this. |
+| Form labels | They recur at the same height in a margin. | A row that is as frequent in the body as in that margin is kept. |
+| A table that is a picture | Pictures are not read. | It is still lost, but reported. The rule is the picture's width, so photographs are reported too: 94 of 888 word-processor files in all. |
+
+On the 1,066 files, the raw losses fell from 6 to 5 and the inspected ones from 2 to 0. The slides still lack labels that are black on near-black or
+under a picture. On the 319 files, they fell from 8 to 6 and from 4 to 2 (0.6%), but these files are no longer unseen. The counts of files with extra
+words and of the publishers' numbers that match did not change.
+
+The text of 11 of the 1,385 files changed. Ten gained words, and one slide deck lost the four words of an event's name.
