@@ -62,3 +62,17 @@ A tenth of the weight thins an update, so an attacker's cosine falls from 0.7 to
 levels that overshot. The first rule ended a limit after enough agreeing updates. Chance agreement released up to 8 of 10 attackers by round 70, when the common signal
 was too weak to catch flippers again: `flip` kept 0.955, `bounded-flip` 0.948, `noise` 0.972, and two flippers of five 0.01.
 A limited member's opposition and repetition therefore count against it, and suspend it at twice the limit.
+Together with a slower restoration and the allowance of 0.75 (not measured apart), that gave 0.995 for `bounded-flip`, 0.988 for `noise` and 0.70 for two of five.
+
+## Results
+
+[docs/screening.md](../docs/screening.md#results) has the table. The runs are of commit `29ab5d5`, whose coordinate map has the eigenvalue floor 0.5. Those of seed 3 with 100 members
+have the final default of 0.3. The rules were chosen on seed 1 with a gain of 4, and not changed for the gain of 6.
+
+- `empty` and `deflate` trigger no rule. They cost the missing data and the quorum slots that they occupy.
+- In a repetition of seed 3 with five members (0.58), the flipper kept its full weight for 10 rounds, and the repetition rule caught it first. The probable cause is the
+  weak agreement of one-step updates, with some pairs not yet compared. The same member with `empty` left 0.75.
+- Two of five were limited only after about 12 rounds. The next step for small rosters is to compare with the retained signs of members that are absent from a round.
+- An honest run of 16 members and 264 rounds, in which a cohort holds Python source, had no suspension and no weight limit (gain 4).
+
+**Cost.** Scoring 240 updates of 40M parameters at partition period 4 takes 1.9 s in `BenchmarkScoreRoundOf240Updates`, in one run on a busy machine.
