@@ -81,4 +81,4 @@ On the 1,066 files, the raw losses fell from 6 to 5 and the inspected ones from 
 under a picture. On the 319 files, they fell from 8 to 6 and from 4 to 2 (0.6%), but these files are no longer unseen. The counts of files with extra
 words and of the publishers' numbers that match did not change.
 
-The text of 11 of the 1,385 files changed. Ten gained words, and one slide deck lost the four words of an event's name.
+The text of 11 of the 1,385 files changed. Ten gained words, and in one slide deck a remaining copy of the running header is now removed.
