@@ -125,12 +125,19 @@ func TestReportedLinkSpeedAdmitsASlowMember(t *testing.T) {
 	const linkMbit = 1
 	f := startCatchUp(t, 0, 1000, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit) })
 	var requiredMbit float64
+	var version uint32
 	status := f.trainUntil("the operator is told", func(member.Status) bool {
+		// The link carries about 3/4 of a delta in a planned round. The allowance keeps it there in a busy machine's longer rounds.
+		if newest := f.getVersion(); newest > version {
+			version = newest
+			f.proxy.downloadAllowance.Store(f.returning.getManifest(version).Delta.Size * 3 / 4)
+		}
 		clusterStatus, err := f.Operator.Client.GetStatus(t.Context())
 		require.NoError(t, err)
 		requiredMbit = clusterStatus.Members[0].RequiredLinkMbit
 		return requiredMbit > 0
 	})
+	f.proxy.downloadAllowance.Store(unlimitedAllowance)
 	require.Less(t, requiredMbit, 1.2*linkMbit)
 	require.Contains(t, status.LastError, fmt.Sprintf("lower slowest_link_mbit to %g", requiredMbit))
 	t.Logf("a link of %d Mbit/s asks for %g", linkMbit, requiredMbit)
