@@ -66,7 +66,9 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, ad
     wait_until(lambda: trainer.poll() is not None or "waiting for the next run" in consortium.read_log("firm"))
     model = peft.AutoPeftModelForCausalLM.from_pretrained(consortium.directory / "firm" / "adapter")
     tokens = torch.tensor(json.loads((adapter_directory / "sparsemerge.json").read_text())["probe_tokens"])
-    assert consortium.get_run()["losses"][-1]["loss"] == pytest.approx(model(tokens, labels=tokens).loss.item(), 1e-4)
+    losses = {point["version"]: point["loss"] for point in consortium.get_run()["losses"]}
+    result_version = json.loads((consortium.directory / "firm" / "adapter" / "training.json").read_text())["version"]
+    assert losses[result_version] == pytest.approx(model(tokens, labels=tokens).loss.item(), 1e-4)
 
     consortium.create_run(adapter_directory, rounds=2)
     assert trainer.wait(TIMEOUT_SECONDS) == 1
