@@ -46,3 +46,18 @@ z² + (own - 1) z + (G - own) = 0, with G the server step times (1 + momentum). 
 - **Eager updates** add the previous average as an estimate of the one in transfer. A factor of 0.3 gained 0.001, and 1 lost or diverged.
 - **Longer rounds**, with the version arriving in their middle, lost on `quick` (3.759 at 45 s and 3.766 at 60 s) and `tokens`.
 - Two batches had unstable settings before that condition was derived, so `scale`, `long` and `tokens` have few useful points.
+
+| Workload | Blocking | Overlapped run that reaches its validation loss | Seeds | Interpolated from two durations, seed 1 |
+| --- | --- | --- | --- | --- |
+| `quick` | 3,680 s | 2,880 s | 3 | |
+| `scale` | 5,520 s | 4,480 s | 1 | 4,350 s |
+| `long` | 27,600 s | 21,440 s | 2 | 21,280 s |
+| `tokens` | 2,232 s | 1,760 s | 2 | 1,750 s |
+| `wide` | 3,680 s | 2,880 s | 2 | |
+
+**Wrong guess:** that overlap might halve DiLoCo's time. It saves about a fifth, because the delay allows only half the server step.
+
+## Uncompressed DiLoCo in the run's coordinates
+
+On `quick` with 12 steps and beta1 0.25, as (rate, server step, momentum): (0.002, 1.5, 0.87) gave 3.6659, (0.004, 1.5, 0.87) 3.6610,
+(0.0028, 1.5, 0.91) 3.6613 and (0.0028, 1.9, 0.87) 3.6507. The server step is at an edge, so a ratio against this baseline is an upper bound.
