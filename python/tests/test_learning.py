@@ -11,8 +11,7 @@ from tiny_models import save_base_model
 from transformers import AutoModelForCausalLM
 
 MINIMUM_IMPROVEMENT = 1.5
-# About 5.5 times the recipe's local divergence. The defaults reach 0.25 to 0.83, and a fixed rate 3.4 to 4.7.
-MAXIMUM_VERSION_DIVERGENCE = 1.4
+MAXIMUM_VERSION_DIVERGENCE = 0.5
 
 
 @pytest.fixture(scope="module")

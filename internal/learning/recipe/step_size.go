@@ -23,6 +23,8 @@ const (
 	noiseTokensPerParameter = 1.5
 	// The divergence sets the rate of a member without a planned change, and otherwise only guards against a poor map.
 	defaultLocalDivergence, plannedLocalDivergence = 0.09, 0.25
+	// Below this member count the merge averages too little of a member's change away for plannedLocalDivergence.
+	plannedDivergenceMemberCount = 12
 
 	learningRatePerRMS  = 0.25
 	maximumLearningRate = 4e-3
@@ -57,7 +59,7 @@ func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 	default:
 		p.RoundChange = referenceChange / gain * math.Pow(memberCount/roundCount, changeExponent)
 		p.NoiseTokens = noiseTokensPerParameter * float64(input.ParameterCount) / (memberCount * roundCount)
-		p.LocalDivergence = cmp.Or(settings.LocalDivergence, plannedLocalDivergence)
+		p.LocalDivergence = cmp.Or(settings.LocalDivergence, max(defaultLocalDivergence, plannedLocalDivergence*min(1, memberCount/plannedDivergenceMemberCount)))
 		p.LearningRate = p.RoundChange // This is the size of one step of AdamW.
 	}
 	compression := estimateCompression(*p, input.ParameterCount) / defaultCompression
