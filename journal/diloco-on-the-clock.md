@@ -53,7 +53,7 @@ z² + (own - 1) z + (G - own) = 0, with G the server step times (1 + momentum). 
 | `scale` | 5,520 s | 4,480 s | 1 | 4,350 s |
 | `long` | 27,600 s | 21,440 s | 2 | 21,280 s |
 | `tokens` | 2,232 s | 1,760 s | 2 | 1,750 s |
-| `wide` | 3,680 s | 2,880 s | 2 | |
+| `wide` | 3,680 s | 2,880 s | 2 | 2,720 s |
 
 **Wrong guess:** that overlap might halve DiLoCo's time. It saves about a fifth, because the delay allows only half the server step.
 
