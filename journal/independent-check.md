@@ -1,8 +1,80 @@
-# Independent check of 0.4.0
+# Independent check of 0.4.0 on separate machines
+
+A model that had written none of the product repeated the [check on one machine](#independent-check-of-040-on-one-machine), with its clients and checker and with new seeds.
+No saved update was lost, doubled or wrongly summed. One fault of revocation is fixed. The checker also reported two stated limits, which remain:
+one member's delta was lost unreported, and a trainer with very long steps missed over 10 rounds after its restart.
+
+## Method
+
+A fault run has 3 or 5 coordinators and 3 aggregators, each on its own virtual machine. Three machines run 12 or 14 real agents, and two the wire clients.
+Rounds are pipelined and planned for about 1.1 s, with a deadline of 8 s. The runs with 3 coordinators have 576,000 parameters, and the others 131,200.
+Each pair of fault runs shared its machines and faults.
+
+- A power loss drops the unsynced writes and the runtime directory. It hits all coordinators, all aggregators, all agents or one machine, and once all three groups together.
+- Partitions are symmetric, one-way or without a majority. The leader and whole machines are paused, and wall clocks step by up to 5 hours in both directions.
+- Coordinators return with old or empty disks, also two of five at once, or while the others lag or are paused. Agents are killed and restored as before.
+- The map has the `factors` format. The first of eight tensors is hot, and gets 50% to 98% of the entries.
+- Two agents have their own privacy budget. Their trainers also offer deltas without an entry in the ledger.
+- The first certificates of a coordinator and an aggregator keep sending requests for merges, blobs and heartbeats. Before the revocation these pass the access check.
+
+## Runs
+
+| Seed | Commit | Coordinators, members | Power losses, partitions, pauses, clock steps, lost disks | Member faults | Rounds | Merged updates | Residual checks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 92001 | `c8404f1` | 3, 34 | about 8, 3, 2, 6, 1 | 319 | 265 | 5,374 | 4,355 | 2 of revocation |
+| 92002 | `c8404f1` | 5, 100 | the same | 313 | 286 | 17,160 | 4,422 | 0 |
+| 92003 | `c8404f1` | 3, 19 | none | 0 | 1,015 | 12,180 | 4,501 | 0 |
+| 92004 | `8a617b1` | 3, 34 | 15, 6, 5, 4, 4 | 229 | 216 | 4,353 | 3,498 | 0, after a correction of the checker |
+| 92005 | `8a617b1` | 5, 400 | the same | 263 | 162 | 38,875 | 2,460 | 1 of conservation |
+| 92006 | `91a3dcc` | 3, 36 | 13, 5, 4, 4, 3 | 243 | 217 | 4,564 | 4,069 | 2 of inclusion |
+| 92007 | `91a3dcc` | 5, 150 | 14, 5, 4, 4, 4 | 239 | 218 | 19,530 | 3,964 | 2 of inclusion |
+
+The first two runs had server faults only in their last third. With 400 members the clients' machines were saturated, so no run measures speed.
+
+- After the fix, none of 91,469 requests with a revoked key was served. The agents refused all 1,545 private deltas without a ledger entry.
+- In one late merge of each run, the busiest aggregator had at most 1.10 times the mean number of entries, by the status.
+  Over the run without faults, the three read 39.3 to 40.5 MB, by the kernel's count.
+
+| Peak MiB in each fifth of the run without faults | Memory | Disk |
+| --- | --- | --- |
+| Leader | 48, 46, 47, 48, 49 | 10.6, 11.1, 11.4, 12.2, 13.1, with manifests and the audit log |
+| An aggregator | 28, 28, 27, 28, 30 | none |
+| A pipelined agent | 31, 32, 31, 31, 31 | 3.3, 3.6, 4.3, 4.2, 5.3. Its `state.db` keeps every receipt, and ended at 2 MiB |
+
+## Violations
+
+- **Fixed: aggregators obeyed a revoked coordinator** until their next heartbeat. They now [hold a lease](revocation.md#aggregators-that-have-missed-a-revocation).
+  The checking model wrote that fix, and no other has reviewed it.
+- **One delta was lost unreported.** The agent accepted it just as the cluster lost its quorum. The directory was then restored, and a power loss
+  erased the runtime directory before the agent restarted, so no copy of the mark was left. Without that delta and restore, the whole record passes.
+  Preventing it would mean accepting no delta without a quorum.
+- **A trainer with 20 s steps missed up to 17 rounds in a row around its machine's power losses.** A restarted agent sends nothing before its trainer's
+  first delta. Otherwise this trainer, which waits for versions, was saved in every third or fourth round. Only the last two runs had it.
+- Not a violation: one restore can be reported up to three times within a second, probably because requests of the killed process commit late.
+
+**The correction of the checker.** Seed 92004 first had a violation of conservation. A power loss had ended the harness between a restore and
+its record; the agent had declared that loss. The checker now counts a restore that was begun, and still requires its report. The same record was checked again.
+The 25 altered records were not checked again with it.
+
+Not checked: upgrades, runs that require privacy, the noise itself, documents, real learning, slow links and 40M parameters.
+
+## The CUDA path
+
+It was read against the sources of PyTorch 2.16, transformers and Opacus. It was not run, and the tests of these fixes mock CUDA.
+
+| Part | Finding |
+| --- | --- |
+| Device index | Fixed. The device had no index, and transformers copies a checkpoint that is already quantized in threads, where that means GPU 0 |
+| Collectives | Fixed. A process whose GPU was unusable fell back to the CPU, and would have reduced with Gloo while the others wait in NCCL. Waits for the agent use a Gloo group, so NCCL's timeout covers only the skew within a step |
+| Out of memory | It ended with a traceback, and now with the remedy. The batch is not reduced automatically, as it is on a CPU |
+| Pipelined loop | No mixed devices. The reference vector is on the CPU, so a submission copies the adapter to the host three times. A step's time omits the kernels that are still queued, which the next step's copy of its input waits for |
+| Dense and low-rank map, calibration | No mixed devices. The map moves to the GPU at its first use, and its file is written from the CPU |
+| Private steps | Each example waits for the GPU when it copies its input and reads its loss, and Opacus clips with several kernels per tensor. That is correct but probably slow, and is left until it can be measured |
+
+# Independent check of 0.4.0 on one machine
 
 A model that wrote none of the product checked it on one machine while the release was still changing, up to `f26390d`.
-No update was lost, doubled or wrongly summed, and every residual matched. The check must be repeated on the final code and on separate
-machines. The [check of 0.3.0](#independent-check-of-030) follows below.
+No update was lost, doubled or wrongly summed, and every residual matched. The [check of 0.3.0](#independent-check-of-030) follows below.
 
 ## Clients and checker
 
