@@ -22,7 +22,7 @@ can make the same change. In those directions the residual, the partitions' turn
 | `tokens`, cluster | 5.2, with 0.9 and 0 | 3.670 | 0.03 |
 | `quick`, cluster | 4.2 with 0.6; 6.8 with 0.85; 8.5 with 1.1 | 3.767; 3.752; 3.750 | 0.01 to 0.02 |
 
-Rows differ in other constants too, since they come from successive waves of one search.
+In both tables, compared runs can differ in other constants too, since they come from successive waves of one search.
 
 ## Each mechanism
 
@@ -54,6 +54,13 @@ regression pause and the delivery of the best version then limit the damage, but
 - A higher gain for short runs, whose residual is mostly never sent: `few` went from 3.526 to 3.632, and diverged at 1.75 times that. Local training converges there.
 - A divergence limit that grows within the round cut the rate of `few` early in round 1. [step-size-control.md](step-size-control.md) had already found that.
 - Adaptivity from the published deltas, per coordinate or per rank direction: +0.006 and +0.002. Training ahead along the versions' velocity: -0.005 at 1.5 rounds, +0.06 at 3.
+
+- A divergence limit of 0.25 at any member count let the versions of four members move up to 0.83 nats in `test_learning.py`. With 0.09, six runs moved 0.04 to 0.19.
+
+## Short runs
+
+The constants were chosen on runs of 70 rounds or more, and shorter ones step too little. Twice the planned change gave 3.429 instead of 3.470 on `few`
+(at the limit of 0.25), and 1.235 instead of 1.270 on `labels`. Half as much gain again then gave 3.626 on `few`. This came too late to measure on every workload, so it is not a default.
 
 ## Where the rest is lost
 
