@@ -77,3 +77,6 @@ A member whose whole CPU share is limited runs 30 to 300 times slower, and its l
 - One TLS record took 2.6 s, above the stall timeout, so each download was restarted: 75 kB a round for a delta of 53 kB. I first blamed the
   handshakes. With `extra_stall_seconds` there were no stalls.
 - A loss that rose from version 6 looked like an overshoot from staleness. The ten members of that trial all had one type of contract, and their own loss kept falling.
+- With 400 members, 18 stayed 1.7 rounds behind for most of the run. Each became eligible at the end of a download, late in the round, so its
+  upload missed the reservation and used up the link's slack. The agent now also takes an update from the residual while it is two versions behind.
+  A test covers that; the run was not repeated.

@@ -225,6 +225,26 @@ func TestPipelinedMemberTakesPartWhileItDownloadsButFallsNoFurtherBehind(t *test
 	m.checkInt8Conservation(3)
 }
 
+// Such a member gets its task only late in the round, when an upload would miss the reservation.
+func TestMemberTwoVersionsBehindStillUsesItsReservation(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	slow, fast := cluster.joinMember("slow firm", proxy.URL), cluster.joinMember("fast firm", "")
+	slow.trainer.Mode, fast.trainer.Mode = member.ModePipelined, member.ModeLockstep
+	cluster.createRun(setShortPipelinedRounds)
+	slow.startAgent()
+	fast.startAgent()
+	slow.submitInt8Delta(slow.waitForTask())
+	slow.getVector(1, false)
+	proxy.downloadAllowance.Store(0)
+	go func() { _, _ = slow.trainer.GetVector(t.Context(), cluster.run, math.MaxUint32, true) }()
+	slow.submitInt8Delta(slow.waitForTask())
+	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round == 3 })
+	fast.trainRounds(1)
+	status := slow.waitForStatus("round 4 saves the member", func(status member.Status) bool { return status.LastSavedRound == 4 })
+	require.EqualValues(t, 1, status.Version)
+}
+
 func TestLogsReplaceDenseFilesAndSurviveARestart(t *testing.T) {
 	t.Parallel()
 	const roundCount = 36

@@ -9,10 +9,13 @@ import (
 // blockingMissLimit is the number of rounds in a row that a blocking trainer may miss before the agent stops waiting for it.
 const blockingMissLimit = 2
 
+// maximumUpdateLag exceeds the lag of a task, because a download that ends late in a round leaves no time for the upload.
+const maximumUpdateLag = schedule.MaximumVersionLag + 1
+
 // isUpdateUseful reports whether the open round should get an update even if the trainer's delta is late. Members with
 // nothing new take only their reserved slots, which are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
-	if !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) || run.Residual == nil || !a.isCurrent(run, view, schedule.MaximumVersionLag) || !a.trainer.isTraining() {
+	if !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) || run.Residual == nil || !a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() {
 		return false
 	}
 	missedCount := view.Version - run.LastSavedRound
