@@ -60,7 +60,7 @@ regression pause and the delivery of the best version then limit the damage, but
 ## Short runs
 
 The constants were chosen on runs of 70 rounds or more, and shorter ones step too little. Twice the planned change gave 3.429 instead of 3.470 on `few`
-(at the limit of 0.25), and 1.235 instead of 1.270 on `labels`. Half as much gain again then gave 3.626 on `few`. This came too late to measure on every workload, so it is not a default.
+(at the limit of 0.25), and 1.235 instead of 1.270 on `labels`, but only 3.759 instead of 3.762 on `sensitive`. Half as much gain again then gave 3.626 on `few`. This came too late to measure on every workload, so it is not a default.
 
 ## Where the rest is lost
 
