@@ -1,7 +1,7 @@
 # The run at full size
 
 No earlier run had hundreds of real trainers, a full-size adapter and slow links together. 400 machines were affordable
-once, for 45 minutes, so the run was rehearsed with 16 and 64. docs/full-size-run.md has the method and the results.
+once, for 45 minutes, so the run was rehearsed with 16 and 64. The last section has the method and the results.
 Rank 64 gives 34.7M parameters, so rank 66 was used. Batch 1 keeps the slowest member's step at 16 s.
 
 ## What the rehearsals found
@@ -47,3 +47,50 @@ While 400 members fetched the map and version 0, each coordinator used 2.3 to 2.
 
 A first run of 0.1.0 took 494 s with the fixed duty cycle, and is not counted. The other runs overlap the evaluation of the
 previous one, which ran on the servers' machine at the lowest priority.
+
+## The run with blocking rounds
+
+400 `sparsemerge-train` processes on 400 virtual machines trained a 35.8M-parameter adapter for 20 rounds with default
+run settings, in 28.7 minutes. The figures are from one run of commit `ce8bdaa`.
+
+The held-out loss fell from 2.653 to 2.275 at version 14, after 20.8 minutes, and then **rose to 2.332**. The cluster named
+version 14 as the best, which `export --best` writes. The loss on training contracts ended where it was at version 14, so
+the probable cause is repeated passes over little data; that was not isolated.
+
+### Method
+
+| Item | Setting |
+| --- | --- |
+| Model | HuggingFaceTB/SmolLM2-360M in bfloat16, rank 66, one sequence of 256 tokens per step |
+| Members | 1 AMD EPYC vCPU and 4 GiB each; trainers limited to 0.25, 0.35, 0.5, 0.71 or all of it |
+| Links | 80 members each at 5, 10, 20, 35 and 50 Mbit/s, with 40 ms round trips |
+| Servers | 3 coordinators of 4 vCPUs and 4 aggregators of 1 |
+| Data | CUAD has only 510 contracts, so 459 were cut into sections of 1,500 characters. A member has 17 to 69 consecutive sections as its files and its contract count, and made a mean of about 4 passes over them |
+| Held-out loss | Each exported version in stock PEFT and float32, on 256 tokens of each of the other 51 contracts |
+| Hostile members | 20: four each of the [simulator's](../docs/simulator.md) `flip`, `noise`, `wide-spike`, `inflate` and `report-high` |
+| Power losses | 39 s into round 6: the leader, an aggregator and 20 members. In round 9, with 115 of 236 updates saved: the leader and another aggregator. Unsynced writes were dropped, and each restarted after about 60 s |
+
+Traffic passes through user-space tunnels on the same vCPUs, and the machines' speeds differ by up to a factor of 2.
+
+### Results
+
+| Figure | Measured | Goal |
+| --- | --- | --- |
+| `verify` | Passes for the operator (all versions; the sums of the retained rounds 16 to 20), and with their receipts for all 79 members that ran it | met |
+| Rounds in which an honest member was saved | 9 to 18 of 20. At most 2 missed in a row, or 5 with a power loss | met |
+| Suspended by screening | The 8 `flip` and `wide-spike` members, and nobody else | |
+| First step, after `run create` | 156 to 158 s for every honest member | |
+| Length of rounds 2 to 20 | 75 to 81 s; 80 and 79 s with the power losses. No residual was lost | |
+| Training fraction, median | 0.71; 0.64 at 5 Mbit/s and 0.74 at 50 | 0.90, **missed** |
+| Tokens per second, median | 73 with a whole vCPU, 16 with a quarter | |
+| Turnaround | median 20.6 s, p99 32.7 s | 16.1 s, **missed** |
+| Publication | 0.26 to 0.46 s | 0.5 s, met |
+| From publication to the verified version | median 5.7 s, p99 13.1 s; the 5.5 to 6.8 MB take 8.8 to 10.8 s at 5 Mbit/s | |
+| Server CPU time | 349 to 541 s per coordinator and 38 to 45 s per aggregator. That is 0.33 s per saved update, with idle time, first downloads, 25 exports and 80 evidence downloads | 0.05 s for rounds alone, not separated |
+| Peak memory | 0.78 GB per coordinator, 0.11 GB per aggregator, 3.0 GB per trainer | 1 GiB per server, met |
+
+The servers explain neither miss. In a mean round a member downloads for 6 s, trains for 55 s, spends 6 s on
+step-size probes and the submission, and uploads and waits for 11 s. One step takes these trainers 3.5 to 16 s, so they stop
+early to meet the target time, and the turnaround counts from the quorum-th member's last step.
+
+One machine was lost in round 19 or 20, for an unknown reason. Its part in the medians covers only 7 rounds.
