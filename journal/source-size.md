@@ -5,7 +5,7 @@ Only deleting mechanisms counts: not denser lines, fewer comments, moved files, 
 
     git ls-files cmd internal python/sparsemerge | grep -E '\.(go|py)$' | grep -v _test.go | xargs cat | wc -l
 
-**The goal is missed by 3,954 lines:** commit `a23e12b` has 51,220.
+**The goal is missed by 4,207 lines:** commit `5360cde` has 51,473.
 
 ## Lines per feature
 
@@ -28,7 +28,7 @@ Net lines of the commits since 0.3.0, each counted under its main subject.
 | The deletions below | -165 |
 | One rule for step sizes, and keeping the residual | -288 |
 | Deleting protocol level 1, the old recipes and the encoder of delta format 1 | -432 |
-| Other changes | -24 |
+| Other changes | +229 |
 
 ## Deleted
 
