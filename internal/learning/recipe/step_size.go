@@ -16,7 +16,7 @@ const (
 	// At first all members move the same way, so the gain rises from initialGainShare over warmupRoundCount rounds.
 	initialGainShare, warmupRoundCount = 0.4, 30
 
-	// referenceChange is fullGain times Plan.RoundChange in a run with as many rounds as members. More members average
+	// referenceChange is the gain times Plan.RoundChange in a run with as many rounds as members. More members average
 	// more noise away, and more rounds add more of it up.
 	referenceChange, changeExponent = 0.024, 0.22
 	// noiseTokensPerParameter is the size of the run, over all members and rounds, that gets half the squared change.
