@@ -95,6 +95,18 @@ against 3 and 3 with an extension in every round. The mean round took 3.0 agains
 
 With 2.9 s of training in a cycle of 3 s, beside a quorum that uploads at once, the client is first saved in round 5 in place of round 8.
 
+## A member that returns while a version is committed
+
+The leader plans the next round before it proposes the version. A return that committed in between got no reservation until the
+round after. The test of a returning member failed once in CI for this reason, and in 1 of 64 runs with eight copies on two cores.
+**A wrong guess:** that the test read the version before its poll had arrived. The poll returns only after the return is committed.
+
+| Option | Flaw |
+| --- | --- |
+| Discard the plan when a member has returned, as after a change of settings | members that keep leaving and returning could prevent every opening |
+| Record an ordered list of candidates, which the state machine filters and truncates | exact, but moves policy into the state machine and needs a new field |
+| **Plan the remaining slots for absent members; the opening already drops the slots of absent members** | chosen; if more members are behind than the quorum has slots, such a return can still wait one more round |
+
 ## Round 1 without trainers
 
 It opened at once, so its target time had passed or nearly passed when the trainers arrived, and every ten minutes published an empty

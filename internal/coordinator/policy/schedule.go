@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,9 +32,13 @@ func scheduleRound(run *round.Run, next *round.Round) {
 		Awaited: map[uint32]bool{}, Until: next.Elapsed + length*reservationPercent/100, IsEnforced: true,
 		UploadTime: protocol.ConvertSeconds(getTransferSeconds(run, int64(next.Descriptor.Plan.ByteLimit))),
 	}
-	var candidates []uint32
-	for member := range next.Roster {
-		if needsReservation(run, run.Participants[member]) {
+	var candidates, absentCandidates []uint32
+	for _, member := range slices.Sorted(maps.Keys(next.Roster)) {
+		switch participant := run.Participants[member]; {
+		case !needsReservation(run, participant):
+		case participant.IsAbsent:
+			absentCandidates = append(absentCandidates, member)
+		default:
 			candidates = append(candidates, member)
 		}
 	}
@@ -44,17 +49,19 @@ func scheduleRound(run *round.Run, next *round.Round) {
 	slices.SortFunc(candidates, func(a, b uint32) int {
 		return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(run.Participants[a].LastSavedRound, run.Participants[b].LastSavedRound), cmp.Compare(a, b))
 	})
+	// A member may return before this decision is committed. The opening drops the slots of those that are still absent.
+	candidates = append(candidates, absentCandidates...)
 	for _, member := range candidates[:min(len(candidates), next.Descriptor.QuorumCount)] {
 		next.Reservations.Awaited[member] = true
 	}
 }
 
-// needsReservation is true for a member in contact that missed the previous round. A member that has been too late
+// needsReservation is true for a member that missed the previous round. A member that has been too late
 // for a reservation also needs one while it is saved less often than the average: a round that closed without it would
 // leave it behind for several more.
 func needsReservation(run *round.Run, participant round.Participant) bool {
 	isBelowAverage := 100*participant.SavedCount < run.Settings.QuorumPercent*participant.EligibleCount
-	return !participant.IsAbsent && (participant.LastSavedRound < run.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage))
+	return participant.LastSavedRound < run.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage)
 }
 
 func getLatestExpiry(current *round.Round) time.Duration {
