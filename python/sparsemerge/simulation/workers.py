@@ -30,7 +30,7 @@ from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.probes import MEASURED_STRIDE
+from sparsemerge.training.probes import select_measured_tokens
 from sparsemerge.training.saved_adapter import read_coordinate_map
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
@@ -54,9 +54,8 @@ class _WorkerState:
 
     @functools.cached_property
     def probe_tokens(self) -> torch.Tensor:
-        return torch.tensor(json.loads((self.adapter_directory / "sparsemerge.json").read_bytes())["probe_tokens"])[
-            ::MEASURED_STRIDE
-        ]
+        settings = json.loads((self.adapter_directory / "sparsemerge.json").read_bytes())
+        return select_measured_tokens(torch.tensor(settings["probe_tokens"]))
 
 
 _state: _WorkerState  # Inherited by fork, so that the workers share the pages of the model and of the data.

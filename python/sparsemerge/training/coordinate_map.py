@@ -36,8 +36,9 @@ class TensorMap(torch.nn.Module):
         # Unlike buffers, attributes stay out of the state dict and are not rounded by a cast of the model.
         self.parts = [part.float() for part in parts]
         self.file_entries = dict(zip(PART_NAMES, parts, strict=True))
-        diagonal, vectors, coefficients = (part.double() for part in parts)
-        if 2 * len(coefficients) >= len(diagonal):
+        width, factor_count = self.file_entries["vectors"].shape
+        if 2 * factor_count >= width:
+            diagonal, vectors, coefficients = (part.double() for part in parts)
             self.parts = [(diagonal.diag() + (vectors * coefficients) @ vectors.T * diagonal).float()]
 
     @classmethod

@@ -19,6 +19,11 @@ def select_probe_tokens(public_tokens: torch.Tensor) -> torch.Tensor:
     return public_tokens[rows, :PROBE_LENGTH]
 
 
+def select_measured_tokens(probe_tokens: torch.Tensor) -> torch.Tensor:
+    """Returns the sequences of a run's `probe_tokens` on which a round's divergence is measured."""
+    return probe_tokens[::MEASURED_STRIDE]
+
+
 class ModelChange:
     """The step_size.LocalChange of a model since it held the flat vector `reference`.
 
@@ -29,7 +34,7 @@ class ModelChange:
         self._model = model
         self._layout = layout
         self._reference = reference
-        self._tokens = tokens[::MEASURED_STRIDE]
+        self._tokens = select_measured_tokens(tokens)
 
     def compute_rms(self) -> float:
         """Implements LocalChange."""
