@@ -3,6 +3,8 @@
 import argparse
 import dataclasses
 import json
+import os
+import sys
 
 from sparsemerge.commands.entry_point import run_entry_point
 from sparsemerge.simulation.options import SimulationOptions
@@ -28,6 +30,10 @@ def run_simulator() -> None:
     """Runs the simulation that the command line describes."""
     arguments = vars(create_parser().parse_args())
     prints_json = arguments.pop("json")
+    # Forked workers can use CUDA only if this process has not initialized it. By default torch.cuda.is_available does,
+    # and so does the import of bitsandbytes, which PEFT attempts if it is installed.
+    os.environ["PYTORCH_NVML_BASED_CUDA_CHECK"] = "1"
+    sys.modules["bitsandbytes"] = None  # type: ignore[assignment]
     report = run_simulation(SimulationOptions(**arguments))
     if report is not None:
         print(json.dumps(report) if prints_json else format_report(report))
