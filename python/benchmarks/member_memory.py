@@ -8,10 +8,11 @@ import torch
 from peft import get_peft_model
 from transformers import AutoModelForCausalLM, LlamaConfig, PreTrainedModel
 
+from sparsemerge.training.attention import register_attention
 from sparsemerge.training.calibration import FACTORS_PER_RANK
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.examples import Example
-from sparsemerge.training.hardware import choose_attention, configure_allocator
+from sparsemerge.training.hardware import configure_allocator
 from sparsemerge.training.language_model import LanguageModelTrainer, prepare_model
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.memory import enable_checkpointing, measure_activations
@@ -23,9 +24,10 @@ RANK, SEQUENCE_LENGTH, STEP_COUNT = 16, 256, 2
 
 def create_base_model() -> PreTrainedModel:
     """Copies one random tensor into every matrix, because initializing each takes minutes."""
-    config, attention = LlamaConfig(use_cache=False), choose_attention(CPU, SEQUENCE_LENGTH)
+    config = LlamaConfig(use_cache=False)
+    register_attention()
     with torch.device("meta"):
-        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16, attn_implementation=attention)
+        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
     model.to_empty(device=CPU)
     model.model.rotary_emb = type(model.model.rotary_emb)(config)
     values = 0.01 * torch.randn(config.vocab_size * config.hidden_size)

@@ -19,9 +19,10 @@ from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
+from sparsemerge.training.attention import register_attention
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.models import center_attention_keys, keep_quantized_layers_differentiable
+from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
 from sparsemerge.training.processes import run_on_main
 from sparsemerge.training.rounds import Round, RoundLoop
@@ -142,7 +143,7 @@ class Member:
         settings = TrainerSettings.from_specification(specification)
         probe_tokens = settings.probe_tokens or create_probe_tokens(model, tokenizer, settings.sequence_length)
         keep_quantized_layers_differentiable(model)
-        center_attention_keys()
+        register_attention()
         check_precision(model, settings.probe_tokens)
         task = self._agent.wait_for_task()
         if task.run_id != run.run_id:

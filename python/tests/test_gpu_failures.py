@@ -2,12 +2,20 @@
 
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
 import torch
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.training import hardware
+from sparsemerge.training.examples import ExampleEncoder
+from sparsemerge.training.language_model import ModelOptions, load_trainer
+from sparsemerge.training.models import create_lora_config
+from sparsemerge.training.private_corpus_training import PrivateCorpusTraining
+from sparsemerge.training.settings import TrainerSettings
 
 
 @pytest.fixture
@@ -45,3 +53,35 @@ def test_out_of_memory_error_names_the_flags_that_save_memory():
     assert "error: CUDA out of memory" in result.stderr
     assert "--gradient-checkpointing" in result.stderr
     assert "Traceback" not in result.stderr
+
+
+def test_simulator_does_not_initialize_cuda_before_it_forks(base_directory, contracts_directory):
+    program = (
+        "import os, sys, torch\n"
+        "torch.cuda.device_count = torch.cuda._is_compiled = lambda: 1\n"
+        "torch._C._cuda_getDeviceCount = torch.cuda._lazy_init = lambda: sys.exit('initialized CUDA')\n"
+        "os.fork = lambda: sys.exit('forked')\n"
+        "from sparsemerge.commands.simulate import main\n"
+        "main()"
+    )
+    flags = [f"--data={contracts_directory}", f"--base-model={base_directory}", "--members=2"]
+    flags += ["--evaluation-tokens=256", "--baseline=dense", "--baseline-only"]  # The workers are the first children.
+    result = subprocess.run([sys.executable, "-c", program, *flags], capture_output=True, text=True, check=False)
+    assert result.stderr.splitlines()[-1] == "forked"
+
+
+class ScalarReadDetector(TorchDispatchMode):
+    """Fails at an item() or bool() of a tensor, which on a GPU waits for all queued kernels."""
+
+    def __torch_dispatch__(self, function, types, arguments=(), options=None):
+        assert function is not torch.ops.aten._local_scalar_dense.default
+        return function(*arguments, **(options or {}))
+
+
+def test_private_example_does_not_wait_for_the_device(base_directory):
+    options = ModelOptions(str(base_directory))
+    trainer, tokenizer = load_trainer(create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
+    privacy = PrivateCorpusTraining(trainer, ExampleEncoder(tokenizer, 24), mock.MagicMock(), "text", 4, 8, True)
+    with ScalarReadDetector():
+        loss = privacy._add_gradient(GaussianMechanism(trainer.parameters), {"text": "The tenant pays the rent."})
+    assert loss > 0

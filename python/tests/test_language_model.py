@@ -1,8 +1,8 @@
 """The training step, against the loss and the gradients of unmodified transformers and PEFT."""
 
 import copy
-import functools
 import shutil
+import types
 
 import pytest
 import torch
@@ -12,8 +12,9 @@ from peft import LoraConfig, get_peft_model
 from tiny_models import SIZES, create_model
 
 from sparsemerge import SparsemergeError
-from sparsemerge.training import kernels, memory, models, precision
+from sparsemerge.training import attention, kernels, memory, models, precision
 from sparsemerge.training.calibration import calibrate_coordinates
+from sparsemerge.training.cross_entropy import sum_cross_entropy
 from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import choose_device
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer, prepare_model
@@ -79,6 +80,36 @@ def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(
         coordinate_map.attach_to_model(reference, AdapterLayout(reference)),
     ):
         check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_cross_entropy_matches_pytorch_for_ignored_certain_and_improbable_targets(dtype):
+    torch.manual_seed(0)
+    logits, targets = (torch.randn(37, 100) - 100).to(DEVICE, dtype), torch.randint(100, (37,), device=DEVICE)
+    logits[0, targets[0]], logits[1, targets[1]], targets[2] = -400, -88, -100
+    expected = 0.5 * torch.nn.functional.cross_entropy(logits.requires_grad_().float(), targets, reduction="sum")
+    expected.backward()
+    gradient = torch.empty_like(logits)
+    torch.testing.assert_close(sum_cross_entropy(logits, targets, 0.5, gradient), expected)
+    torch.testing.assert_close(gradient, logits.grad, rtol=0.01, atol=0)
+
+
+@pytest.mark.parametrize("key_head_count", [2, 6])
+@pytest.mark.parametrize("variant", ["causal", "scaled", "encoder", "not causal", "masked", "decoding", "dropout"])
+def test_bfloat16_attention_matches_that_of_transformers(variant, key_head_count):
+    torch.manual_seed(0)
+    module = types.SimpleNamespace(is_causal=variant != "encoder", num_key_value_groups=6 // key_head_count)
+    shapes = (2, 6, 1 if variant == "decoding" else 9, 8), (2, key_head_count, 9, 8), (2, key_head_count, 9, 4)
+    inputs = [torch.randn(shape).bfloat16().requires_grad_() for shape in shapes]
+    mask = torch.ones(1, 1, 9, 9, dtype=torch.bool).tril().triu(-2) if variant == "masked" else None
+    options = {"scaled": {"scaling": 0.7}, "not causal": {"is_causal": False}, "dropout": {"dropout": 0.5}}
+    results = []
+    for function in (attention._compute_attention, attention.sdpa_attention_forward):
+        torch.manual_seed(0)
+        output, _ = function(module, *inputs, mask, **options.get(variant, {}))
+        results.append([output, *torch.autograd.grad(output.square().sum(), inputs)])
+    for actual, expected in zip(*results, strict=True):
+        assert (actual - expected).norm() < 0.03 * expected.norm()
 
 
 def test_reserved_memory_covers_the_factors_of_a_calibrated_map():
@@ -183,9 +214,8 @@ def test_fused_attention_has_correct_gradients_with_large_logits(large_logit_dir
 
 
 def test_attention_with_wrong_gradients_is_replaced(large_logit_directory, monkeypatch, request, caplog):
-    register_attention = transformers.AttentionInterface.register
-    request.addfinalizer(functools.partial(register_attention, "sdpa", models._attend_with_centered_keys))
-    monkeypatch.setattr(models, "_attend_with_centered_keys", models.sdpa_attention_forward)
+    request.addfinalizer(lambda: (monkeypatch.undo(), attention.register_attention()))
+    monkeypatch.setattr(attention, "_compute_attention", attention.sdpa_attention_forward)
     assert not check_loaded_trainer(large_logit_directory).uses_fast_kernels
     assert "using slower kernels" in caplog.text
 

@@ -2,9 +2,9 @@
 
 import torch
 from peft import PeftModel
-from transformers.activations import NewGELUActivation
 
 from sparsemerge.training.hardware import supports_bfloat16
+from sparsemerge.training.kernels import fuse_activations
 from sparsemerge.training.precision import MAXIMUM_DIVERGENCE, measure_divergence
 
 
@@ -25,9 +25,7 @@ def prepare_shared_model(model: PeftModel) -> None:
     for module in list(model.modules()):
         if type(module) is torch.nn.Linear and module.weight.requires_grad:
             module.__class__ = MemberLinear
-        for name, child in module.named_children():
-            if isinstance(child, NewGELUActivation):  # The same function in one kernel instead of eight.
-                setattr(module, name, torch.nn.GELU("tanh"))
+    fuse_activations(model)
 
     head = model.get_output_embeddings()
     if head is not None and not getattr(model.config, "final_logit_softcapping", None):

@@ -13,6 +13,7 @@ import torch
 from peft.tuners import lora
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils.checkpoint import checkpoint
+from transformers.activations import NewGELUActivation
 from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.training.factor_cache import get_factor
@@ -35,6 +36,13 @@ def fuse_linear_layers(model: torch.nn.Module) -> list[torch.Tensor]:
             if not layer.lora_variant and not any(layer.lora_bias.values()):
                 layer.forward = functools.partial(_apply_lora, layer)
     return base_weights
+
+
+def fuse_activations(model: torch.nn.Module) -> None:
+    """Replaces GPT-2's GELU by the same function in one kernel instead of eight."""
+    for name, module in list(model.named_modules()):
+        if isinstance(module, NewGELUActivation):
+            model.set_submodule(name, torch.nn.GELU("tanh"))
 
 
 @contextlib.contextmanager
@@ -146,4 +154,5 @@ class _FrozenLinear(torch.autograd.Function):
         if input_gradient is not None:
             input_gradient = compute_product(hidden_gradient, down.T, input_gradient)
         down_gradient = compute_product(hidden_gradient.T, inputs.T)
-        return input_gradient, None, None, None, down_gradient, gradient.T.mm(hidden), None
+        up_gradient = compute_product(hidden.T, gradient.T).T
+        return input_gradient, None, None, None, down_gradient, up_gradient, None

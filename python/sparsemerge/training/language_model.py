@@ -15,10 +15,12 @@ from transformers import BitsAndBytesConfig, PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import processes
+from sparsemerge.training.attention import assume_unpacked_sequences
+from sparsemerge.training.cross_entropy import sum_cross_entropy
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
 from sparsemerge.training.factor_cache import cache_factors
-from sparsemerge.training.hardware import choose_attention, choose_device, configure_allocator, supports_bfloat16
-from sparsemerge.training.kernels import fuse_linear_layers, list_fused_factors, use_reference_kernels
+from sparsemerge.training.hardware import choose_device, configure_allocator
+from sparsemerge.training.kernels import fuse_activations, fuse_linear_layers, list_fused_factors, use_reference_kernels
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
@@ -30,8 +32,6 @@ logger = logging.getLogger(__name__)
 
 # More tokens in one pass need more memory, and do not make a core faster.
 PASS_TOKENS_PER_THREAD = 256
-# The temporary tensors of the loss over this many positions stay in the cache.
-LOSS_ROWS_PER_THREAD = 4
 # The gradients of more passes than this are summed in float32.
 MAXIMUM_16_BIT_SUMMANDS = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
@@ -97,9 +97,7 @@ class LanguageModelTrainer:
         dtype = self._dtype if len(passes) <= MAXIMUM_16_BIT_SUMMANDS else torch.float32
         with self._select_kernels(), cache_factors(self._factor_modules if self.uses_fast_kernels else [], dtype):
             for inputs, targets in passes:
-                loss = self._sum_losses(inputs, targets) * scale
-                loss.backward()
-                total += loss.detach()
+                total += self._run_pass(inputs, targets, scale)
         return total
 
     def check_gradients(self, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> float:
@@ -133,7 +131,7 @@ class LanguageModelTrainer:
     def compute_mean_loss(self, examples: Sequence[Example]) -> float:
         """Returns the mean loss over the examples of all processes."""
         with self._select_kernels(), parametrize.cached():
-            total = sum(self._sum_losses(*tensors).item() for tensors in self._iterate_passes(examples))
+            total = sum(self._run_pass(*tensors, 1).item() for tensors in self._iterate_passes(examples))
         return processes.sum_number(total) / processes.sum_number(sum(item.count_targets() for item in examples))
 
     def _select_kernels(self) -> contextlib.AbstractContextManager[None]:
@@ -151,15 +149,17 @@ class LanguageModelTrainer:
             yield collate_examples(remaining[:count], length)
             del remaining[:count]
 
-    def _sum_losses(self, inputs: torch.Tensor, targets: torch.Tensor) -> torch.Tensor:
-        inputs, targets = inputs.to(self.device), targets.to(self.device)
-        logits = self.model(input_ids=inputs).logits.flatten(0, 1)
-        row_count = LOSS_ROWS_PER_THREAD * torch.get_num_threads() if logits.is_cpu else len(logits)
-        losses = [
-            torch.nn.functional.cross_entropy(part.float(), part_targets, reduction="sum")
-            for part, part_targets in zip(logits.split(row_count), targets.flatten().split(row_count), strict=True)
-        ]
-        return torch.stack(losses).sum()
+    def _run_pass(self, inputs: torch.Tensor, targets: torch.Tensor, scale: float) -> torch.Tensor:
+        """Returns `scale` times the summed loss, and adds its gradients unless they are disabled."""
+        # A blocking copy would wait until the GPU has finished the previous pass.
+        inputs, targets = (tensor.to(self.device, non_blocking=True) for tensor in (inputs, targets))
+        with assume_unpacked_sequences():
+            logits = self.model(input_ids=inputs).logits.flatten(0, 1)
+        gradient = torch.empty_like(logits) if torch.is_grad_enabled() else None
+        loss = sum_cross_entropy(logits, targets.flatten(), scale, gradient)
+        if gradient is not None:
+            logits.backward(gradient)
+        return loss
 
 
 def load_trainer(
@@ -173,10 +173,7 @@ def load_trainer(
     base_model, device = options.base_model or config.base_model_name_or_path, choose_device(options.device)
     logger.info("loading %s", base_model)
     tokenizer = load_tokenizer(base_model, config.revision)
-    # In float32, eager attention only needs more memory than the default.
-    may_use_bfloat16 = supports_bfloat16(device) and options.precision != "float32"
-    attention = choose_attention(device, settings.sequence_length) if may_use_bfloat16 else None
-    model = load_model(base_model, config, dtype="auto", attn_implementation=attention)
+    model = load_model(base_model, config, dtype="auto")
     check_sequence_length(model, settings.sequence_length)
     tokens = encode_public_text(tokenizer, settings.sequence_length)
     dtype = choose_dtype(model, tokens, device) if options.precision == "auto" else getattr(torch, options.precision)
@@ -184,11 +181,12 @@ def load_trainer(
         del model
         quantization = BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_compute_dtype=dtype)
         placement = {"dtype": dtype, "device_map": {"": device}, "quantization_config": quantization}
-        model = load_model(base_model, config, attn_implementation=attention, **placement)
+        model = load_model(base_model, config, **placement)
         check_quantization(model, tokens[:1], base_model, config.revision, "omit --load-in-4bit")
         fuse_linear_layers(model)
     else:
         prepare_model(model, device, dtype)
+    fuse_activations(model)
     if options.gradient_checkpointing:
         if not (blocks := list_blocks(model)):
             raise SparsemergeError(f"{model.config.model_type} models do not support --gradient-checkpointing")

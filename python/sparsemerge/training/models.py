@@ -12,11 +12,11 @@ import huggingface_hub.constants
 import torch
 import transformers.modeling_utils
 from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model
-from transformers.integrations.sdpa_attention import sdpa_attention_forward
 from transformers.modeling_layers import GradientCheckpointingLayer
 from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.attention import register_attention
 
 MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
 # The fused kernels of state-space mixers read these layers' weights directly, which bypasses an adapter.
@@ -50,7 +50,7 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     model.config.use_cache = model.config.get_text_config().use_cache = False
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
     keep_quantized_layers_differentiable(model)
-    center_attention_keys()
+    register_attention()
     config = copy.deepcopy(config)
     if config.target_modules == "all-linear":
         config.target_modules = _select_target_modules(model)
@@ -88,11 +88,6 @@ def check_sequence_length(model: PeftModel, sequence_length: int) -> None:
         raise SparsemergeError(f"sequence_length is {sequence_length}, expected at least 2")
 
 
-def center_attention_keys() -> None:
-    """Corrects the gradients of the default attention of transformers, for every model in this process."""
-    transformers.AttentionInterface.register("sdpa", _attend_with_centered_keys)
-
-
 def keep_quantized_layers_differentiable(model: torch.nn.Module) -> None:
     """Otherwise one evaluation on a CPU permanently switches bitsandbytes to a kernel that passes no gradient."""
     for module in model.modules():
@@ -105,17 +100,6 @@ def list_blocks(model: torch.nn.Module) -> list[torch.nn.Module]:
     if isinstance(model, GradientCheckpointingLayer):
         return [model]
     return [block for child in model.children() for block in list_blocks(child)]
-
-
-def _attend_with_centered_keys(module: Any, query: Any, key: Any, *arguments: Any, **options: Any) -> Any:
-    """Subtracts the mean key, which adds a constant to each query's logits and so leaves the softmax unchanged.
-
-    The fused backward pass recomputes the probabilities from a rounded log-sum-exp. Where the keys share a large
-    component, as in Pythia, the logits reach 77,000 and that rounding dominates (journal/attention-gradients.md).
-    """
-    if torch.is_grad_enabled():
-        key = key - key.detach().mean(-2, keepdim=True)
-    return sdpa_attention_forward(module, query, key, *arguments, **options)
 
 
 def _is_only_multimodal(config: Any) -> bool:

@@ -90,6 +90,6 @@ class PrivateCorpusTraining(PrivateTraining):
         mechanism, record = GaussianMechanism(self._parameters), {"text": read_public_text()[:PASSAGE_LENGTH]}
         start_time, example_count = time.monotonic(), 0
         while example_count < 2 or time.monotonic() - start_time < duration_seconds:
-            self._add_gradient(mechanism, record)
+            self._add_gradient(mechanism, record).item()  # Waits for the GPU.
             example_count += 1
         return (time.monotonic() - start_time) / example_count

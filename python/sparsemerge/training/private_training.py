@@ -70,7 +70,7 @@ class PrivateTraining:
             raise SparsemergeError("call run_step once per step of Member.iterate_rounds(..., privacy=this object)")
         self._step_count += 1
         mechanism = GaussianMechanism(self._parameters)
-        losses = []
+        losses = [self._create_missing_loss()]
         shard = range(get_rank(), len(self._contracts), count_processes())
         for index in mechanism.sample_indices(len(shard), self._plan.sample_rate):
             if len(examples := self._contracts[shard[index]]):
@@ -78,7 +78,7 @@ class PrivateTraining:
         mechanism.release_gradients(0 if get_rank() else self._plan.noise_multiplier)
         sum_gradients(self._parameters, torch.zeros((), device=self._parameters[0].device))
         apply_step(self._parameters, self._take_gradients(), learning_rate)
-        return torch.tensor(losses).nanmean()
+        return torch.stack(losses).nanmean().cpu()
 
     # Member.iterate_rounds calls the remaining methods.
 
@@ -157,12 +157,15 @@ class PrivateTraining:
     def _plan_steps(self, task: Task, batch_size: int, step_count: int) -> RoundPlan | None:
         return self._account.plan_round(task, compute_sample_rate(batch_size, len(self._contracts)), step_count)
 
-    def _add_gradient(self, mechanism: GaussianMechanism, example: Any) -> float:
+    def _add_gradient(self, mechanism: GaussianMechanism, example: Any) -> torch.Tensor:
         """One backward pass per example is exact for every layer and for the coordinate map, unlike Opacus's hooks."""
         if (loss := self._compute_loss(example)) is None:
-            return torch.nan
+            return self._create_missing_loss()
         mechanism.add_gradients([gradient.contiguous()[None] for gradient in self._get_gradients(loss)])
-        return loss.item()
+        return loss.detach().reshape(()).to(self._parameters[0].device)  # Its item() would wait for the GPU.
+
+    def _create_missing_loss(self) -> torch.Tensor:
+        return torch.full((), torch.nan, device=self._parameters[0].device)
 
     def _get_gradients(self, loss: torch.Tensor) -> Sequence[torch.Tensor]:
         return torch.autograd.grad(loss, self._parameters, materialize_grads=True)

@@ -15,9 +15,8 @@ def compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Te
     if not inputs.numel():  # An expert may get no token, and oneDNN refuses empty matrices.
         return inputs.new_zeros(len(inputs), len(weight)) if addend is None else addend
     if weight.is_mkldnn or (USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32):
-        if addend is None:
-            return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, None, "none", [], "")
-        return torch.ops.mkldnn._linear_pointwise.binary(inputs, addend, weight, None, "add")
+        product = torch.ops.mkldnn._linear_pointwise.default(inputs, weight, None, "none", [], "")
+        return product if addend is None else addend.add_(product)  # oneDNN's fused addition is slower.
     return inputs.mm(weight.T) if addend is None else addend.addmm_(inputs, weight.T)
 
 
