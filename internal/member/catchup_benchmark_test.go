@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,19 +21,25 @@ var (
 	catchUpLinkRate = flag.Float64("catch-up-link", 0.95, "payload rate of that link over slowest_link_mbit")
 )
 
-// startTrainer submits a delta at the end of each task's training time, until the benchmark ends.
+// startTrainer runs a pipelined trainer that submits a delta at the end of each task's training time, until the benchmark ends.
 func (m *testMember) startTrainer() {
+	m.trainer.Mode = member.ModePipelined
+	levels, _ := m.generateInt8Delta(m.id)
 	done := make(chan struct{})
 	m.t.Cleanup(func() { <-done })
 	go func() {
 		defer close(done)
 		for ctx := m.t.Context(); wait.SleepForDuration(ctx, pollInterval); {
-			if task := m.pollTask(waitTimeout); task != nil {
-				endTime := time.Now().Add(protocol.ConvertSeconds(task.TrainingSeconds))
-				m.writeDelta(task, 0)
-				wait.SleepForDuration(ctx, time.Until(endTime))
-				_ = m.trainer.SubmitDelta(ctx, task, 1) // The agent may be stopped.
+			task := m.pollTask(waitTimeout)
+			if task == nil {
+				continue
 			}
+			endTime := time.Now().Add(protocol.ConvertSeconds(task.TrainingSeconds))
+			offset := rand.IntN(len(levels)) // A rotation is uncorrelated with the last delta, and cheaper than new values.
+			_ = os.WriteFile(task.ResultPath, slices.Concat(levels[offset:], levels[:offset]), 0o600)
+			wait.SleepForDuration(ctx, time.Until(endTime))
+			request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1, Scale: deltaScale}
+			_ = m.trainer.SubmitDeltaRequest(ctx, request) // The agent may be stopped.
 		}
 	}()
 }
@@ -44,6 +52,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	cluster.coordinateMap = make([]byte, cluster.parameterCount) // a quarter of the dense size
 	_, _ = rand.NewChaCha8([32]byte{}).Read(cluster.coordinateMap)
 	proxy.downloadLimiter.SetLimit(rate.Limit(*catchUpLinkRate * linkMbit * bytesPerMegabit))
+	proxy.isHalfDuplex.Store(true)
 	slow := cluster.joinMember("firm 0", proxy.URL)
 	slow.startTrainer()
 	for index := 1; index <= 7; index++ { // Seven random updates give a delta of the reference's size.
@@ -55,25 +64,29 @@ func BenchmarkCatchUp(b *testing.B) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 80, 0, true, 2
 		settings.SlowestLinkMbit, settings.Learning.Compression = linkMbit, 100
 	})
-	// measureRounds returns the mean time between versions until isDone.
-	measureRounds := func(isDone func(roundCount int) bool) float64 {
-		var times []time.Time
-		for len(times) < 2 || !isDone(len(times)-1) {
+	// measureRounds reports the mean and the longest time between versions until isDone.
+	measureRounds := func(name string, isDone func(roundCount int) bool) {
+		cluster.waitForVersion(cluster.getVersion() + 1)
+		var roundSeconds []float64
+		startTime := time.Now()
+		for previousTime := startTime; len(roundSeconds) == 0 || !isDone(len(roundSeconds)); previousTime = time.Now() {
 			cluster.waitForVersion(cluster.getVersion() + 1)
-			times = append(times, time.Now())
+			roundSeconds = append(roundSeconds, time.Since(previousTime).Seconds())
 		}
-		return times[len(times)-1].Sub(times[0]).Seconds() / float64(len(times)-1)
+		b.Logf("%s: %.1f", name, roundSeconds)
+		b.ReportMetric(time.Since(startTime).Seconds()/float64(len(roundSeconds)), name+"-mean-s")
+		b.ReportMetric(slices.Max(roundSeconds), name+"-max-s")
 	}
 	cluster.waitForVersion(2)
 	for _, name := range []string{"new", "returning"} {
-		b.ReportMetric(measureRounds(func(roundCount int) bool { return roundCount == 6 }), name+"-round-before-s")
+		measureRounds(name+"-round-before", func(roundCount int) bool { return roundCount == 6 })
 		startTime, startVersion := time.Now(), cluster.getVersion()
 		slow.startAgent()
 		getStatus := func() member.Status {
 			return slow.waitForStatus("the agent answers", func(member.Status) bool { return true })
 		}
 		startBytes := getStatus().BytesReceived
-		b.ReportMetric(measureRounds(func(int) bool { return getStatus().LastSavedRound > startVersion }), name+"-round-during-s")
+		measureRounds(name+"-round-during", func(int) bool { return getStatus().LastSavedRound > startVersion })
 		b.ReportMetric(time.Since(startTime).Seconds(), name+"-saved-s")
 		b.ReportMetric(float64(getStatus().BytesReceived-startBytes)/float64(4*cluster.parameterCount), name+"-dense-sizes")
 		slow.agent.KillProcess()

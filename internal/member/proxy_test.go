@@ -32,7 +32,9 @@ type testProxy struct {
 	downloadAllowance atomic.Int64
 	// downloadLimiter is the speed of the link in bytes per second.
 	downloadLimiter *rate.Limiter
-	connections     sync.Map
+	// isHalfDuplex makes uploads share downloadLimiter.
+	isHalfDuplex atomic.Bool
+	connections  sync.Map
 }
 
 // startProxy returns a proxy that connects to the loopback port of each requested address, whatever its host.
@@ -85,7 +87,12 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 			}
 		}
 	}
-	go forward(server, client, func(count int) bool { return sentBytes.Add(int64(count)) > uploadThreshold && p.dropsUploads.Load() })
+	go forward(server, client, func(count int) bool {
+		if p.isHalfDuplex.Load() {
+			_ = p.downloadLimiter.WaitN(request.Context(), count)
+		}
+		return sentBytes.Add(int64(count)) > uploadThreshold && p.dropsUploads.Load()
+	})
 	forward(client, server, func(count int) bool {
 		for count > uploadThreshold && p.downloadAllowance.Load() <= 0 && !p.isDisconnected.Load() { // Heartbeats and views pass.
 			time.Sleep(time.Millisecond)
