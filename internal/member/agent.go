@@ -50,7 +50,6 @@ type agent struct {
 	logger                     *slog.Logger
 	onStep                     func(name string)
 	stop                       context.CancelCauseFunc
-	markFile                   markFile
 
 	state atomic.Pointer[state]
 	// runMutex keeps the state in its run during a download.
@@ -174,10 +173,7 @@ func (a *agent) openDirectory() (err error) {
 	if err := durable.SyncFile(filepath.Join(a.directory, databaseFileName)); err != nil {
 		return err
 	}
-	if a.markFile, err = openMarkFile(a.directory, a.config); err != nil {
-		a.logger.Warn(markFileWarning, "error", err)
-	}
-	a.writeMarkFile(current.getMark())
+	a.trainer.restoreActivity(current)
 	a.state.Store(current)
 	a.bytesSent.Store(current.BytesSent)
 	a.bytesReceived.Store(current.BytesReceived)
@@ -197,7 +193,7 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 		return a.fatalCommitError
 	}
 	previous := a.state.Load()
-	next.BytesSent, next.BytesReceived = a.bytesSent.Load(), a.bytesReceived.Load()
+	next.Trainer, next.BytesSent, next.BytesReceived = a.trainer.getProfile(), a.bytesSent.Load(), a.bytesReceived.Load()
 	a.onStep(step + ".before_commit")
 	if err := writeState(a.directory, previous, &next, records); err != nil {
 		// A full disk or a lock timeout fails a transaction before its commit point. After any other failure the
@@ -209,9 +205,6 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 		return err
 	}
 	a.onStep(step + ".after_commit")
-	if next.getMark() != previous.getMark() {
-		a.writeMarkFile(next.getMark())
-	}
 	a.state.Store(&next)
 	keptNames := next.Run.listFiles()
 	for _, name := range previous.Run.listFiles() {

@@ -33,23 +33,24 @@ func (m *testMember) readWrittenBytes() float64 {
 	return count
 }
 
-func (m *testMember) measureIdleCPUPercent() float64 {
-	readCPUTime := func() (total time.Duration) {
-		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", m.agent.GetPID()))
-		require.NoError(m.t, err)
-		for _, path := range paths {
-			var threadTime time.Duration
-			content, _ := os.ReadFile(path) // The thread may have ended.
-			_, _ = fmt.Sscan(string(content), &threadTime)
-			total += threadTime
-		}
-		return total
+func (m *testMember) readCPUTime() (total time.Duration) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", m.agent.GetPID()))
+	require.NoError(m.t, err)
+	for _, path := range paths {
+		var threadTime time.Duration
+		content, _ := os.ReadFile(path) // The thread may have ended.
+		_, _ = fmt.Sscan(string(content), &threadTime)
+		total += threadTime
 	}
+	return total
+}
+
+func (m *testMember) measureIdleCPUPercent() float64 {
 	const interval = 2 * time.Second
 	time.Sleep(interval * 3 / 4) // Deleted files and garbage are still being freed.
-	initialTime := readCPUTime()
+	initialTime := m.readCPUTime()
 	time.Sleep(interval)
-	return 100 * (readCPUTime() - initialTime).Seconds() / interval.Seconds()
+	return 100 * (m.readCPUTime() - initialTime).Seconds() / interval.Seconds()
 }
 
 // BenchmarkAgentProcess times a real agent from the trainer's side. One iteration is one round.
@@ -77,15 +78,18 @@ func BenchmarkAgentProcess(b *testing.B) {
 				require.NoError(b, err)
 			}
 			task = m.waitForTask()
-			initialBytes := m.readWrittenBytes()
+			initialBytes, initialTime := m.readWrittenBytes(), m.readCPUTime()
 			for b.Loop() {
 				request := m.writeInt8Delta(task)
 				measure("accept", func() { require.NoError(b, m.trainer.SubmitDeltaRequest(b.Context(), request)) })
-				m.waitForStatus("the next version is held", func(status member.Status) bool { return status.Version == task.Round })
+				measure("version", func() {
+					m.waitForStatus("the next version is held", func(status member.Status) bool { return status.Version == task.Round })
+				})
 				measure("task", getTask)
 				measure("start", func() { m.getVector(task.Version, true) })
 			}
 			b.ReportMetric((m.readWrittenBytes()-initialBytes)/1e6/float64(b.N), "written-MB/round")
+			b.ReportMetric((m.readCPUTime()-initialTime).Seconds()/float64(b.N), "cpu-s/round")
 			b.ReportMetric(m.readMemoryMegabytes("VmHWM"), "peak-MB")
 			b.ReportMetric(m.measureIdleCPUPercent(), "idle-cpu-percent")
 			b.ReportMetric(m.readMemoryMegabytes("RssAnon"), "idle-private-MB")
@@ -97,6 +101,8 @@ func BenchmarkAgentProcess(b *testing.B) {
 				})
 				measure("first-task", getTask)
 			}
+			m.getVector(task.Version, true)
+			b.ReportMetric(m.readMemoryMegabytes("VmHWM"), "restart-peak-MB")
 			for name, seconds := range samples {
 				slices.Sort(seconds)
 				b.ReportMetric(seconds[len(seconds)/2], name+"-median-s")

@@ -75,11 +75,10 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	require.Equal(t, syscall.SIGKILL, m.agent.GetExitState().Sys().(syscall.WaitStatus).Signal())
 	proxy.dropsUploads.Store(false)
 
-	if unconfirmed != nil { // The trainer repeats its request, and the agent needs no cluster to answer it.
+	if unconfirmed != nil { // The trainer repeats its request, and the agent needs no cluster to store the delta.
 		proxy.dropConnections()
 		m.startAgent()
-		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
-		require.NoError(t, m.trainer.SubmitDelta(t.Context(), unconfirmed, 1))
+		m.submitDeltaOffline(unconfirmed)
 		m.agent.KillProcess()
 		proxy.isDisconnected.Store(false)
 	}

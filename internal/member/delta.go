@@ -25,7 +25,7 @@ type DeltaRequest struct {
 	VersionDivergence float32 `json:"version_divergence,omitempty"`
 }
 
-// DeltaResponse confirms that the delta is durable in the residual.
+// DeltaResponse confirms that the delta is durable in the residual, and that its loss with the disk would be reported.
 type DeltaResponse struct {
 	AcceptedSequence uint64 `json:"accepted_sequence"`
 }
@@ -98,11 +98,11 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	duration := time.Since(startTime)
 	a.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "is_late", update == nil, "seconds", duration.Seconds())
 	// A pipelined trainer is late whenever a step is longer than a round, which no earlier plan would prevent.
-	if trainingEnd := a.trainingEnd.Swap(nil); trainingEnd != nil && a.trainer.getMode() != ModePipelined {
+	if trainingEnd := a.trainingEnd.Swap(nil); trainingEnd != nil && a.trainer.getProfile().Mode != ModePipelined {
 		duration = max(duration, time.Since(*trainingEnd))
 	}
 	a.planner.RecordSubmission(duration)
-	if a.trainer.getMode() == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
+	if a.trainer.getProfile().Mode == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
 		// A pipelined trainer would continue from here if the task's version arrived only after its submission.
 		return a.writeStartFile(&heldVersion{Number: task.Descriptor.BaseVersion}, request.Round)
 	}

@@ -20,13 +20,13 @@ func TestRestoredDirectoryRefusesToTrainWithoutItsNewestExclusions(t *testing.T)
 	}
 	restoreCopy := func(oldCopy string) {
 		m.restoreState(oldCopy)
-		m.startAgentOnNewMachine()
+		m.startAgent()
 		m.waitForStatus("the loss is declared", func(status member.Status) bool { return status.StateLossCount > 0 })
 	}
 	oldCopies := map[string]string{}
 	for _, content := range []string{"", "acme\n", "litigation\nboard\n", "litigation\n"} {
 		writeExclusions(content)
-		m.startAgentOnNewMachine()
+		m.startAgent()
 		m.trainRounds(1)
 		m.waitForTask()
 		oldCopies[content] = m.copyState()

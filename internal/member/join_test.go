@@ -168,7 +168,8 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 	leaveOutbox := func() {
 		task := m.waitForTask()
 		proxy.dropConnections()
-		m.submitDelta(task)
+		m.deltaSeeds[task.Round] = m.writeDelta(task, 0)
+		m.submitDeltaOffline(task)
 		m.agent.KillProcess()
 		proxy.isDisconnected.Store(false)
 	}

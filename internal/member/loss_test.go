@@ -63,8 +63,7 @@ func TestStateLossIsReportedAndResendsNothing(t *testing.T) {
 			m.restoreState(oldCopy)
 			proxy.dropConnections()
 			m.startAgent()
-			m.waitForStatus("the agent listens", func(member.Status) bool { return true })
-			require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 1))
+			m.submitDeltaOffline(task)
 			proxy.isDisconnected.Store(false)
 		}},
 		{"empty disk", "state.db was missing", func() {

@@ -13,6 +13,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
 )
 
@@ -176,22 +177,69 @@ func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
 			slow.startAgent()
 			fast.startAgent()
 			slow.submitLateDelta(slow.waitForTask(), fast)
-			go func() { // As in a trainer, this request is open during the step.
-				for t.Context().Err() == nil {
-					_, _ = slow.trainer.GetVector(t.Context(), cluster.run, math.MaxUint32, true)
-				}
-			}()
-			for round := uint32(2); round <= 6; round++ {
-				isExpected := slices.Contains(expectedRounds, round)
-				if !isExpected {
-					fast.waitForStatus("the round opens", func(status member.Status) bool { return status.Round == round })
-					fast.trainRounds(1)
-				}
-				cluster.waitForVersion(round)
-				_, isSaved := slow.getManifest(round).FindUpdate(slow.id)
-				require.Equal(t, isExpected, isSaved, "round %d", round)
-			}
-			require.Len(t, expectedRounds, slow.countEvents(member.EventSelected))
+			go slow.keepRequestOpen()
+			slow.checkSavedRounds(fast, expectedRounds)
+		})
+	}
+}
+
+// checkSavedRounds requires that of rounds 2 to 6, exactly expectedRounds save an update without a delta. other trains the rest.
+func (m *testMember) checkSavedRounds(other *testMember, expectedRounds []uint32) {
+	for round := uint32(2); round <= 6; round++ {
+		isExpected := slices.Contains(expectedRounds, round)
+		if !isExpected {
+			other.waitForStatus("the round opens", func(status member.Status) bool { return status.Round == round })
+			other.trainRounds(1)
+		}
+		m.cluster.waitForVersion(round)
+		_, isSaved := m.getManifest(round).FindUpdate(m.id)
+		require.Equal(m.t, isExpected, isSaved, "round %d", round)
+	}
+	require.Len(m.t, expectedRounds, m.countEvents(member.EventSelected))
+}
+
+// keepRequestOpen requests a future start point until the test ends, as a pipelined trainer does during a step.
+func (m *testMember) keepRequestOpen() {
+	for ctx := m.t.Context(); wait.SleepForDuration(ctx, pollInterval); {
+		_, _ = m.trainer.GetVector(ctx, m.cluster.run, math.MaxUint32, true)
+	}
+}
+
+// Invariant 9 for a step that outlasts many rounds and is the first of a new agent process.
+func TestRestartedAgentIsSavedBeforeItsFirstDelta(t *testing.T) {
+	t.Parallel()
+	requestTask := func(m *testMember) {
+		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+		m.pollTask(10 * pollInterval)
+		go m.keepRequestOpen()
+	}
+	continueStep := func(m *testMember) { go m.keepRequestOpen() }
+	for _, scenario := range []struct {
+		name           string
+		mode           member.TrainerMode
+		resumeTrainer  func(*testMember)
+		expectedRounds []uint32
+	}{
+		{"pipelined trainer restarts", member.ModePipelined, requestTask, []uint32{2, 4, 6}},
+		{"pipelined trainer continues", member.ModePipelined, continueStep, []uint32{2, 4, 6}},
+		{"blocking trainer restarts", member.ModeBlocking, requestTask, []uint32{3, 6}},
+		{"blocking trainer continues", member.ModeBlocking, continueStep, []uint32{3, 6}},
+		{"lockstep trainer continues", member.ModeLockstep, continueStep, nil},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
+			slow.trainer.Mode, fast.trainer.Mode = scenario.mode, member.ModeLockstep
+			cluster.createRun(setShortPipelinedRounds)
+			slow.startAgent()
+			fast.startAgent()
+			slow.submitLateDelta(slow.waitForTask(), fast)
+			slow.pollTask(10 * pollInterval) // The agent may have used round 2 already.
+			slow.agent.KillProcess()
+			slow.startAgent()
+			scenario.resumeTrainer(slow)
+			slow.checkSavedRounds(fast, scenario.expectedRounds)
 		})
 	}
 }

@@ -14,9 +14,17 @@ const (
 	// trainerTimeout is how long a trainer counts as attached after its last request or the end of its training time.
 	trainerTimeout         = 10 * time.Second
 	readinessCheckInterval = time.Second
-	// deltaTimeout is how long an attached trainer counts as training after its last delta.
+	// deltaTimeout is how long an attached trainer counts as training after its last task or delta.
 	deltaTimeout = 10 * time.Minute
 )
+
+// trainerProfile is stored with the state, because a trainer's step outlasts a restart of the agent.
+type trainerProfile struct {
+	// Mode is that of the last request for a task.
+	Mode TrainerMode `json:"mode"`
+	// TaskDuration is the time from the previous task to its delta. A trainer with long steps is silent for that long.
+	TaskDuration time.Duration `json:"task_nanoseconds"`
+}
 
 // trainerActivity infers the trainer's readiness from its requests.
 type trainerActivity struct {
@@ -25,13 +33,19 @@ type trainerActivity struct {
 	isPreparing                         bool
 	taskRequestCount, startRequestCount int // in progress
 	// lastActive is in the future during training.
-	lastActive, lastDelta time.Time
-	// taskDuration is the time from the previous task to its delta. A trainer with long steps is silent for that long.
-	lastTask     time.Time
-	taskDuration time.Duration
-	// mode is that of the last request for a task, and readsFiles is false before the first.
-	mode       TrainerMode
+	lastActive, lastDelta, lastTask time.Time
+	profile                         trainerProfile
+	// readsFiles is false before the first request for a task.
 	readsFiles atomic.Bool
+}
+
+// restoreActivity continues from the previous agent process. A silent trainer stays attached no longer than it would have
+// there, because the member may have withdrawn a contract since.
+func (t *trainerActivity) restoreActivity(current *state) {
+	t.profile, t.lastDelta = current.Trainer, time.Now()
+	if task := current.Run.getOpenTask(); task != nil && !task.IssueTime.After(t.lastDelta) {
+		t.lastActive = task.IssueTime.Add(max(protocol.ConvertSeconds(task.Descriptor.TrainingSeconds), t.profile.TaskDuration))
+	}
 }
 
 func (t *trainerActivity) recordRunRequest() {
@@ -43,7 +57,7 @@ func (t *trainerActivity) recordRunRequest() {
 func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isPreparing, t.mode = false, mode
+	t.isPreparing, t.profile.Mode = false, mode
 	t.readsFiles.Store(mode != ModePipelined)
 	t.taskRequestCount++
 }
@@ -55,10 +69,10 @@ func (t *trainerActivity) countStartRequests(change int) {
 	t.startRequestCount += change
 }
 
-func (t *trainerActivity) getMode() TrainerMode {
+func (t *trainerActivity) getProfile() trainerProfile {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.mode
+	return t.profile
 }
 
 // isTraining is false for a trainer that hangs, although its requests in the background go on.
@@ -66,7 +80,7 @@ func (t *trainerActivity) isTraining() bool {
 	isReady := t.getReadiness() == protocol.ReadinessReady
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return isReady && time.Since(t.lastDelta) < deltaTimeout
+	return isReady && min(time.Since(t.lastDelta), time.Since(t.lastTask)) < deltaTimeout
 }
 
 func (t *trainerActivity) endTaskRequest(task *Task) {
@@ -75,7 +89,7 @@ func (t *trainerActivity) endTaskRequest(task *Task) {
 	t.taskRequestCount--
 	if t.lastActive = time.Now(); task != nil {
 		t.lastTask = t.lastActive
-		t.lastActive = t.lastActive.Add(max(protocol.ConvertSeconds(task.TrainingSeconds), t.taskDuration))
+		t.lastActive = t.lastActive.Add(max(protocol.ConvertSeconds(task.TrainingSeconds), t.profile.TaskDuration))
 	}
 }
 
@@ -85,7 +99,7 @@ func (t *trainerActivity) recordRequest(isDelta bool) {
 	defer t.mutex.Unlock()
 	if now := time.Now(); isDelta {
 		if t.lastTask.After(t.lastDelta) {
-			t.taskDuration = min(now.Sub(t.lastTask), deltaTimeout)
+			t.profile.TaskDuration = min(now.Sub(t.lastTask), deltaTimeout)
 		}
 		t.lastActive, t.lastDelta = now, now
 	} else if now.After(t.lastActive) {

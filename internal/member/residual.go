@@ -129,11 +129,10 @@ func (a *agent) recoverResidual() ([]float32, error) {
 // The caller holds transitionMutex.
 func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string) error {
 	run := &next.Run
-	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound}
 	if missing := a.listMissingMarks(); missing != nil {
 		next.advanceMark(missing...)
-		run.UnreportedLoss.Generation = next.Generation
 	}
+	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: next.Generation}
 	run.Residual, run.Update, run.LastSavedRound = nil, nil, clusterSavedRound
 	run.StateLossCount++
 	next.IsRecreated = false

@@ -34,7 +34,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
 	}
-	a.trainer.beginTaskRequest(a.trainer.getMode()) // This ends the preparation that the trainer announced for its last evaluation.
+	a.trainer.beginTaskRequest(a.trainer.getProfile().Mode) // This ends the preparation that the trainer announced for its last evaluation.
 	a.trainer.endTaskRequest(nil)
 	selected, err := a.cluster.WaitForResult(request.Context(), run)
 	if protocol.GetCode(err) == protocol.CodeNotFound {

@@ -10,13 +10,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/platform/config"
 )
-
-// startAgentOnNewMachine starts an agent without the mark file of earlier ones.
-func (m *testMember) startAgentOnNewMachine() {
-	m.startAgent(config.RuntimeDirectoryVariable + "=" + m.t.TempDir())
-}
 
 // submitLateDelta submits the delta of task after other has closed its round, so that no update is saved.
 func (m *testMember) submitLateDelta(task *member.Task, other *testMember) {
@@ -33,16 +27,8 @@ func TestRestoreThatLosesOnlyUnsentDeltasIsReported(t *testing.T) {
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
 	other.startAgent()
 	m.startAgent()
-	submitOffline := func(task *member.Task, startAgent func()) {
-		proxy.dropConnections()
-		startAgent()
-		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
-		m.submitDelta(task)
-		m.agent.KillProcess()
-		proxy.isDisconnected.Store(false)
-	}
 	submitOnline := func(task *member.Task) {
-		m.startAgentOnNewMachine()
+		m.startAgent()
 		m.submitLateDelta(task, other)
 		m.waitForTask()
 	}
@@ -56,22 +42,22 @@ func TestRestoreThatLosesOnlyUnsentDeltasIsReported(t *testing.T) {
 			m.restoreState(oldCopy)
 			m.startAgent()
 		}},
-		{"only the mark file knows the delta", true, func(task *member.Task, oldCopy string) {
-			submitOffline(task, func() { m.startAgent() })
-			m.restoreState(oldCopy)
-			m.startAgent()
-		}},
 		{"only the cluster knows the delta", true, func(task *member.Task, oldCopy string) {
 			submitOnline(task)
 			m.restoreState(oldCopy)
 			require.Contains(t, findFinding(t, m.directory, "state").Detail, "lacks accepted deltas")
-			m.startAgentOnNewMachine()
+			m.startAgent()
 		}},
 		{"the copy reaches the same generation offline", true, func(task *member.Task, oldCopy string) {
 			submitOnline(task)
 			m.restoreState(oldCopy)
-			submitOffline(task, m.startAgentOnNewMachine)
-			m.startAgentOnNewMachine()
+			proxy.dropConnections()
+			m.startAgent()
+			m.writeDelta(task, 0)
+			m.submitDeltaOffline(task)
+			m.agent.KillProcess()
+			proxy.isDisconnected.Store(false)
+			m.startAgent()
 		}},
 	} {
 		t.Log(scenario.name)
@@ -89,6 +75,68 @@ func TestRestoreThatLosesOnlyUnsentDeltasIsReported(t *testing.T) {
 	}
 }
 
+// submitDeltaOffline returns once the agent has stored the file of task. The channel receives the agent's answer.
+func (m *testMember) submitDeltaOffline(task *member.Task) <-chan error {
+	m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+	answer := make(chan error, 1)
+	go func() { answer <- m.trainer.SubmitDelta(m.t.Context(), task, 1) }()
+	m.waitForStatus("the delta is stored", func(status member.Status) bool { return status.AcceptedSequence == task.Sequence })
+	return answer
+}
+
+// Invariants 7 and 8 when nothing on the member's machine survives: no rollback loses an accepted delta without a report.
+func TestDeltaIsAcceptedOnlyOnceARollbackOfTheMachineWouldBeReported(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(1)
+	task := m.waitForTask()
+	oldCopy := m.copyState()
+	m.startAgent()
+	m.waitForTask()
+	proxy.dropConnections()
+	m.writeDelta(task, 0)
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(<-m.submitDeltaOffline(task)))
+
+	m.agent.KillProcess()
+	m.startAgent()
+	answer := m.submitDeltaOffline(task)
+	m.waitForStatus("the cluster is unreachable", func(status member.Status) bool { return status.LastError != "" })
+	require.NoError(t, m.agent.StopProcess())
+	require.Error(t, <-answer, "a repeated request to an agent without a view")
+
+	proxy.dropsUploads.Store(true)
+	proxy.isDisconnected.Store(false)
+	m.startAgent()
+	waitUntil(t, "the delta is accepted", func() bool { return m.trainer.SubmitDelta(t.Context(), task, 1) == nil })
+	m.restoreState(oldCopy)
+	proxy.dropsUploads.Store(false)
+	m.startAgent()
+	clear(m.deltaSeeds)
+	m.trainRounds(1)
+	m.checkConservation()
+	require.Equal(t, 1, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
+}
+
+// Invariant 8 for two losses without a saved update between them.
+func TestEachLostResidualIsReported(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m, other := cluster.joinMember("firm", ""), cluster.joinMember("other firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
+	other.startAgent()
+	m.startAgent()
+	for range 2 {
+		m.submitLateDelta(m.waitForTask(), other)
+		corruptFile(t, m.findFile("*-residual-*"))
+	}
+	m.trainRounds(2)
+	require.Equal(t, 2, m.countEvents(member.EventLost))
+	require.Equal(t, 2, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
+}
+
 func (m *testMember) writePrivacyLedger(sequence int) {
 	content := fmt.Appendf(nil, `{"format_version":1,"sequence":%d}`, sequence)
 	require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, "privacy-ledger.json"), content, 0o600))
@@ -102,11 +150,11 @@ func TestRestoredPrivacyLedgerRefusesToTrainUntilTheNewestIsBack(t *testing.T) {
 	cluster.createRun(nil)
 	var oldCopies []string // The first has no ledger.
 	for sequence := range 2 {
-		m.startAgentOnNewMachine()
+		m.startAgent()
 		m.waitForTask()
 		oldCopies = append(oldCopies, m.copyState())
 		m.writePrivacyLedger(sequence + 1)
-		m.startAgentOnNewMachine()
+		m.startAgent()
 		m.trainRounds(1)
 		m.agent.KillProcess()
 	}
@@ -116,7 +164,7 @@ func TestRestoredPrivacyLedgerRefusesToTrainUntilTheNewestIsBack(t *testing.T) {
 		m.restoreState(oldCopy)
 		for range 2 {
 			m.agent.KillProcess()
-			m.startAgentOnNewMachine()
+			m.startAgent()
 			m.waitForStatus("the ledger is lost", func(status member.Status) bool { return status.Privacy != nil && status.Privacy.IsLost })
 			_, err := m.trainer.GetTask(t.Context(), "")
 			require.ErrorContains(t, err, "was lost or rolled back")
@@ -134,7 +182,7 @@ func TestOneLedgerEntryCoversOnlyOneRelease(t *testing.T) {
 	cluster, proxy := startCluster(t), startProxy(t)
 	m := cluster.joinMember("firm", proxy.URL)
 	cluster.createRun(nil)
-	m.startAgentOnNewMachine()
+	m.startAgent()
 	task := m.waitForTask()
 	oldCopy := m.copyState()
 	m.startCrashingAgent("upload.before_send")
@@ -144,10 +192,10 @@ func TestOneLedgerEntryCoversOnlyOneRelease(t *testing.T) {
 
 	m.restoreState(oldCopy)
 	proxy.dropConnections()
-	m.startAgentOnNewMachine()
-	m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+	m.startAgent()
 	m.writePrivacyLedger(1)
-	m.submitDelta(task)
+	m.writeDelta(task, 0)
+	m.submitDeltaOffline(task)
 	proxy.isDisconnected.Store(false)
 	status := m.waitForStatus("the outbox is empty", func(status member.Status) bool { return status.OutboxRound == 0 })
 	require.Equal(t, 1, status.StateLossCount)

@@ -67,6 +67,9 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 			return err
 		}
 	}
+	if err := a.reportLoss(ctx); err != nil && protocol.GetCode(err) == "" {
+		return err
+	}
 	run := runState{ID: view.Run, Member: view.Member.ID}
 	specification, err := a.storeSpecification(ctx, &run)
 	if err != nil {

@@ -183,6 +183,9 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 			a.trainer.recordRequest(true)
 			err = a.acceptDelta(delta)
 		}
+		if err == nil {
+			err = a.waitForRecordedMark(request.Context())
+		}
 		return DeltaResponse{AcceptedSequence: delta.Sequence}, err
 	})
 	handle(routeEvaluation, func(request *http.Request) (any, error) {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -27,8 +28,9 @@ type state struct {
 	ExclusionCount uint64           `json:"exclusion_count,omitempty"`
 	Exclusions     exclusionHistory `json:"exclusions,omitzero"`
 
-	BytesSent     int64 `json:"bytes_sent"`
-	BytesReceived int64 `json:"bytes_received"`
+	Trainer       trainerProfile `json:"trainer,omitzero"`
+	BytesSent     int64          `json:"bytes_sent"`
+	BytesReceived int64          `json:"bytes_received"`
 }
 
 // runState is the state of the current run. ID is zero before the first run.
@@ -80,6 +82,7 @@ type issuedTask struct {
 	Sequence   uint64              `json:"sequence"`
 	Descriptor protocol.Descriptor `json:"descriptor"`
 	Weight     uint32              `json:"weight"`
+	IssueTime  time.Time           `json:"issue_time,omitzero"`
 }
 
 // getOutbox returns the update whose outcome is unknown, or nil.

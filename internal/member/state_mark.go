@@ -1,27 +1,17 @@
 package member
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"syscall"
 
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/wait"
 )
 
-// A restored member directory cannot reveal itself, so two witnesses keep its newest mark. The cluster outlasts the
-// machine, and the mark file covers a delta that is accepted without the cluster.
+// Nothing on a restored machine can reveal the restore, so the cluster keeps each member directory's newest mark, and a
+// delta is accepted only once its mark is there. See journal/state-marks.md.
 
 func (s *state) getMark() protocol.StateMark {
 	return protocol.StateMark{Generation: s.Generation, Nonce: s.Nonce, PrivacySequence: s.PrivacySequence, ExclusionCount: s.ExclusionCount}
@@ -56,7 +46,7 @@ func (a *agent) listClusterMarks() []*protocol.StateMark {
 
 // listMissingMarks returns the evidence that the directory is an old copy.
 func (a *agent) listMissingMarks() []protocol.StateMark {
-	witnessed := append(a.listClusterMarks(), &a.markFile.initialMark)
+	witnessed := a.listClusterMarks()
 	return a.state.Load().listMissingMarks(witnessed...) // Loaded last, so that a concurrent commit is no evidence.
 }
 
@@ -84,51 +74,15 @@ func (a *agent) recordMarks(ctx context.Context) {
 	}
 }
 
-// markFile holds a member directory's newest mark in the machine's runtime or temporary directory.
-type markFile struct {
-	path string // empty if that directory is unusable
-	// initialMark is the content when the file was opened.
-	initialMark protocol.StateMark
+// waitForRecordedMark returns nil once the cluster would reveal a rollback of the state.
+func (a *agent) waitForRecordedMark(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if a.waitUntil(ctx, func() bool { return a.view.Load() != nil && !a.isMarkUnrecorded(a.state.Load()) }) {
+		return nil
+	}
+	if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeRevoked {
+		return cause
+	}
+	return protocol.NewRefusal(protocol.CodeUnavailable, "the delta is stored, but the cluster has not recorded its mark; repeat the request")
 }
-
-// makePrivateDirectory refuses a path that another user has created.
-func makePrivateDirectory(path string) error {
-	if err := os.Mkdir(path, 0o700); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	info, err := os.Lstat(path)
-	if err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
-		return fmt.Errorf("%s belongs to another user", path)
-	}
-	return err
-}
-
-func openMarkFile(memberDirectory string, joined Config) (file markFile, err error) {
-	directory := filepath.Join(cmp.Or(os.Getenv(config.RuntimeDirectoryVariable), os.TempDir()), fmt.Sprintf("sparsemerge-%d-marks", os.Getuid()))
-	if err := makePrivateDirectory(directory); err != nil {
-		return file, err
-	}
-	name := digest.ComputeSHA256(fmt.Append(nil, joined.ClusterKey, joined.Member, memberDirectory))
-	file.path = filepath.Join(directory, fmt.Sprintf("%.32s.v%d.json", name, formatVersion))
-	if content, err := os.ReadFile(file.path); err == nil {
-		_ = json.Unmarshal(content, &file.initialMark) // The file is not fsynced, so a power loss can leave it empty.
-	}
-	return file, nil
-}
-
-// writeMarkFile keeps a mark that mark does not include. A failure leaves the cluster as the only witness.
-func (a *agent) writeMarkFile(mark protocol.StateMark) {
-	path := a.markFile.path
-	if path == "" || !mark.IncludesMark(a.markFile.initialMark) {
-		return
-	}
-	err := makePrivateDirectory(filepath.Dir(path)) // The system deletes old temporary files.
-	if err == nil {
-		err = writeRecomputable(path, func(file io.Writer) error { return json.NewEncoder(file).Encode(mark) })
-	}
-	if err != nil {
-		a.logger.Warn(markFileWarning, "error", err)
-	}
-}
-
-const markFileWarning = "only the cluster can reveal a restore of the member directory; set TMPDIR to a writable directory and restart"

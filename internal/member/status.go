@@ -117,7 +117,7 @@ func (a *agent) getStatus() Status {
 		if view.Round != nil {
 			status.Round = view.Round.Round
 		}
-		next := a.describeTask(view, current, a.trainer.getMode())
+		next := a.describeTask(view, current, a.trainer.getProfile().Mode)
 		status.TaskReady = next != nil && next.ID != status.TaskID
 	}
 	if message := a.lastError.Load(); message != nil {

@@ -169,7 +169,7 @@ func isRoundAvailable(run *runState, view *timedView) bool {
 func (a *agent) prepareTask(view *timedView, task *Task) error {
 	next := *a.state.Load()
 	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
-		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight}
+		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight, IssueTime: time.Now()}
 		if err := a.commitState("task", next); err != nil {
 			return err
 		}

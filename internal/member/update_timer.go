@@ -19,7 +19,7 @@ func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
 		return false
 	}
 	missedCount := view.Version - run.LastSavedRound
-	mode := a.trainer.getMode()
+	mode := a.trainer.getProfile().Mode
 	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
 }
 
