@@ -91,7 +91,7 @@ func newVerifyCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
 	}
-	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check all of its receipts")
+	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check the receipts that it retains")
 	keyPath := command.Flags().String("cluster-key", "", "the cluster's public key `file`, "+identity.ClusterKeyFile)
 	command.MarkFlagsOneRequired("directory", "cluster-key")
 	command.MarkFlagsMutuallyExclusive("directory", "cluster-key")

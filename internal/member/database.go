@@ -136,13 +136,25 @@ func writeState(directory string, previous, next *state, records []LedgerRecord)
 		if update := next.Run.Update; update != nil && (previous.Run.Update == nil || previous.Run.Update.Digest != update.Digest) {
 			err = errors.Join(err, transaction.Bucket(updateBucket).Put(currentKey, update.content))
 		}
-		ledger := transaction.Bucket(ledgerBucket)
-		ledger.FillPercent = 1 // Keys only increase.
-		for _, record := range records {
-			number, sequenceError := ledger.NextSequence()
-			err = errors.Join(err, sequenceError, putJSON(ledger, binary.BigEndian.AppendUint64(nil, number), record))
-		}
-		return err
+		return errors.Join(err, appendRecords(transaction.Bucket(ledgerBucket), records))
+	})
+}
+
+func appendRecords(ledger *bbolt.Bucket, records []LedgerRecord) (err error) {
+	ledger.FillPercent = 1 // Keys only increase.
+	for _, record := range records {
+		number, sequenceError := ledger.NextSequence()
+		err = errors.Join(err, sequenceError, putJSON(ledger, binary.BigEndian.AppendUint64(nil, number), record))
+	}
+	return err
+}
+
+// runLedgerTransaction holds transitionMutex, because a commit would poll the file's lock only every 50 ms.
+func (a *agent) runLedgerTransaction(isWritable bool, run func(ledger *bbolt.Bucket) error) error {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	return runTransaction(filepath.Join(a.directory, databaseFileName), isWritable, func(transaction *bbolt.Tx) error {
+		return run(transaction.Bucket(ledgerBucket))
 	})
 }
 

@@ -64,7 +64,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	defer func() { go func() { _ = delta.Close() }() }() // Closing the deleted file frees its pages, which takes time.
 
 	startTime := time.Now()
-	values, err := a.recoverResidual()
+	residual, err := a.recoverResidual()
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		}
 	}
 	change := residualChange{changeHeader: changeHeader{Decay: record.Decay, Gain: record.Gain, Scale: request.Scale}, delta: delta}
-	if err := a.changeResidual(&next.Run, values, change, update); errors.Is(err, sparsify.ErrNotFinite) {
+	if err := a.changeResidual(&next.Run, residual, change, update); errors.Is(err, sparsify.ErrNotFinite) {
 		return protocol.NewRefusal(protocol.CodeMalformed, "%v; the residual is unchanged", err)
 	} else if err != nil {
 		return err
@@ -104,7 +104,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	a.planner.RecordSubmission(duration)
 	if a.trainer.getProfile().Mode == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
 		// A pipelined trainer would continue from here if the task's version arrived only after its submission.
-		return a.writeStartFile(&heldVersion{Number: task.Descriptor.BaseVersion}, request.Round)
+		return a.writeStartFile(task.Descriptor.BaseVersion, request.Round)
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ const (
 	EventDiscarded LedgerEvent = "discarded"
 	// EventRetired discards the residual and the outbox of a run that a later run has replaced.
 	EventRetired LedgerEvent = "retired"
+	// EventDisputed moves nothing. It retains an expired Receipt that the round's manifest contradicts.
+	EventDisputed LedgerEvent = "disputed"
 )
 
 // LedgerRecord is committed atomically with the change that it describes.
@@ -55,9 +57,11 @@ type LedgerRecord struct {
 //
 //	accepted = saved + residual + outbox + decayed + discarded + declared lost
 //
-// by replaying Records over the trainer's deltas and the cluster's saved updates.
+// by replaying Records over the trainer's deltas and the cluster's saved updates, from zero or from an earlier snapshot.
 type Ledger struct {
-	Records []LedgerRecord // of all runs, in order
+	// Records are the newest of all runs, in order. DeletedCount records preceded them.
+	Records      []LedgerRecord
+	DeletedCount int
 	// Residual and Outbox belong to Run. Outbox is all zeros if it is empty.
 	Run      protocol.RunID
 	Residual []float32
@@ -73,6 +77,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 		if ledger.Records, err = readRecords(transaction); err != nil {
 			return err
 		}
+		ledger.DeletedCount = int(transaction.Bucket(ledgerBucket).Sequence()) - len(ledger.Records)
 		if ledger.Residual, err = loadResidual(filepath.Join(directory, tensorDirectoryName), run); err != nil || run.Update == nil {
 			return err
 		}
@@ -86,7 +91,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 	return ledger, err
 }
 
-// ReadReceipts returns every receipt that the member has received, in order, also while its agent runs.
+// ReadReceipts returns the receipts that the ledger retains, in order, also while its agent runs.
 func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt], err error) {
 	err = readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
 		records, err := readRecords(transaction)

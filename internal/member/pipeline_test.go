@@ -1,7 +1,12 @@
 package member_test
 
 import (
+	"bufio"
+	"fmt"
+	"io"
 	"math"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,7 +119,9 @@ func TestAgentKilledWithAnUpdateInFlightAndANewDeltaConservesMass(t *testing.T) 
 		m.startCrashingAgent(step)
 		proxy.dropsUploads.Store(true)
 		cluster.controlRun(protocol.ActionResume)
+		m.trainer.Mode = member.ModeLockstep // The agent could otherwise take the update, and crash, before it answers.
 		task, hasCrashed := m.waitForTask(), false
+		m.trainer.Mode = member.ModePipelined
 		cluster.controlRun(protocol.ActionPause)
 		// The repeated request shows each new agent process that the trainer is alive.
 		repeatRequestUntil := func(description string, condition func(member.Status) bool) {
@@ -291,6 +298,43 @@ func TestMemberTwoVersionsBehindStillUsesItsReservation(t *testing.T) {
 	fast.trainRounds(1)
 	status := slow.waitForStatus("round 4 saves the member", func(status member.Status) bool { return status.LastSavedRound == 4 })
 	require.EqualValues(t, 1, status.Version)
+}
+
+// The agent changes both vectors in place. The response is larger than the socket's buffers, so the agent is still sending it.
+func TestPausedReaderAndRefusedDeltaChangeNoVector(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.parameterCount, m.trainer.Mode = 1_000_000, member.ModePipelined
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Overlap, settings.Learning.StepAhead = true, 0.5 })
+	m.startAgent()
+	m.submitInt8Delta(m.waitForTask())
+	m.submitInt8Delta(m.waitForTask())
+	task, expected := m.waitForTask(), m.getVector(2, true)
+
+	delta := generateValues(cluster.parameterCount, 1)
+	delta[len(delta)-1] = float32(math.NaN())
+	writeVector(t, task.ResultPath, delta)
+	require.Equal(t, protocol.CodeMalformed, protocol.GetCode(m.trainer.SubmitDelta(t.Context(), task, 1)))
+
+	socketPath, err := os.ReadFile(filepath.Join(m.directory, "agent.address"))
+	require.NoError(t, err)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "unix", string(socketPath))
+	require.NoError(t, err)
+	defer func() { _ = connection.Close() }()
+	_, err = fmt.Fprintf(connection, "GET /v1/start?run_id=%s&minimum_version=2 HTTP/1.0\r\n\r\n", cluster.run)
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer func() { _ = response.Body.Close() }()
+
+	m.submitInt8Delta(task)
+	require.Equal(t, weights.ComputeDigest(m.getPartitioning(), m.getVector(3, false)), m.getManifest(3).Weights)
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(weights.ViewBytes(expected), content), "the paused response mixes two start points")
+	m.waitForTask()
+	m.checkInt8Conservation(3)
 }
 
 func TestLogsReplaceDenseFilesAndSurviveARestart(t *testing.T) {

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -28,8 +30,8 @@ type storedResidual struct {
 	// Log holds the digest of each encoded residualChange.
 	Log []digest.Digest `json:"log,omitempty"`
 
-	// values caches the result of a log, which is slow to replay. transitionMutex guards the field; the vector is immutable.
-	values []float32
+	// vector is nil, or caches the result of the log until it is taken. transitionMutex guards the field.
+	vector *sharedVector
 }
 
 func computeChecksums(values []float32) (checksums []uint32) {
@@ -39,21 +41,14 @@ func computeChecksums(values []float32) (checksums []uint32) {
 	return checksums
 }
 
-// loadResidual returns the immutable vector of run.Residual, from which run.Update has not been subtracted.
+// loadResidual reads run.Residual, from which run.Update has not been subtracted.
 func loadResidual(tensorDirectory string, run *runState) ([]float32, error) {
-	stored := run.Residual
-	if stored == nil {
+	if run.Residual == nil {
 		return allocateVector(run.ParameterCount), nil
-	}
-	if stored.values != nil {
-		return stored.values, nil
 	}
 	values, err := replayResidual(tensorDirectory, run)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", errResidualCorrupt, err)
-	}
-	if len(stored.Log) > 0 {
-		stored.values = values
 	}
 	return values, err
 }
@@ -75,9 +70,9 @@ func replayResidual(tensorDirectory string, run *runState) ([]float32, error) {
 		if digest.ComputeSHA256(content) != expected {
 			return nil, fmt.Errorf("%w: %s is truncated or altered", errResidualCorrupt, path)
 		}
-		change, err := decodeResidualChange(content)
+		change, err := decodeResidualChange(content, len(values))
 		if err == nil {
-			err = change.applyChange(values, values)
+			err = change.applyChange(values)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("replay %s: %w", path, err)
@@ -95,29 +90,42 @@ func (a *agent) storeResidual(run *runState, change *residualChange, values []fl
 	a.onStep("residual.before_write")
 	// A float32 delta is as large as a checkpoint.
 	if previous == nil || len(previous.Log) >= maximumLogLength || (change.delta != nil && change.Scale == 0) {
-		return &storedResidual{Number: number, Checksums: computeChecksums(values)},
+		return &storedResidual{Number: number, Checksums: computeChecksums(values), vector: a.retainVector(values, 0)},
 			durable.WriteFile(a.getPath(run, kindResidual, number), weights.ViewBytes(values))
 	}
-	content, err := change.encodeChange(run.ParameterCount)
+	next, hash := *previous, sha256.New()
+	err := durable.WriteStream(a.getPath(run, kindResidualChange, number), func(file io.Writer) error {
+		return change.encodeChange(io.MultiWriter(file, hash), run.ParameterCount)
+	})
+	next.Log, next.vector = append(slices.Clone(next.Log), digest.Digest(hash.Sum(nil))), newSharedVector(values)
+	return &next, err
+}
+
+// getResidual reads the files after a start, and after a change that took the cached vector but was not committed.
+func (a *agent) getResidual(run *runState) (*sharedVector, error) {
+	stored := cmp.Or(run.Residual, new(storedResidual))
+	if stored.vector != nil && !stored.vector.isTaken {
+		return stored.vector, nil
+	}
+	values, err := loadResidual(a.tensorDirectory, run)
 	if err != nil {
 		return nil, err
 	}
-	next := *previous
-	next.Log, next.values = append(slices.Clone(next.Log), digest.ComputeSHA256(content)), values
-	return &next, durable.WriteFile(a.getPath(run, kindResidualChange, number), content)
+	stored.vector = a.retainVector(values, len(stored.Log))
+	return cmp.Or(stored.vector, newSharedVector(values)), nil
 }
 
-// recoverResidual is loadResidual for the committed state. If the residual is corrupt, it declares the loss, which
-// changes the state, and returns zeros. The caller holds transitionMutex.
-func (a *agent) recoverResidual() ([]float32, error) {
+// recoverResidual returns the residual of the committed state. If that is corrupt, it declares the loss, which changes
+// the state, and returns zeros. The caller holds transitionMutex.
+func (a *agent) recoverResidual() (*sharedVector, error) {
 	for {
 		run := &a.state.Load().Run
-		values, err := loadResidual(a.tensorDirectory, run)
+		vector, err := a.getResidual(run)
 		if err == nil {
 			err = run.Update.checkContent()
 		}
 		if !errors.Is(err, errResidualCorrupt) {
-			return values, err
+			return vector, err
 		}
 		if err := a.declareLoss(*a.state.Load(), run.LastSavedRound, err.Error()); err != nil {
 			return nil, err

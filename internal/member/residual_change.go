@@ -29,14 +29,13 @@ type changeHeader struct {
 	LevelValue float64
 }
 
-// applyChange writes the changed source to destination, which may be source.
-func (c *residualChange) applyChange(destination, source []float32) error {
-	entries, err := decodeEntries(c.update, len(source))
+// applyChange changes values in place. After an error their content is undefined.
+func (c *residualChange) applyChange(values []float32) error {
+	entries, err := decodeEntries(c.update, len(values))
 	if err != nil {
 		return err
 	}
-	return processChunks(destination, func(start int, chunk, buffer []float32) error {
-		copy(chunk, source[start:])
+	return processChunks(values, func(start int, chunk, buffer []float32) error {
 		sparsify.SubtractEntries(chunk, start, entries, c.LevelValue)
 		if c.delta == nil {
 			return nil
@@ -62,23 +61,21 @@ func (c *residualChange) readDelta(values []float32, start int) error {
 }
 
 // encodeChange requires an int8 delta or none.
-func (c *residualChange) encodeChange(parameterCount int) ([]byte, error) {
-	content, err := binary.Append(make([]byte, 0, parameterCount/2), binary.LittleEndian, c.changeHeader)
-	if content = append(content, c.update...); err != nil || c.delta == nil {
-		return content, err
+func (c *residualChange) encodeChange(writer io.Writer, parameterCount int) error {
+	header, _ := binary.Append(nil, binary.LittleEndian, c.changeHeader) // The type has a fixed size.
+	if _, err := writer.Write(append(header, c.update...)); err != nil || c.delta == nil {
+		return err
 	}
-	buffer := bytes.NewBuffer(content)
-	compressor, err := flate.NewWriter(buffer, flate.HuffmanOnly) // The levels are independent, so a search finds no matches.
+	compressor, err := flate.NewWriter(writer, flate.HuffmanOnly) // The levels are independent, so a search finds no matches.
 	if err != nil {
-		return nil, err
+		return err
 	}
 	_, err = io.Copy(compressor, io.NewSectionReader(c.delta, 0, int64(parameterCount)))
-	err = errors.Join(err, compressor.Close())
-	return buffer.Bytes(), err
+	return errors.Join(err, compressor.Close())
 }
 
-// decodeResidualChange requires content that encodeChange returned.
-func decodeResidualChange(content []byte) (*residualChange, error) {
+// decodeResidualChange requires content that encodeChange wrote.
+func decodeResidualChange(content []byte, parameterCount int) (*residualChange, error) {
 	change, buffer := new(residualChange), bytes.NewBuffer(content)
 	if err := binary.Read(buffer, binary.LittleEndian, &change.changeHeader); err != nil {
 		return nil, err
@@ -86,7 +83,8 @@ func decodeResidualChange(content []byte) (*residualChange, error) {
 	if change.update = buffer.Next(int(change.UpdateSize)); buffer.Len() == 0 {
 		return change, nil
 	}
-	levels, err := io.ReadAll(flate.NewReader(buffer))
+	levels := make([]byte, parameterCount)
+	_, err := io.ReadFull(flate.NewReader(buffer), levels)
 	change.delta = bytes.NewReader(levels)
 	return change, err
 }

@@ -17,56 +17,69 @@ import (
 const headerVersion = "Sparsemerge-Version"
 
 // startPoint is where training continues: a version, plus the step ahead by the member's mass that the version lacks.
-// It refers only to immutable vectors, so a slow reader holds no lock.
+// It is a reader of both vectors until releaseVectors.
 type startPoint struct {
 	version uint32
-	values  []float32
+	weights *sharedVector
 	// residual is nil if the start point is the version. entries is the update that the version has taken from it.
-	residual   []float32
+	residual   *sharedVector
 	entries    codec.Entries
 	levelValue float64
 	plan       recipe.Plan
 }
 
-// createStartPoint returns the held version with or without the step ahead. The caller holds transitionMutex.
+// createStartPoint returns the held version with or without the step ahead, or nil if the next version is replacing it in
+// memory. The caller holds transitionMutex.
 func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *startPoint, err error) {
 	run := &a.state.Load().Run
-	start = &startPoint{version: held.Number, values: held.values}
-	if start.values == nil {
-		start.values = allocateVector(run.ParameterCount)
-		if err := readVector(a.getPath(run, kindVersion, uint64(held.Number)), start.values); err != nil {
+	start = &startPoint{version: held.Number, weights: held.vector}
+	if start.weights == nil {
+		start.weights = newSharedVector(allocateVector(run.ParameterCount))
+		if err := readVector(a.getPath(run, kindVersion, uint64(held.Number)), start.weights.values); err != nil {
 			a.setVerifiedVersion(nil)
 			return nil, err
 		}
 	}
-	if !hasStepAhead || !run.hasStepAhead() {
-		return start, nil
+	if hasStepAhead && run.hasStepAhead() {
+		start.plan = run.Task.Descriptor.Plan
+		if start.residual, err = a.recoverResidual(); err != nil {
+			return nil, err
+		}
+		if update := a.state.Load().Run.Update; update != nil && update.Round <= held.Number && (update.IsSaved || update.Round == a.view.Load().Member.LastSavedRound) {
+			start.levelValue = update.LevelValue
+			start.entries, err = decodeEntries(update.content, run.ParameterCount)
+		}
 	}
-	start.plan = run.Task.Descriptor.Plan
-	if start.residual, err = a.recoverResidual(); err != nil {
+	if err != nil || !start.weights.addReader() {
 		return nil, err
 	}
-	if update := a.state.Load().Run.Update; update != nil && update.Round <= held.Number && (update.IsSaved || update.Round == a.view.Load().Member.LastSavedRound) {
-		start.levelValue = update.LevelValue
-		start.entries, err = decodeEntries(update.content, run.ParameterCount)
+	if start.residual != nil {
+		start.residual.addReader() // This succeeds, because the writer of the residual needs transitionMutex.
 	}
-	return start, err
+	return start, nil
 }
 
-// writeStartFile replaces the start_path of the round's task. The caller holds transitionMutex.
-func (a *agent) writeStartFile(held *heldVersion, round uint32) error {
-	start, err := a.createStartPoint(held, true)
+func (s *startPoint) releaseVectors() {
+	if s.weights.removeReader(); s.residual != nil {
+		s.residual.removeReader()
+	}
+}
+
+// writeStartFile replaces the start_path of the round's task, whose version has a checkpoint. The caller holds transitionMutex.
+func (a *agent) writeStartFile(version, round uint32) error {
+	start, err := a.createStartPoint(&heldVersion{Number: version}, true)
 	if err != nil {
 		return err
 	}
+	defer start.releaseVectors()
 	return writeRecomputable(a.getPath(&a.state.Load().Run, kindStart, uint64(round)), start.writeValues)
 }
 
 func (s *startPoint) writeValues(writer io.Writer) error {
 	start, buffer, residual := 0, []float32(nil), []float32(nil)
-	for chunk := range slices.Chunk(s.values, chunkLength) {
+	for chunk := range slices.Chunk(s.weights.values, chunkLength) {
 		if s.residual != nil {
-			buffer, residual = append(buffer[:0], chunk...), append(residual[:0], s.residual[start:start+len(chunk)]...)
+			buffer, residual = append(buffer[:0], chunk...), append(residual[:0], s.residual.values[start:start+len(chunk)]...)
 			sparsify.SubtractEntries(residual, start, s.entries, s.levelValue)
 			sparsify.AddStepAhead(buffer, residual, s.plan)
 			chunk = buffer
@@ -80,9 +93,10 @@ func (s *startPoint) writeValues(writer io.Writer) error {
 }
 
 func (s *startPoint) writeResponse(writer http.ResponseWriter) {
+	defer s.releaseVectors()
 	header := writer.Header()
 	header.Set("Content-Type", "application/octet-stream")
-	header.Set("Content-Length", strconv.Itoa(4*len(s.values)))
+	header.Set("Content-Length", strconv.Itoa(4*len(s.weights.values)))
 	header.Set(headerVersion, strconv.FormatUint(uint64(s.version), 10))
 	_ = s.writeValues(writer) // The trainer repeats a request whose response it did not get.
 }

@@ -70,7 +70,7 @@ type heldVersion struct {
 	// DeltaFactors has the factor of each delta after the checkpoint, or 0 for an empty round.
 	DeltaFactors []float32 `json:"delta_factors,omitempty"`
 
-	values []float32 // set in a verified version that has DeltaFactors
+	vector *sharedVector // always set in a verified version that has DeltaFactors
 }
 
 func (v *heldVersion) getCheckpointNumber() uint64 {

@@ -180,7 +180,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task {
 		return nil
 	}
-	err := a.writeStartFile(next.Run.Version, task.Round)
+	err := a.writeStartFile(task.Version, task.Round)
 	if err == nil {
 		a.preparedTask = next.Run.Task
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 
 	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/weights"
@@ -19,6 +20,8 @@ const (
 	// maximumLogLength is the number of logged changes after which the residual or the version gets a new checkpoint.
 	// It bounds the disk space and the replay after a restart.
 	maximumLogLength = 32
+	// garbageLimit is the number of bytes that the heap grows by between two collections.
+	garbageLimit = 8 << 20
 )
 
 // allocateVector returns a vector of zeros.
@@ -26,10 +29,20 @@ func allocateVector(length int) []float32 {
 	if length < batchLength {
 		return make([]float32, length)
 	}
-	runtime.GC() // The vector then reuses the memory of an obsolete one. The heap has few pointers, so this is quick.
+	// The heap has few pointers, so collections are quick. By default, garbage would grow to the size of both vectors.
+	debug.SetGCPercent(min(100, 1+100*garbageLimit/(2*4*length)))
+	runtime.GC() // The vector then reuses the memory of an obsolete one.
 	values := make([]float32, length)
 	adviseHugePages(weights.ViewBytes(values))
 	return values
+}
+
+// retainVector returns nil if values are a checkpoint and the trainer reads files, so that the idle agent holds no vector.
+func (a *agent) retainVector(values []float32, logLength int) *sharedVector {
+	if logLength == 0 && a.trainer.readsFiles.Load() {
+		return nil
+	}
+	return newSharedVector(values)
 }
 
 // processChunks calls process for each chunk of values, in parallel. buffer has the chunk's length and undefined content.

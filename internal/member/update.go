@@ -57,16 +57,16 @@ type updateRequest struct {
 
 // changeResidual subtracts a saved run.Update from the residual, applies change and stores the result in run, which the
 // caller commits. With a request, which needs an empty outbox, it takes a new update while the disk is written.
-func (a *agent) changeResidual(run *runState, values []float32, change residualChange, request *updateRequest) error {
+func (a *agent) changeResidual(run *runState, residual *sharedVector, change residualChange, request *updateRequest) error {
 	if update := run.Update; update != nil && update.IsSaved {
 		change.update, change.UpdateSize, change.LevelValue = update.content, uint32(len(update.content)), update.LevelValue
 		run.Update = nil
 	}
 	var group errgroup.Group
+	values := residual.values
 	if change.update != nil || change.delta != nil {
-		source := values
-		values = allocateVector(len(source))
-		if err := change.applyChange(values, source); err != nil {
+		values = residual.takeValues()
+		if err := change.applyChange(values); err != nil {
 			return err
 		}
 		group.Go(func() (err error) {

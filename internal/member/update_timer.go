@@ -38,12 +38,12 @@ func (a *agent) fillOutbox(view *timedView) error {
 	if err := a.applyRestrictions(); err != nil {
 		return err
 	}
-	values, err := a.recoverResidual()
+	residual, err := a.recoverResidual()
 	next := *a.state.Load()
 	if err != nil || next.Run.Residual == nil {
 		return err
 	}
-	if err := a.changeResidual(&next.Run, values, residualChange{}, &updateRequest{descriptor: view.Round, weight: view.Member.Weight}); err != nil {
+	if err := a.changeResidual(&next.Run, residual, residualChange{}, &updateRequest{descriptor: view.Round, weight: view.Member.Weight}); err != nil {
 		return err
 	}
 	update := next.Run.Update

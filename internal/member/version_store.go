@@ -2,57 +2,29 @@ package member
 
 import (
 	"bytes"
-	"context"
-	"io"
 	"os"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 )
 
-// deltaRecorder keeps a copy of each delta that is read through it, by version, and reports its progress.
-type deltaRecorder struct {
-	model.CatchUpSource
-	deltas     map[uint32]*bytes.Buffer
-	onProgress func(version uint32, receivedBytes, totalBytes int64)
-}
-
-func (r *deltaRecorder) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	delta, err := r.CatchUpSource.OpenDelta(ctx, manifest)
-	if err != nil {
-		return nil, err
-	}
-	content := new(bytes.Buffer)
-	r.deltas[manifest.Version] = content
-	progress := client.ByteCounter(func(int) { r.onProgress(manifest.Version, int64(content.Len()), manifest.Delta.Size) })
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.TeeReader(delta, io.MultiWriter(content, progress)), delta}, nil
-}
-
-// isCheckpointDue reports whether the log of version is too long, or the trainer needs the version in one file.
+// isCheckpointDue reports whether the log of version is too long, or the trainer's next task needs the version in one file.
 func (a *agent) isCheckpointDue(version *heldVersion) bool {
-	return len(version.DeltaFactors) > maximumLogLength || (len(version.DeltaFactors) > 0 && a.trainer.readsFiles.Load())
+	return len(version.DeltaFactors) > maximumLogLength ||
+		(len(version.DeltaFactors) > 0 && a.trainer.readsFiles.Load() && version.Number >= a.view.Load().Version)
 }
 
-// storeVersion commits next, whose verified weights are values. deltas are those of its log that have no file yet.
-func (a *agent) storeVersion(run *runState, next heldVersion, values []float32, deltas map[uint32]*bytes.Buffer) error {
-	files := map[string][]byte{}
+// storeVersion commits next, whose verified weights are values. delta is the last of its log, or nil if that needs no new file.
+func (a *agent) storeVersion(run *runState, next heldVersion, values []float32, delta []byte) error {
+	kind, content := kindVersionDelta, delta
 	if len(next.DeltaFactors) == 0 || a.isCheckpointDue(&next) {
-		next.DeltaFactors, next.values = nil, nil
-		files[a.getPath(run, kindVersion, uint64(next.Number))] = weights.ViewBytes(values)
-	} else {
-		next.values = values
-		for version, delta := range deltas {
-			files[a.getPath(run, kindVersionDelta, uint64(version))] = delta.Bytes()
-		}
+		next.DeltaFactors, kind, content = nil, kindVersion, weights.ViewBytes(values)
 	}
+	next.vector = a.retainVector(values, len(next.DeltaFactors))
 	a.onStep("version.before_write")
-	for path, content := range files {
-		if err := writeRecomputableContent(path, content); err != nil {
+	if content != nil {
+		if err := writeRecomputableContent(a.getPath(run, kind, uint64(next.Number)), content); err != nil {
 			return err
 		}
 	}
@@ -68,15 +40,19 @@ func (a *agent) setVerifiedVersion(held *heldVersion) {
 	a.changes.NotifySubscribers()
 }
 
-// loadHeldVersion copies the held version to destination, and hashes it unless this process has already verified it.
-func (a *agent) loadHeldVersion(run *runState, destination *model.Model) error {
+// takeHeldVersion gives destination its Values, and makes it Valid if they are those of a held version. It hashes them
+// unless this process has already verified them. The caller then stores a version or resets verifiedVersion.
+func (a *agent) takeHeldVersion(run *runState, destination *model.Model) error {
 	held := run.Version
-	if held.values != nil {
-		copy(destination.Values, held.values)
+	isVerified := held != nil && held == a.verifiedVersion.Load()
+	if isVerified && held.vector != nil {
+		destination.Values = held.vector.takeValues()
+	} else if destination.Values = allocateVector(run.ParameterCount); held == nil {
+		return nil
 	} else if err := a.replayVersion(run, destination); err != nil {
 		return err
 	}
-	if held != a.verifiedVersion.Load() {
+	if !isVerified {
 		return destination.ValidateWeights(protocol.Manifest{Version: held.Number, Weights: held.Weights})
 	}
 	destination.Valid, destination.Version, destination.Weights = true, held.Number, held.Weights

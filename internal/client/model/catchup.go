@@ -33,7 +33,7 @@ type CatchUpSource interface {
 
 // IsChainTooLarge reports whether the deltas from next through version, estimated from next's, cost more than CatchUp.
 func (m *Model) IsChainTooLarge(next protocol.Manifest, version uint32) bool {
-	return version > next.Version && float64(version-next.Version+1)*float64(next.Delta.Size) > maximumChainFraction*4*float64(len(m.Values))
+	return version > next.Version && float64(version-next.Version+1)*float64(next.Delta.Size) > maximumChainFraction*4*float64(m.Partitioning.GetParameterCount())
 }
 
 // CatchUp moves the model from any state to a version that is the newest when its last segment is sent. It needs no

@@ -114,7 +114,7 @@ func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) 
 		if !previous.IsZero() && manifest.Previous != previous {
 			return fmt.Errorf("manifest of version %d follows %s, expected %s", manifest.Version, manifest.Previous, previous)
 		}
-		if err := m.ApplyDelta(ctx, source, manifest); err != nil {
+		if err := m.downloadDelta(ctx, source, manifest); err != nil {
 			return fmt.Errorf("apply delta of version %d: %w", manifest.Version, err)
 		}
 		previous = manifestDigest
@@ -122,8 +122,7 @@ func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) 
 	return nil
 }
 
-// ApplyDelta downloads and applies the delta of the next version, and verifies the result against manifest.
-func (m *Model) ApplyDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
+func (m *Model) downloadDelta(ctx context.Context, source Source, manifest protocol.Manifest) (err error) {
 	var delta io.ReadCloser
 	if manifest.HasDelta() {
 		if delta, err = source.OpenDelta(ctx, manifest); err != nil {
@@ -131,6 +130,11 @@ func (m *Model) ApplyDelta(ctx context.Context, source Source, manifest protocol
 		}
 		defer delta.Close()
 	}
+	return m.ApplyDelta(manifest, delta)
+}
+
+// ApplyDelta applies the delta of the next version, and verifies the result against manifest.
+func (m *Model) ApplyDelta(manifest protocol.Manifest, delta io.Reader) error {
 	if err := m.AdvanceVersion(manifest, delta); err != nil {
 		return err
 	}

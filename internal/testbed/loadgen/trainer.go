@@ -51,8 +51,8 @@ type Trainer struct {
 	task           agent.Task
 	isConfirmed    bool
 	lastSavedRound uint32
-	// knownLossCount is the number of loss declarations in the agent's database at the last task.
-	knownLossCount     int
+	// knownRecordCount is the number of records that the agent's ledger had received at the last task.
+	knownRecordCount   int
 	lossToleranceCount int
 	// lossRounds holds the last saved round of each declared loss. The cluster logs a repeated report once.
 	lossRounds map[uint32]bool
@@ -227,13 +227,12 @@ func (t *Trainer) addLastDelta(plan recipe.Plan, records []agent.LedgerRecord) {
 }
 
 func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
-	var lossCount int
+	recordCount := state.DeletedCount + len(state.Records)
 	var lastRecord agent.LedgerRecord
 	var knownSavedRound uint32
 	for _, lastRecord = range state.Records {
 		switch lastRecord.Event {
 		case agent.EventLost:
-			lossCount++
 			knownSavedRound = max(knownSavedRound, lastRecord.Round)
 		case agent.EventSaved:
 			knownSavedRound = max(knownSavedRound, lastRecord.Round)
@@ -241,8 +240,8 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 		}
 	}
 	isAfterRestore, isLossTolerated := t.lossToleranceCount == lossReportTaskCount, t.lossToleranceCount > 0
-	isLossDeclared := lastRecord.Event == agent.EventLost && (isAfterRestore || lossCount > t.knownLossCount)
-	t.knownLossCount, t.lossToleranceCount = lossCount, max(0, t.lossToleranceCount-1)
+	isLossDeclared := lastRecord.Event == agent.EventLost && (isAfterRestore || recordCount > t.knownRecordCount)
+	t.knownRecordCount, t.lossToleranceCount = recordCount, max(0, t.lossToleranceCount-1)
 	if isLossDeclared {
 		t.lossRounds[lastRecord.Round] = true
 		t.workload.recorder.addCount(countDeclaredLosses)

@@ -1,0 +1,90 @@
+package member
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"go.etcd.io/bbolt"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// journal/member-ledger.md has the reasons for these values.
+const (
+	// LedgerRecordLimit is the number of records that the ledger retains. A round adds about two.
+	LedgerRecordLimit = 4096
+	// trimBatchLength bounds the manifest requests per version while a longer ledger shrinks.
+	trimBatchLength = 32
+)
+
+// enforceLedgerLimit calls trimLedger after each publication until ctx ends.
+func (a *agent) enforceLedgerLimit(ctx context.Context) {
+	var view *timedView
+	var manifest digest.Digest
+	for a.waitUntil(ctx, func() bool { view = a.view.Load(); return view != nil && view.Manifest != manifest }) {
+		manifest = view.Manifest
+		if err := a.trimLedger(ctx, view); err != nil && ctx.Err() == nil {
+			a.logger.Warn("expired ledger records remain until the next version", "error", err)
+		}
+	}
+}
+
+// trimLedger deletes the oldest records above LedgerRecordLimit. A receipt that its manifest contradicts is evidence
+// against the operator, so it is appended again.
+func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
+	var expired, disputed []LedgerRecord
+	err := a.runLedgerTransaction(false, func(ledger *bbolt.Bucket) (err error) {
+		cursor := ledger.Cursor()
+		for key, content := cursor.First(); key != nil && len(expired) < trimBatchLength; key, content = cursor.Next() {
+			if binary.BigEndian.Uint64(key)+LedgerRecordLimit > ledger.Sequence() {
+				break
+			}
+			expired = append(expired, LedgerRecord{})
+			err = errors.Join(err, json.Unmarshal(content, &expired[len(expired)-1]))
+		}
+		return err
+	})
+	if err != nil || expired == nil {
+		return err
+	}
+	for _, record := range expired {
+		if isDisputed, err := a.isReceiptDisputed(ctx, record.Receipt, view); err != nil {
+			return err
+		} else if isDisputed {
+			a.logger.Error("the cluster's manifest contradicts its receipt; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
+			disputed = append(disputed, LedgerRecord{Event: EventDisputed, Run: record.Run, Round: record.Round, Receipt: record.Receipt})
+		}
+	}
+	return a.runLedgerTransaction(true, func(ledger *bbolt.Bucket) error {
+		err := appendRecords(ledger, disputed)
+		for range expired {
+			key, _ := ledger.Cursor().First()
+			err = errors.Join(err, ledger.Delete(key))
+		}
+		return err
+	})
+}
+
+// isReceiptDisputed accepts a nil receipt.
+func (a *agent) isReceiptDisputed(ctx context.Context, signed *protocol.Signed[protocol.Receipt], view *timedView) (bool, error) {
+	if signed == nil {
+		return false, nil
+	}
+	receipt, err := signed.VerifyMessage(a.config.ClusterKey[:])
+	if err != nil {
+		return false, nil //nolint:nilerr // Without a valid signature, a receipt proves nothing.
+	}
+	maximumUpdates := 0
+	if receipt.Member != view.Member.ID { // An excerpt lists only the update of the caller.
+		maximumUpdates = protocol.MaximumMemberCount
+	}
+	manifest, _, err := a.cluster.GetMemberManifest(ctx, receipt.Run, receipt.Round, receipt.Member, maximumUpdates)
+	if protocol.GetCode(err) == protocol.CodeNotFound { // A restored cluster shows members no earlier run.
+		return receipt.Run == view.Run, nil
+	}
+	saved, isListed := manifest.FindUpdate(receipt.Member)
+	return (isListed && saved.Update == receipt.Update) != (receipt.Outcome == protocol.OutcomeSaved), err
+}
