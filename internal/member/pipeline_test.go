@@ -46,8 +46,13 @@ func (m *testMember) submitInt8Delta(task *member.Task) member.DeltaRequest {
 }
 
 func (m *testMember) getVector(minimumVersion uint32, hasStepAhead bool) []float32 {
-	vector, err := m.trainer.GetVector(m.t.Context(), m.cluster.run, minimumVersion, hasStepAhead)
-	require.NoError(m.t, err)
+	var vector member.Vector
+	waitUntil(m.t, "the agent holds the version", func() bool {
+		var err error
+		vector, err = m.trainer.GetVector(m.t.Context(), m.cluster.run, minimumVersion, hasStepAhead)
+		require.NoError(m.t, err)
+		return vector.Values != nil
+	})
 	require.Len(m.t, vector.Values, m.cluster.parameterCount)
 	return vector.Values
 }

@@ -38,7 +38,7 @@ func TestAdmissionEnforcesThePublishedNormBound(t *testing.T) {
 	for _, weight := range []uint32{1, medianWeight / 100, medianWeight, 2 * medianWeight} {
 		largestCount := int(math.Pow(plan.GetNormBound(weight)/GetLevelValue(plan, weight), 2))
 		for count, isAdmitted := range map[int]bool{largestCount: true, largestCount + 1: false} {
-			entries := codec.Entries{Indices: findLargest(residual, count), Levels: slices.Repeat([]int32{1}, count)}
+			entries := codec.Entries{Indices: newWholeRegion(residual).findLargest(count), Levels: slices.Repeat([]int32{1}, count)}
 			payload, err := codec.EncodeUpdate(partitioning, entries)
 			require.NoError(t, err)
 			_, err = protocol.CheckBounds(partitioning, plan, weight, payload)
@@ -57,7 +57,7 @@ func TestLightMembersCountInProportionToTheirWeight(t *testing.T) {
 		}
 		return projection
 	}
-	expected := math.Pow(computeNorm(selectLargest(residual, plan.EntryLimit).values, math.Inf(1)), 2)
+	expected := math.Pow(computeNorm(newWholeRegion(residual).selectLargest(plan.EntryLimit).values, math.Inf(1)), 2)
 	for _, weight := range []uint32{medianWeight / 100, medianWeight / 6} {
 		require.InEpsilon(t, expected, computeProjection(weight), 0.2, "weight %d", weight)
 	}
@@ -66,8 +66,9 @@ func TestLightMembersCountInProportionToTheirWeight(t *testing.T) {
 func TestUpdateHasTheLargestEntriesOfTheAdmittedPartitions(t *testing.T) {
 	residual, _ := planGaussianRound(t)
 	partitioning, plan := newPartitioning(t, len(residual)), newUnboundedPlan(5000)
-	plan.PartitionPeriod = 4
-	for plan.PartitionPhase = range plan.PartitionPeriod {
+	// With a period of 2, the admitted partitions are long enough to be sampled.
+	for _, periodAndPhase := range [][2]int{{4, 0}, {4, 1}, {4, 2}, {4, 3}, {2, 0}, {2, 1}} {
+		plan.PartitionPeriod, plan.PartitionPhase = periodAndPhase[0], periodAndPhase[1]
 		update, err := BuildUpdate(partitioning, residual, plan, 1, rand.New(rand.NewPCG(6, 6)))
 		require.NoError(t, err)
 		masked := make([]float32, len(residual))
@@ -77,7 +78,7 @@ func TestUpdateHasTheLargestEntriesOfTheAdmittedPartitions(t *testing.T) {
 				masked[index] = residual[index]
 			}
 		}
-		require.Equal(t, findLargest(masked, plan.EntryLimit), update.Entries.Indices)
+		require.Equal(t, newWholeRegion(masked).findLargest(plan.EntryLimit), update.Entries.Indices)
 
 		nextPlan := plan
 		nextPlan.PartitionPhase = (plan.PartitionPhase + 1) % plan.PartitionPeriod

@@ -4,7 +4,9 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"sync"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/parallel"
 )
 
 // The bits of a finite float32 without its sign, called its key here, are ordered like its absolute value.
@@ -29,21 +31,42 @@ type selection struct {
 	values  []float32
 }
 
-// selectLargest returns the count non-zero entries of largest magnitude, or all of them if there are fewer.
-// Ties go to the lower index. The result is exact; the sample only decides how many passes it takes.
-func selectLargest(values []float32, count int) selection {
-	if len(values) >= 4*sampleCount {
-		if candidates, complete := collectCandidates(values, count); complete {
-			return candidates.keepLargest(count)
-		}
-	}
-	indices := findLargest(values, count)
-	return selection{indices: indices, values: gatherValues(values, indices)}
+// region is the stripes of values that begin at stripeStarts, in ascending order. Only the vector's last one is shorter.
+type region struct {
+	values       []float32
+	stripeStarts []int
+	length       int
 }
 
-func (s selection) keepLargest(count int) selection {
-	positions := findLargest(s.values, count)
-	return selection{indices: gatherValues(s.indices, positions), values: gatherValues(s.values, positions)}
+func newRegion(values []float32, includesStripe func(stripe int) bool) region {
+	result := region{values: values}
+	for start := 0; start < len(values); start += codec.StripeLength {
+		if includesStripe(start / codec.StripeLength) {
+			result.stripeStarts, result.length = append(result.stripeStarts, start), result.length+len(result.getStripe(start))
+		}
+	}
+	return result
+}
+
+func newWholeRegion(values []float32) region {
+	return newRegion(values, func(int) bool { return true })
+}
+
+func (r region) getStripe(start int) []float32 {
+	return r.values[start:min(start+codec.StripeLength, len(r.values))]
+}
+
+// selectLargest returns the count non-zero entries of largest magnitude, or all of them if there are fewer.
+// Ties go to the lower index. The result is exact; the sample only decides how many passes it takes.
+func (r region) selectLargest(count int) selection {
+	indices, isComplete := r.collectCandidates(count)
+	if !isComplete {
+		indices = r.findLargest(count)
+		return selection{indices: indices, values: gatherValues(r.values, indices)}
+	}
+	values := gatherValues(r.values, indices)
+	positions := newWholeRegion(values).findLargest(count)
+	return selection{indices: gatherValues(indices, positions), values: gatherValues(values, positions)}
 }
 
 func gatherValues[T any](values []T, positions []uint32) []T {
@@ -55,78 +78,82 @@ func gatherValues[T any](values []T, positions []uint32) []T {
 }
 
 // collectCandidates returns, in one parallel pass, every entry at or above a threshold that a sample puts four standard
-// deviations below the count-th largest magnitude. complete is false if there were too few or too many such entries.
-func collectCandidates(values []float32, count int) (candidates selection, complete bool) {
+// deviations below the count-th largest magnitude. isComplete is false if there were too few or too many such entries.
+func (r region) collectCandidates(count int) (indices []uint32, isComplete bool) {
+	if r.length < 4*sampleCount {
+		return nil, false
+	}
 	sample := make([]float32, sampleCount)
 	for index := range sample {
-		sample[index] = values[(uint64(index)*sampleMultiplier>>32)*uint64(len(values))>>32]
+		position := int((uint64(index) * sampleMultiplier >> 32) * uint64(r.length) >> 32)
+		sample[index] = r.values[r.stripeStarts[position/codec.StripeLength]+position%codec.StripeLength]
 	}
-	expectedRank := float64(count) * sampleCount / float64(len(values))
+	expectedRank := float64(count) * sampleCount / float64(r.length)
 	rank := min(sampleCount, int(expectedRank+4*math.Sqrt(expectedRank))+8)
-	threshold, _ := findThreshold(sample, rank)
+	threshold, _ := newWholeRegion(sample).findThreshold(rank)
 	threshold = max(threshold, 1)
-	candidateLimit := 2 * rank * (len(values)/sampleCount + 1)
+	candidateLimit := 2 * rank * (r.length/sampleCount + 1)
 
 	parts := make([][]uint32, runtime.GOMAXPROCS(0))
-	partLength := (len(values) + len(parts) - 1) / len(parts)
-	var group sync.WaitGroup
-	for part := range parts {
-		group.Go(func() {
-			start := min(part*partLength, len(values))
-			parts[part] = findAtOrAbove(values[start:min(start+partLength, len(values))], start, threshold, candidateLimit)
-		})
-	}
-	group.Wait()
-	indices := slices.Concat(parts...)
-	if len(indices) > candidateLimit || (len(indices) < count && threshold > 1) {
-		return selection{}, false
-	}
-	return selection{indices: indices, values: gatherValues(values, indices)}, true
+	parallel.RunLoop(len(parts), func(part int) {
+		stripeStarts := r.stripeStarts[part*len(r.stripeStarts)/len(parts) : (part+1)*len(r.stripeStarts)/len(parts)]
+		parts[part] = r.findAtOrAbove(stripeStarts, threshold, candidateLimit)
+	})
+	indices = slices.Concat(parts...)
+	return indices, len(indices) <= candidateLimit && (len(indices) >= count || threshold == 1)
 }
 
-// findAtOrAbove returns start+i for each values[i] whose key is at least threshold. It stops after limit+1 of them.
-func findAtOrAbove(values []float32, start int, threshold uint32, limit int) []uint32 {
-	var indices []uint32
-	for index, value := range values {
-		if getKey(value) >= threshold {
-			if indices = append(indices, uint32(start+index)); len(indices) > limit {
-				break
+// findAtOrAbove returns the indices in the given stripes whose key is at least threshold. It stops once it has more than limit.
+func (r region) findAtOrAbove(stripeStarts []int, threshold uint32, limit int) (indices []uint32) {
+	for _, start := range stripeStarts {
+		for offset, value := range r.getStripe(start) {
+			if getKey(value) >= threshold {
+				indices = append(indices, uint32(start+offset))
 			}
+		}
+		if len(indices) > limit {
+			break
 		}
 	}
 	return indices
 }
 
-// findLargest returns the ascending positions of the count non-zero values of largest magnitude.
-func findLargest(values []float32, count int) []uint32 {
-	count = min(count, len(values))
-	threshold, tieCount := findThreshold(values, count)
-	positions := make([]uint32, 0, count)
-	for position, value := range values {
-		key := getKey(value)
-		if key < threshold || key == 0 || (key == threshold && tieCount == 0) {
-			continue
+// findLargest returns the ascending indices of the count non-zero values of largest magnitude.
+func (r region) findLargest(count int) []uint32 {
+	count = min(count, r.length)
+	threshold, tieCount := r.findThreshold(count)
+	indices := make([]uint32, 0, count)
+	for _, start := range r.stripeStarts {
+		for offset, value := range r.getStripe(start) {
+			key := getKey(value)
+			if key < threshold || key == 0 || (key == threshold && tieCount == 0) {
+				continue
+			}
+			if key == threshold {
+				tieCount--
+			}
+			indices = append(indices, uint32(start+offset))
 		}
-		if key == threshold {
-			tieCount--
-		}
-		positions = append(positions, uint32(position))
 	}
-	return positions
+	return indices
 }
 
 // findThreshold returns the rank-th largest key, and how many values with that key are among the rank largest.
-// It is a radix selection in two passes. rank is at most len(values).
-func findThreshold(values []float32, rank int) (threshold uint32, tieCount int) {
+// It is a radix selection in two passes. rank is at most r.length.
+func (r region) findThreshold(rank int) (threshold uint32, tieCount int) {
 	histogram := new([1 << (31 - lowKeyBits)]uint32)
-	for _, value := range values {
-		histogram[getKey(value)>>lowKeyBits]++
+	for _, start := range r.stripeStarts {
+		for _, value := range r.getStripe(start) {
+			histogram[getKey(value)>>lowKeyBits]++
+		}
 	}
 	high, rank := findBucket(histogram[:], rank)
 	clear(histogram[:])
-	for _, value := range values {
-		if key := getKey(value); key>>lowKeyBits == high {
-			histogram[key%(1<<lowKeyBits)]++
+	for _, start := range r.stripeStarts {
+		for _, value := range r.getStripe(start) {
+			if key := getKey(value); key>>lowKeyBits == high {
+				histogram[key%(1<<lowKeyBits)]++
+			}
 		}
 	}
 	low, rank := findBucket(histogram[:1<<lowKeyBits], rank)

@@ -67,7 +67,7 @@ func TestSelectionEqualsStableSort(t *testing.T) {
 			})
 			for _, count := range []int{0, 1, length / 100, length / 2, length + 1} {
 				expected := slices.Sorted(slices.Values(order[:min(count, len(order))]))
-				actual := selectLargest(values, count)
+				actual := newWholeRegion(values).selectLargest(count)
 				require.True(t, slices.Equal(expected, actual.indices), "%s, length %d, count %d", name, length, count)
 				require.True(t, slices.Equal(gatherValues(values, expected), actual.values))
 			}
@@ -116,7 +116,7 @@ func TestByteLimitKeepsTheLargestEntriesAndIsNearlyFilled(t *testing.T) {
 	size := protocol.UpdateOverhead + len(update.Payload)
 	require.LessOrEqual(t, size, plan.ByteLimit)
 	require.Greater(t, size, plan.ByteLimit*85/100)
-	require.Equal(t, selectLargest(residual, len(update.Entries.Indices)).indices, update.Entries.Indices)
+	require.Equal(t, newWholeRegion(residual).selectLargest(len(update.Entries.Indices)).indices, update.Entries.Indices)
 
 	plan.ByteLimit = 1
 	_, err = BuildUpdate(newPartitioning(t, len(residual)), residual, plan, 1, random)
@@ -187,12 +187,12 @@ func BenchmarkSparsify40M(b *testing.B) {
 	plan.Step, plan.ByteLimit = 2, 533_333
 	b.Run("select", func(b *testing.B) {
 		for b.Loop() {
-			selectLargest(residual, plan.EntryLimit)
+			newWholeRegion(residual).selectLargest(plan.EntryLimit)
 		}
 	})
 	b.Run("select_without_sample", func(b *testing.B) {
 		for b.Loop() {
-			findLargest(residual, plan.EntryLimit)
+			newWholeRegion(residual).findLargest(plan.EntryLimit)
 		}
 	})
 	b.Run("build", func(b *testing.B) {

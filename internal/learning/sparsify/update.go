@@ -25,28 +25,9 @@ type Update struct {
 // rounds them to the grid, and drops the smallest until the update passes the coordinator's admission check.
 // It does not modify residual, whose values must be finite.
 func BuildUpdate(partitioning *codec.Partitioning, residual []float32, plan recipe.Plan, weight uint32, random *rand.Rand) (Update, error) {
-	selected := selectAdmitted(partitioning, residual, plan)
+	admitted := newRegion(residual, func(stripe int) bool { return plan.AdmitsPartition(partitioning.GetStripePartition(stripe)) })
+	selected := admitted.selectLargest(plan.EntryLimit)
 	return BuildUpdateFromSelection(partitioning, selected.indices, selected.values, plan, weight, random)
-}
-
-// selectAdmitted returns the plan's EntryLimit largest entries in the partitions that it admits.
-func selectAdmitted(partitioning *codec.Partitioning, residual []float32, plan recipe.Plan) selection {
-	if plan.PartitionPeriod <= 1 {
-		return selectLargest(residual, plan.EntryLimit)
-	}
-	var stripeStarts []uint32
-	admitted := make([]float32, 0, len(residual)/plan.PartitionPeriod+2*codec.MaximumPartitionLength)
-	for start := 0; start < len(residual); start += codec.StripeLength {
-		if plan.AdmitsPartition(partitioning.GetStripePartition(start / codec.StripeLength)) {
-			stripeStarts = append(stripeStarts, uint32(start))
-			admitted = append(admitted, residual[start:min(start+codec.StripeLength, len(residual))]...)
-		}
-	}
-	selected := selectLargest(admitted, plan.EntryLimit)
-	for position, index := range selected.indices {
-		selected.indices[position] = stripeStarts[index/codec.StripeLength] + index%codec.StripeLength
-	}
-	return selected
 }
 
 // BuildUpdateFromSelection is BuildUpdate for at most EntryLimit entries that are already selected, by ascending index.
@@ -54,7 +35,7 @@ func BuildUpdateFromSelection(
 	partitioning *codec.Partitioning, indices []uint32, values []float32, plan recipe.Plan, weight uint32, random *rand.Rand,
 ) (Update, error) {
 	selected := selection{indices: indices, values: values}
-	medianKey, _ := findThreshold(selected.values, (len(selected.values)+1)/2)
+	medianKey, _ := newWholeRegion(selected.values).findThreshold((len(selected.values)+1)/2)
 	update := Update{Norm: float32(min(computeNorm(selected.values, math.Inf(1)), math.MaxFloat32))}
 	if len(selected.values) > 0 {
 		update.Magnitude = math.Float32frombits(medianKey)
@@ -77,7 +58,7 @@ func BuildUpdateFromSelection(
 		ratio := min(
 			max(0, float64(plan.ByteLimit-protocol.UpdateOverhead))/float64(len(update.Payload)),
 			float64(maximumSquaredNorm)/float64(max(1, summary.SquaredNorm)), 1)
-		positions := findLargest(values, min(entryCount-1, int(float64(entryCount)*math.Pow(ratio, shrinkExponent))))
+		positions := newWholeRegion(values).findLargest(min(entryCount-1, int(float64(entryCount)*math.Pow(ratio, shrinkExponent))))
 		update.Entries = codec.Entries{Indices: gatherValues(entries.Indices, positions), Levels: gatherValues(entries.Levels, positions)}
 	}
 }
