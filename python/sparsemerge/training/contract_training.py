@@ -33,6 +33,8 @@ EVALUATION_TOKEN_COUNT = 4096
 EVALUATION_OPERATIONS_PER_THREAD = 2e11
 # A member may train on a small sample of the contracts that it declared, but not on a negligible one.
 MAXIMUM_DECLARED_RATIO = 50
+# Curves have a point for every round below this one, and at most half as many for all later rounds together.
+DENSE_CURVE_LENGTH = 4096
 
 
 def train_on_corpus(
@@ -166,9 +168,9 @@ class _Curves:
     def add_round(self, round_number: int, **values: float) -> None:
         if self._writer:
             for name, value in values.items():
-                self._writer.add_scalar(f"train/{name}", value, round_number)
+                self._add_point(f"train/{name}", value, round_number)
             for version in sorted(self._member.losses.keys() - self._written_versions):
-                self._writer.add_scalar("held_out/loss", self._member.losses[version], version)
+                self._add_point("held_out/loss", self._member.losses[version], version)
                 self._written_versions.add(version)
             self._writer.flush()
 
@@ -176,6 +178,11 @@ class _Curves:
         if self._writer:
             self.add_round(0)
             self._writer.close()
+
+    def _add_point(self, name: str, value: float, number: int) -> None:
+        """The interval between points quadruples whenever `number` doubles, which bounds the size of the file."""
+        if self._writer and number % 4 ** (number // DENSE_CURVE_LENGTH).bit_length() == 0:
+            self._writer.add_scalar(name, value, number)
 
 
 def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member: Member) -> None:
