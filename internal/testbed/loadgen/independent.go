@@ -170,7 +170,7 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) error {
 		return ctx.Err()
 	}
 	m.planner.RecordSubmission(time.Since(startTime) - trainingTime)
-	m.workload.recorder.recordTrained(descriptor)
+	m.workload.recorder.recordTrained(descriptor, m.workload.config.GeneratorCount)
 	transferTime, err := m.sendTimedUpload(ctx, update)
 	m.planner.RecordUpload(descriptor.Plan.ByteLimit, transferTime)
 	if err != nil || m.random.IntN(resendPeriod) > 0 {

@@ -175,11 +175,12 @@ func (r *recorder) recordQuorumTrained(round uint32, now time.Time) {
 	r.getTimeline(round).quorumTrained = now
 }
 
-func (r *recorder) recordTrained(descriptor *protocol.Descriptor) {
+// recordTrained counts one of this generator's members, who supply an equal share of the quorum.
+func (r *recorder) recordTrained(descriptor *protocol.Descriptor, generatorCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	events := r.getTimeline(descriptor.Round)
-	if events.trainedCount++; events.trainedCount == descriptor.QuorumCount {
+	if events.trainedCount++; events.trainedCount*max(1, generatorCount) >= descriptor.QuorumCount && events.quorumTrained.IsZero() {
 		events.quorumTrained = time.Now()
 	}
 }

@@ -14,7 +14,7 @@ type Report struct {
 	RoundsPublished        int     `json:"rounds_published"`
 	UploadBytesMax         int     `json:"upload_bytes_max"`
 	DownloadBytesMedian    int64   `json:"download_bytes_median"`
-	TurnaroundP99Seconds   float64 `json:"turnaround_p99_seconds"`
+	TurnaroundP99Seconds   float64 `json:"turnaround_p99_seconds,omitempty"`
 	SlowestTransferSeconds float64 `json:"slowest_transfer_seconds,omitempty"`
 	AcknowledgementP99     float64 `json:"ack_p99_seconds"`
 	PublishMedianSeconds   float64 `json:"publish_median_seconds"`
