@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -191,10 +192,10 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 	for {
 		progress := a.machine.watchProgress()
 		leaveGate := a.enterGate(ctx, save)
-		result, err := a.executeCommand(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
+		result, err := a.executeAcrossElection(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
 		leaveGate()
 		if a.isDeferred = result.IsDeferred; a.isDeferred {
-			if _, err := a.executeCommand(ctx, &round.Command{RecordDeferral: &round.RecordDeferral{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
+			if _, err := a.executeAcrossElection(ctx, &round.Command{RecordDeferral: &round.RecordDeferral{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
 				return "", err
 			}
 		}
@@ -205,6 +206,16 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 			return "", err
 		}
 	}
+}
+
+// executeAcrossElection repeats a command that was lost with the leader, once this replica follows another one.
+// A refusal would make the member upload its update again, and possibly to the lost replica.
+func (a *admission) executeAcrossElection(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error) {
+	result, err := a.executeCommand(ctx, command, blobs...)
+	if errors.Is(err, replica.ErrUnavailable) && a.waitForBarrier(ctx) == nil {
+		return a.executeCommand(ctx, command, blobs...)
+	}
+	return result, err
 }
 
 // lookUpOutcome returns the final outcome that the committed state already holds for the update, or "".
