@@ -71,8 +71,8 @@ func (s *Summary) addEntries(entries []localEntry, stripeHashes []uint64) {
 
 // DecodeUpdate returns the entries of payload.
 func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
-	// An entry takes at least one bit, so the allocations are proportional to the payload size.
-	unordered := make([]localEntry, 0, len(payload))
+	// An entry takes at least one bit, and rarely under four, so the allocations are proportional to the payload size.
+	unordered := make([]localEntry, 0, 2*len(payload))
 	stripeStarts := make([]uint32, len(p.stripeLocations)+1)
 	err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
 		for _, entry := range entries {
@@ -98,18 +98,11 @@ func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 
 func visitUpdate(p *Partitioning, payload []byte, visit func(partition int, entries []localEntry)) error {
 	update, err := ParseUpdate(p, payload)
-	if err != nil {
-		return err
-	}
 	var decoder SegmentDecoder
-	for partition := range p.GetPartitionCount() {
-		entries, err := decoder.decodeSegment(update, partition)
-		if err != nil {
-			return err
-		}
-		visit(partition, entries)
+	for partition := 0; err == nil && partition < p.GetPartitionCount(); partition++ {
+		_, err = decoder.decodeSegment(update, partition, func(entries []localEntry) { visit(partition, entries) })
 	}
-	return nil
+	return err
 }
 
 // localEntry is an entry whose index counts within its partition.
@@ -118,17 +111,37 @@ type localEntry struct {
 	level int32
 }
 
-// SegmentDecoder decodes segments into a buffer that it reuses. Admission and merge both use it.
-// The zero value is ready; it is not safe for concurrent use.
+const (
+	// chunkLength entries stay in the L1 cache from their decoding until their use.
+	chunkLength = 1 << 8
+	// maximumEntrySize covers a sign, a gap and a magnitude of 1 + (9 + 15) + (9 + 13) bits.
+	maximumEntrySize = 6
+	// chunkInputSize is a power of two above the size of a chunk, so that a mask replaces the bounds check.
+	chunkInputSize = 8 * chunkLength
+)
+
+// SegmentDecoder decodes a segment in chunks. Admission and merge both use it. Its arrays have a fixed size, so that one
+// register addresses them and the decoding loop spills none. The zero value is ready; it is not safe for concurrent use.
 type SegmentDecoder struct {
-	buffer []localEntry
+	// input starts with the chunk's bytes. Other bytes are left from earlier chunks; a segment that uses them is refused.
+	input   [chunkInputSize + 8]byte
+	entries [chunkLength]localEntry
+
+	// bitCount is the position in input.
+	bitCount                 uint32
+	gapState, magnitudeState uint32
+	history, lastIndex       uint32
+	// magnitudeUnion is the bitwise OR of the absolute levels above 4.
+	magnitudeUnion uint32
 }
 
 // AddSegment adds the levels that update has in partition to sums, which are in local order, and
-// returns their count. A malformed segment leaves sums unchanged.
+// returns their count. After an error, sums may include a part of the segment.
 func (d *SegmentDecoder) AddSegment(sums []int32, update *Update, partition int) (int, error) {
-	entries, err := d.decodeSegment(update, partition)
-	count := len(entries)
+	return d.decodeSegment(update, partition, func(entries []localEntry) { addLevels(sums, entries) })
+}
+
+func addLevels(sums []int32, entries []localEntry) {
 	for ; len(entries) >= 4; entries = entries[4:] {
 		// Loading all four first keeps the loads from waiting for the stores' addresses. The indices are distinct.
 		sum0, sum1, sum2, sum3 := &sums[entries[0].index], &sums[entries[1].index], &sums[entries[2].index], &sums[entries[3].index]
@@ -137,90 +150,78 @@ func (d *SegmentDecoder) AddSegment(sums []int32, update *Update, partition int)
 	for _, entry := range entries {
 		sums[entry.index] += entry.level
 	}
-	return count, err
 }
 
-// decodeSegment returns valid entries, which the next call overwrites.
-func (d *SegmentDecoder) decodeSegment(update *Update, partition int) ([]localEntry, error) {
-	start, end := update.frame.offsets[partition], update.frame.offsets[partition+1]
-	if start == end {
-		return nil, nil
+// decodeSegment passes the entries to visit in chunks, and returns their count. The indices and levels of each chunk
+// are in range, but an error can follow calls of visit, which must not retain a chunk.
+func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func([]localEntry)) (int, error) {
+	segment := update.frame.body[update.frame.offsets[partition]:update.frame.offsets[partition+1]]
+	if len(segment) == 0 {
+		return 0, nil
 	}
 	length := update.partitioning.GetPartitionLength(partition)
-	count, size := binary.Uvarint(update.frame.body[start:end])
-	if size <= 0 || count == 0 || count > uint64(length) || 2*stateBits+int(count) > 8*(end-start-size) {
-		return nil, newMalformedError("entry count %d of partition %d does not fit %d indices and %d bytes", count, partition, length, end-start)
+	count, size := binary.Uvarint(segment)
+	if size <= 0 || count == 0 || count > uint64(length) || 2*stateBits+int(count) > 8*(len(segment)-size) {
+		return 0, newMalformedError("entry count %d of partition %d does not fit %d indices and %d bytes", count, partition, length, len(segment))
 	}
-	if int(count) > cap(d.buffer) {
-		d.buffer = make([]localEntry, 2*count)
+	input := segment[size:]
+	states := bitReader{input: input}
+	d.gapState, d.magnitudeState = states.readBits(stateBits), states.readBits(stateBits)
+	d.bitCount, d.history, d.lastIndex, d.magnitudeUnion = 2*stateBits, initialHistory, math.MaxUint32, 0
+	for remainingCount := int(count); remainingCount > 0; remainingCount -= chunkLength {
+		entryCount := min(remainingCount, chunkLength)
+		input, d.bitCount = input[d.bitCount/8:], d.bitCount%8
+		copy(d.input[:1+entryCount*maximumEntrySize], input)
+		if d.decodeChunk(&update.tables, uint(chunkLength-entryCount)); int(d.bitCount) > 8*len(input) {
+			break
+		}
+		if d.lastIndex >= uint32(length) {
+			return 0, newMalformedError("partition %d has index %d, beyond its length %d", partition, d.lastIndex, length)
+		}
+		if d.magnitudeUnion > MaximumLevel {
+			return 0, newMalformedError("partition %d has a level above %d in absolute value", partition, MaximumLevel)
+		}
+		visit(d.entries[chunkLength-entryCount:])
 	}
-	entries := d.buffer[:count]
-	result := decodeEntries(entries, &update.tables, update.frame.body[start+size:end+updatePaddingSize])
-	switch {
-	case (result.bitCount+7)/8 != uint64(end-start-size) || result.states != [2]uint32{}:
-		return nil, newMalformedError("%d entries of partition %d do not end with its %d bytes", count, partition, end-start)
-	case result.endIndex > uint64(length):
-		return nil, newMalformedError("partition %d has index %d, beyond its length %d", partition, result.endIndex-1, length)
-	case result.magnitudeUnion > MaximumLevel:
-		return nil, newMalformedError("partition %d has a level above %d in absolute value", partition, MaximumLevel)
+	if int(d.bitCount+7)/8 != len(input) || d.gapState != 0 || d.magnitudeState != 0 {
+		return 0, newMalformedError("%d entries of partition %d do not end with its %d bytes", count, partition, len(segment))
 	}
-	return entries, nil
+	return int(count), nil
 }
 
-// segmentResult holds what is needed to validate the entries that decodeEntries wrote.
-type segmentResult struct {
-	// bitCount is the number of bits read. It exceeds the segment if decoding stopped early.
-	bitCount uint64
-	// endIndex is the last index plus 1.
-	endIndex uint64
-	// magnitudeUnion is the bitwise OR of the absolute levels above 4.
-	magnitudeUnion uint64
-	// states are the final states, which a valid segment leaves at 0.
-	states [2]uint32
-}
-
-// decodeEntries fills entries, which is not empty, from input, which includes
-// updatePaddingSize bytes after the segment.
-func decodeEntries(entries []localEntry, tables *decodingTables, input []byte) (result segmentResult) {
-	first := binary.LittleEndian.Uint32(input)
-	gapState, magnitudeState := first%stateCount, first>>stateBits%stateCount
-	bitCount, history := uint(2*stateBits), uint32(initialHistory)
+// decodeChunk fills d.entries from position to their end.
+func (d *SegmentDecoder) decodeChunk(tables *decodingTables, position uint) {
+	gapState, magnitudeState, history, index, bitCount := d.gapState, d.magnitudeState, d.history, d.lastIndex, d.bitCount
 	_ = tables.classMasks[0] // Moves the nil check out of the loop.
-	for position := range entries {
+	for ; position < chunkLength; position++ {
 		// This is selectUpdateContext with a predictable branch, which keeps the comparison out of the dependency chain.
 		contextStart := history >> 3 << stateBits
 		if history >= updateContextCount<<3 {
 			contextStart = decodingTableLength - stateCount
 		}
-		offset := int(bitCount / 8)
-		if offset+8 > len(input) {
-			return segmentResult{bitCount: 8 * uint64(len(input))}
-		}
-		// An entry has at most 1 + (9 + 15) + (9 + 13) bits, and the window at least 57.
-		window := binary.LittleEndian.Uint64(input[offset:offset+8:len(input)]) >> (bitCount % 8)
 		gapState, magnitudeState = (contextStart+gapState)%decodingTableLength, (contextStart+magnitudeState)%decodingTableLength
-		// The sign waits in memory. The compiler moves no load before a store, so the stores also limit the live registers.
-		entries[position].level = -int32(window & 1)
+		offset := uint(bitCount) / 8 % chunkInputSize
+		window := binary.LittleEndian.Uint64(d.input[offset:offset+8]) >> (bitCount % 8)
+		sign := -int32(window & 1)
 		window >>= 1
 
 		class := tables.gaps.classes[gapState]
 		history = advanceHistory(history, uint32(class))
-		result.endIndex += uint64(tables.classSuccessors[class] + uint32(window)>>(tables.gaps.stateBitCounts[gapState]%32)&tables.classMasks[class])
-		gapBitCount := uint(tables.gaps.bitCounts[gapState])
+		index += tables.classSuccessors[class] + uint32(window)>>(tables.gaps.stateBitCounts[gapState]%32)&tables.classMasks[class]
+		d.entries[position].index = index
+		gapBitCount := uint32(tables.gaps.bitCounts[gapState])
 		gapState = uint32(tables.gaps.stateBases[gapState]) + uint32(window)&uint32(tables.gaps.stateMasks[gapState])
 		window, bitCount = window>>(gapBitCount%64), bitCount+gapBitCount+1
-		entries[position].index = uint32(result.endIndex - 1)
 
-		class = tables.magnitudes.classes[magnitudeState]
-		magnitude := uint32(class) + 1
-		if class >= 4 { // Smaller classes have no extra bits.
+		magnitude := uint32(tables.magnitudes.classes[magnitudeState]) + 1
+		if magnitude > 4 { // Smaller classes have no extra bits.
+			class = uint8(magnitude - 1)
 			magnitude = tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
-			result.magnitudeUnion |= uint64(magnitude)
+			d.magnitudeUnion |= magnitude
 		}
-		entries[position].level = (int32(magnitude) ^ entries[position].level) - entries[position].level
-		bitCount += uint(tables.magnitudes.bitCounts[magnitudeState])
+		d.entries[position].level = (int32(magnitude) ^ sign) - sign
+		bitCount += uint32(tables.magnitudes.bitCounts[magnitudeState])
 		magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState]) + uint32(window)&uint32(tables.magnitudes.stateMasks[magnitudeState])
 	}
-	result.bitCount, result.states = uint64(bitCount), [2]uint32{gapState, magnitudeState}
-	return result
+	d.gapState, d.magnitudeState, d.history, d.lastIndex, d.bitCount = gapState, magnitudeState, history, index, bitCount
 }

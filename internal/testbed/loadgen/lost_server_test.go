@@ -76,7 +76,7 @@ func BenchmarkLostServer(b *testing.B) {
 	<-running.Done()
 	report := session.FinishRun(b.Context())
 	require.Empty(b, report.Violations)
-	b.Logf("median %.2f s, counts %v", report.VersionIntervalSeconds, report.Counts)
+	b.Logf("median %.2f s, %.4f CPU seconds per update, counts %v", report.VersionIntervalSeconds, report.CPUSecondsPerUpdate, report.Counts)
 	for _, round := range slices.Sorted(maps.Keys(roundSeconds)) {
 		b.Logf("round %d: %.2f s", round, roundSeconds[round])
 		if role, found := roles[round]; found {
