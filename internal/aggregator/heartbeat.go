@@ -65,7 +65,6 @@ func (s *Server) RunHeartbeats(ctx context.Context) error {
 
 func (s *Server) sendHeartbeats(ctx context.Context, address string, message []byte, replies chan<- shard.HeartbeatReply) {
 	for failing := false; ; {
-		leaseEnd := time.Now().Add(shard.LeaseDuration)
 		reply, err := s.sendHeartbeat(ctx, address, message)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.config.Logger.Warn("coordinator does not accept heartbeats", "coordinator", address, "error", err)
@@ -73,7 +72,6 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message []b
 		interval := busyHeartbeatInterval
 		if failing = err != nil; !failing {
 			interval = shard.HeartbeatInterval
-			s.extendLease(leaseEnd)
 		}
 		select {
 		case replies <- reply:

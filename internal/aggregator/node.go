@@ -23,6 +23,8 @@ import (
 	"sparsemerge/internal/platform/monitoring"
 )
 
+const leasePollInterval = 10 * time.Millisecond
+
 // RunService serves one aggregator until ctx ends.
 func RunService(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
 	server := NewServer(ServerConfig{
@@ -56,50 +58,34 @@ func newHandler(credentials *identity.Credentials, server *Server, cache http.Ha
 		Namespace: monitoring.Namespace, Name: "merge_request_duration_seconds", Help: "Duration of the coordinators' merge requests, by HTTP status.",
 	}, []string{"code"})
 	mux := http.NewServeMux()
-	mux.Handle("/", server.requireLease(restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
+	hasLease := func() bool { return credentials.CountConfirmations() > len(server.config.Coordinators)/2 }
+	mux.Handle("/", requireLease(hasLease, restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
 
 	sizes := prometheus.NewSummaryVec(prometheus.SummaryOpts{
 		Namespace: monitoring.Namespace, Name: "cache_response_bytes", Help: "Size of the download cache's responses to members, by HTTP status.",
 	}, []string{"code"})
+	cache = requireLease(hasLease, cache)
 	mux.Handle(string(protocol.RouteCacheIndex), restrict(cache, identity.RoleMember))
 	mux.Handle(string(protocol.RouteCacheBlob), restrict(promhttp.InstrumentHandlerResponseSize(sizes, cache), identity.RoleMember))
 
 	monitors := []identity.Role{identity.RoleOperator, identity.RoleMonitor}
 	acknowledge := restrict(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") }), monitors...)
 	mux.Handle(string(protocol.RouteHealth), acknowledge)
-	mux.Handle(string(protocol.RouteReadiness), server.requireLease(acknowledge))
+	mux.Handle(string(protocol.RouteReadiness), requireLease(hasLease, acknowledge))
 	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations, sizes), monitors...))
 	return mux
 }
 
 // requireLease refuses requests while the aggregator may have missed a revocation. It waits briefly, because the
 // leader's first request can overtake its reply to a heartbeat.
-func (s *Server) requireLease(handler http.Handler) http.Handler {
+func requireLease(hasLease func() bool, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		timeout := time.After(shard.HeartbeatInterval)
-		for extension := s.leaseSignal.GetChannel(); !s.hasLease(); extension = s.leaseSignal.GetChannel() {
-			select {
-			case <-extension:
-			case <-timeout:
-				http.Error(writer, fmt.Sprintf("no coordinator with a quorum has answered this aggregator in the last %s", shard.LeaseDuration), http.StatusServiceUnavailable)
+		for start := time.Now(); !hasLease(); time.Sleep(leasePollInterval) {
+			if time.Since(start) >= shard.HeartbeatInterval {
+				http.Error(writer, fmt.Sprintf("no majority of the coordinators has answered this aggregator in the last %s", identity.LeaseDuration), http.StatusServiceUnavailable)
 				return
 			}
 		}
 		handler.ServeHTTP(writer, request)
 	})
-}
-
-func (s *Server) hasLease() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Now().Before(s.leaseEnd)
-}
-
-func (s *Server) extendLease(leaseEnd time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if leaseEnd.After(s.leaseEnd) {
-		s.leaseEnd = leaseEnd
-		s.leaseSignal.NotifySubscribers()
-	}
 }

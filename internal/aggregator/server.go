@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
@@ -35,11 +34,8 @@ type Server struct {
 	origin *client.Client
 	// heartbeatSignal requests a heartbeat at once.
 	heartbeatSignal wait.Broadcaster
-	// leaseSignal reports an accepted heartbeat, whose reply carries the cluster's current revocations.
-	leaseSignal wait.Broadcaster
 
-	mutex    sync.Mutex
-	leaseEnd time.Time
+	mutex sync.Mutex
 	// sessions holds the idle sessions, least recently used first. A request takes its session out.
 	sessions []serverSession
 }

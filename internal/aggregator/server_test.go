@@ -130,22 +130,14 @@ func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
 	})
 }
 
-func TestLeaseExpiresWithoutAcceptedHeartbeats(t *testing.T) {
+func TestRequestWaitsOneHeartbeatIntervalForLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var heartbeatStatus atomic.Int64
-		heartbeatStatus.Store(http.StatusServiceUnavailable)
-		server := newTestServer()
-		server.config.Coordinators = []string{"coordinator:1"}
-		server.config.Client = &http.Client{Transport: handlerTransport{func(writer http.ResponseWriter, _ *http.Request) {
-			writer.WriteHeader(int(heartbeatStatus.Load()))
-			_, _ = io.WriteString(writer, "{}")
-		}}}
-		go func() { _ = server.RunHeartbeats(t.Context()) }()
-		handler, target := server.requireLease(server.NewHandler()), formatTarget(shard.SumsPath, "a", shard.Range{End: 1}, 0)
-		for _, status := range []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusServiceUnavailable, http.StatusOK} {
-			heartbeatStatus.Store(int64(status))
-			time.Sleep(shard.LeaseDuration)
-			require.Equal(t, status, postToHandler(handler, target, nil).Code)
+		for leaseDelay, expectedStatus := range map[time.Duration]int{
+			0: http.StatusOK, shard.HeartbeatInterval / 2: http.StatusOK, 2 * shard.HeartbeatInterval: http.StatusServiceUnavailable,
+		} {
+			start := time.Now()
+			handler := requireLease(func() bool { return time.Since(start) >= leaseDelay }, newTestServer().NewHandler())
+			require.Equal(t, expectedStatus, postToHandler(handler, formatTarget(shard.SumsPath, "a", shard.Range{End: 1}, 0), nil).Code)
 		}
 	})
 }

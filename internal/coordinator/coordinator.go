@@ -100,8 +100,11 @@ func RunService(ctx context.Context, settings Config) error {
 }
 
 func openCoordinator(settings Config) (c *coordinator, err error) {
+	if name, expected := settings.Credentials.Name, identity.FormatNodeName(identity.RoleCoordinator, settings.Node.ID); name != expected {
+		return nil, fmt.Errorf("%s has the certificate of %s, expected that of %s; copy it from the cluster directory", identity.IdentityFile, name, expected)
+	}
 	c = &coordinator{
-		Config: settings, machine: newMachine(settings.Credentials.AddRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
+		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
 		peerClient: settings.newHTTPClient(identity.RoleCoordinator), gate: quorumGate{released: make(chan struct{}, 1)},
 	}
 	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
@@ -111,6 +114,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join,
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
 		Client: c.peerClient, StateMachine: c.machine, Logger: c.Logger,
+		IsReplica: c.isReplica, CountConfirmations: c.Credentials.CountConfirmations, HealthPath: protocol.RouteHealth.FormatPath(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)

@@ -2,11 +2,18 @@ package coordinator
 
 import (
 	"context"
+	"crypto/tls"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
+
+// isReplica reports whether the other end of a connection has a valid certificate of coordinator id.
+func (c *coordinator) isReplica(connection *tls.ConnectionState, id uint64) bool {
+	peer := c.Credentials.IdentifyPeer(connection)
+	return peer.Role == identity.RoleCoordinator && peer.Name == identity.FormatNodeName(peer.Role, id)
+}
 
 func (c *coordinator) getRevocations() (revocations protocol.Revocations) {
 	c.machine.readState(func(state *round.State) { revocations, _ = state.Revocations.ComputeUnion(nil) })

@@ -129,7 +129,8 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 		return nil, protocol.NewRefusal(protocol.CodeForbidden, "role %s may not call %s", call.peer.Role, call.request.Pattern)
 	}
 	// A barrier would not help an aggregator, because the response's header already lists the known revocations.
-	if call.peer.Role == identity.RoleAggregator && !c.isConnected.Load() {
+	// Unlike isConnected, the lease expires while this process is paused.
+	if call.peer.Role == identity.RoleAggregator && (!c.isConnected.Load() || !c.node.HasLease()) {
 		return nil, fmt.Errorf("replica %d has no quorum or is catching up", c.Node.ID)
 	}
 	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled

@@ -12,16 +12,10 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
-	"sparsemerge/internal/platform/wait"
 )
-
-// revocationDelay is the time after which each aggregator has learnt of a revocation or lost its lease. A coordinator
-// that is cut off extends leases for up to 3 s, until its probe of the quorum fails.
-const revocationDelay = shard.LeaseDuration + 3*time.Second
 
 // RestartNodes calls restart for each node, only while all nodes are healthy, in the order of an upgrade: the
 // followers, the leader, and then the aggregators. It returns the nodes in that order.
@@ -125,6 +119,31 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protoco
 	if err := reopened.addRevocations(ctx, revocations); err != nil {
 		return nil, fmt.Errorf("the earlier certificates of %s may still be valid; repeat the command: %w", name, err)
 	}
-	wait.SleepForDuration(ctx, revocationDelay)
+	if err := reopened.waitForRevocation(ctx, name); err != nil {
+		return nil, fmt.Errorf("a node that has missed the revocation may still obey the earlier certificates of %s; "+
+			"start the other coordinators and repeat the command: %w", name, err)
+	}
 	return revocations, nil
+}
+
+// waitForRevocation returns once a majority of the coordinators, not counting name, has applied all committed
+// revocations, and every lease from before that has expired.
+func (o *Operator) waitForRevocation(ctx context.Context, name string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	others := slices.DeleteFunc(o.ListNodes(), func(node provision.Node) bool { return node.Role != identity.RoleCoordinator || node.Name == name })
+	results := make(chan error, len(others))
+	for _, node := range others {
+		go func() {
+			_, err := o.Client.SelectReplica(node.Address, 0).GetRevocations(ctx) // The request starts with a read barrier.
+			results <- err
+		}()
+	}
+	for range min(len(o.Cluster.Coordinators)/2+1, len(others)) {
+		if err := <-results; err != nil {
+			return err
+		}
+	}
+	time.Sleep(identity.LeaseDuration)
+	return nil
 }

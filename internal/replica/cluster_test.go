@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/identity"
 )
 
 const testTimeout = 60 * time.Second
@@ -76,13 +77,16 @@ type testReplica struct {
 // testCluster runs replicas in one process on loopback TLS sockets.
 type testCluster struct {
 	t             testing.TB
+	authority     *identity.Authority
 	replicas      map[uint64]*testReplica
 	peers         map[uint64]string
 	retainedCount int
 }
 
 func newTestCluster(t testing.TB, voterCount uint64) *testCluster {
-	cluster := &testCluster{t: t, replicas: map[uint64]*testReplica{}, peers: map[uint64]string{}, retainedCount: 1 << 30}
+	authority, err := identity.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	cluster := &testCluster{t: t, authority: authority, replicas: map[uint64]*testReplica{}, peers: map[uint64]string{}, retainedCount: 1 << 30}
 	for id := range voterCount {
 		cluster.peers[id+1] = cluster.addReplica(id+1, false).server.Listener.Addr().String()
 	}
@@ -95,20 +99,31 @@ func startTestCluster(t testing.TB, voterCount uint64) *testCluster {
 	return cluster
 }
 
-func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
-	replica := &testReplica{stop: func() {}}
-	replica.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if node := replica.node.Load(); node != nil {
-			node.NewHandler().ServeHTTP(writer, request)
-		} else {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
+func (c *testCluster) issueCredentials(id uint64) *identity.Credentials {
+	directory := c.t.TempDir()
+	require.NoError(c.t, c.authority.IssueCredentials(directory, identity.Subject{
+		Name: identity.FormatNodeName(identity.RoleCoordinator, id), Role: identity.RoleCoordinator, Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour,
 	}))
+	credentials, err := identity.LoadCredentials(directory)
+	require.NoError(c.t, err)
+	return credentials
+}
+
+func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
+	credentials := c.issueCredentials(id)
+	replica := &testReplica{stop: func() {}}
+	replica.server = httptest.NewUnstartedServer(credentials.PublishRevocations(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if node := replica.node.Load(); node == nil {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else if request.URL.Path != node.config.HealthPath {
+			node.NewHandler().ServeHTTP(writer, request)
+		}
+	})))
 	replica.server.Config.ErrorLog = log.New(io.Discard, "", 0)
-	replica.server.Listener = observedListener{replica.server.Listener, replica}
-	replica.server.StartTLS()
+	replica.server.Listener = tls.NewListener(observedListener{replica.server.Listener, replica}, credentials.GetServerTLS())
+	replica.server.Start()
 	httpTransport := &http.Transport{
-		TLSClientConfig:     &tls.Config{RootCAs: replica.server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs},
+		TLSClientConfig:     credentials.GetClientTLS(),
 		MaxIdleConnsPerHost: 64,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -124,9 +139,12 @@ func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
 		logOutput = c.t.Output()
 	}
 	replica.config = Config{
-		ID: id, Peers: c.peers, Join: join, SnapshotEntryCount: 16,
+		ID: id, Peers: c.peers, Join: join, SnapshotEntryCount: 16, HealthPath: "/healthz",
 		DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "runtime"),
-		Client: &http.Client{Transport: httpTransport},
+		Client: credentials.EnforceRevocations(&http.Client{Transport: httpTransport}), CountConfirmations: credentials.CountConfirmations,
+		IsReplica: func(connection *tls.ConnectionState, peerID uint64) bool {
+			return credentials.IdentifyPeer(connection).Name == identity.FormatNodeName(identity.RoleCoordinator, peerID)
+		},
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("replica", id),
 	}
 	c.replicas[id] = replica

@@ -148,6 +148,10 @@ func (r eventReceiver) ReceiveMessage(message consensus.Message) {
 	r.node.notifyCore(func() { r.node.core.ReceiveMessage(message) })
 }
 
+func (r eventReceiver) RefuseMessage(message consensus.Message) {
+	r.node.notifyCore(func() { r.node.core.RefuseMessage(message) })
+}
+
 func (r eventReceiver) ReportDisconnect(peer uint64) {
 	r.node.notifyCore(func() { r.node.core.ReportDisconnect(peer) })
 }

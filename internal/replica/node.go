@@ -7,6 +7,7 @@ package replica
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -60,7 +62,13 @@ type Config struct {
 	// RuntimeDirectory holds the runtime marker. It must not be copied or restored with DataDirectory.
 	RuntimeDirectory string
 	// Client reaches the peers over HTTPS. It must have no overall timeout.
-	Client       *http.Client
+	Client *http.Client
+	// IsReplica reports whether the other end of a connection has an unrevoked certificate of replica id.
+	IsReplica func(connection *tls.ConnectionState, id uint64) bool
+	// CountConfirmations returns the number of peers whose revocations Client has recently received.
+	CountConfirmations func() int
+	// HealthPath is requested from each peer for those confirmations.
+	HealthPath   string
 	StateMachine StateMachine
 	Logger       *slog.Logger
 
@@ -118,6 +126,7 @@ func OpenNode(config Config) (_ *Node, err error) {
 	}
 	n.transport = transport.NewTransport(transport.Config{
 		ID: config.ID, Client: config.Client, Store: n.store, Logger: config.Logger, Receiver: eventReceiver{n},
+		IsReplica: config.IsReplica, HasLease: n.HasLease, HealthPath: config.HealthPath,
 	})
 	n.publishStatus()
 	return n, nil
@@ -172,6 +181,9 @@ func (n *Node) GetStatus() Status {
 		voters[index] = voter
 	}
 	status.Voters = voters
+	if status.Recovering && !n.HasLease() { // The reachable peers' answers are refused only for lack of the others.
+		status.AwaitedPeers = slices.DeleteFunc(slices.Clone(status.AwaitedPeers), n.transport.IsReachable)
+	}
 	return status
 }
 

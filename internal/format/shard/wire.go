@@ -25,8 +25,6 @@ const (
 
 	// HeartbeatInterval is the period of an idle aggregator's heartbeats.
 	HeartbeatInterval = time.Second
-	// LeaseDuration is how long an aggregator merges after it has sent a heartbeat that a coordinator accepted.
-	LeaseDuration = 3 * HeartbeatInterval
 	// MaximumControlSize bounds a heartbeat, its reply and an error message.
 	MaximumControlSize = 16 << 10
 	// BatchSize is the number of payload bytes after which a batch takes no further group of updates.

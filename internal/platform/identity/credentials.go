@@ -10,9 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // reloadInterval is how often a process looks for a renewed IdentityFile.
@@ -22,6 +24,8 @@ const reloadInterval = time.Second
 type Credentials struct {
 	RevocationList
 	Role Role
+	// Name is the common name of the certificate.
+	Name string
 	// AuthorityDigest is the digest of the authority certificate's DER form, which invitations pin.
 	AuthorityDigest digest.Digest
 	ClusterKey      ed25519.PublicKey
@@ -32,6 +36,8 @@ type Credentials struct {
 	roots        *x509.CertPool
 	// issuedCertificates is the set of DER certificates whose issuer was verified. Only the authority can add to it.
 	issuedCertificates sync.Map
+	// committedRevocations are those of the RevocationFile and of CommitRevocations.
+	committedRevocations atomic.Pointer[protocol.Revocations]
 
 	mutex       sync.Mutex
 	identityPEM []byte
@@ -60,9 +66,9 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if credentials.known, err = readRevocations(directory); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	credentials.Role = getRole(credentials.certificate.Leaf)
+	credentials.committedRevocations.Store(new(credentials.known))
+	credentials.Role, credentials.Name = getRole(credentials.certificate.Leaf), credentials.certificate.Leaf.Subject.CommonName
 	if credentials.Role == RoleCoordinator {
-		credentials.storageDirectory = directory
 		credentials.SigningKey, err = ReadPrivateKey(filepath.Join(directory, signingKeyFile))
 		if err != nil {
 			return nil, fmt.Errorf("load credentials: %w", err)

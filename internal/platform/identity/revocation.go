@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
@@ -27,8 +26,8 @@ var PermanentCutoff = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 type RevocationList struct {
 	mutex sync.RWMutex
 	known protocol.Revocations
-	// storageDirectory, if set, receives the RevocationFile.
-	storageDirectory string
+	// confirmations holds the latest one of each coordinator, by name.
+	confirmations map[string]confirmation
 	// peerCertificates loses an entry when its connection is garbage collected.
 	peerCertificates map[weak.Pointer[tls.Conn]]*x509.Certificate
 }
@@ -53,12 +52,6 @@ func (l *RevocationList) AddRevocations(added protocol.Revocations) {
 			abortConnection(connection)
 		}
 	}
-	if l.storageDirectory == "" {
-		return
-	}
-	if err := StoreRevocations(l.storageDirectory, l.known); err != nil {
-		slog.Error("the revocations are not stored beside the credentials; copy "+RevocationFile+" from the cluster directory", "error", err)
-	}
 }
 
 // abortConnection omits the TLS close alert, whose write the peer could block.
@@ -67,8 +60,8 @@ func abortConnection(connection *tls.Conn) {
 }
 
 // TrackConnection makes a later AddRevocations close connection if it revokes the peer. The handshake must be complete.
-// It reports whether the peer is revoked already.
-func (l *RevocationList) TrackConnection(connection *tls.Conn) (isRevoked bool) {
+// It reports whether the peer's certificate is already revoked or expired.
+func (l *RevocationList) TrackConnection(connection *tls.Conn) (isInvalid bool) {
 	pointer, certificate := weak.Make(connection), connection.ConnectionState().PeerCertificates[0]
 	if getRole(certificate) == RoleNone {
 		return false
@@ -82,7 +75,7 @@ func (l *RevocationList) TrackConnection(connection *tls.Conn) (isRevoked bool) 
 		l.peerCertificates[pointer] = certificate
 		runtime.AddCleanup(connection, l.removeConnection, pointer)
 	}
-	return l.known.IsRevoked(certificate)
+	return l.known.IsRevoked(certificate) || GetWallTime().After(certificate.NotAfter)
 }
 
 func (l *RevocationList) removeConnection(pointer weak.Pointer[tls.Conn]) {
@@ -107,10 +100,10 @@ func (l *RevocationList) RefuseRevokedServers(config *tls.Config) *tls.Config {
 }
 
 // PublishRevocations adds protocol.HeaderRevocations to a coordinator's responses to nodes, operator and monitor.
-// So an aggregator needs no stored list: it serves no request until a coordinator with a quorum has answered it.
+// It omits what was only learnt from other responses, so a false list from a revoked coordinator does not spread.
 func (c *Credentials) PublishRevocations(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if revocations := c.GetRevocations(); len(revocations) > 0 && c.Role == RoleCoordinator {
+		if revocations := *c.committedRevocations.Load(); len(revocations) > 0 && c.Role == RoleCoordinator {
 			if role := c.IdentifyPeer(request.TLS).Role; role != RoleNone && role != RoleMember {
 				content, _ := json.Marshal(revocations) // Every cutoff was decoded from JSON.
 				writer.Header().Set(protocol.HeaderRevocations, string(content))
@@ -120,8 +113,8 @@ func (c *Credentials) PublishRevocations(handler http.Handler) http.Handler {
 	})
 }
 
-// EnforceRevocations makes client, which must use RefuseRevokedServers, track its connections and
-// learn the revocations that coordinators publish. It returns client.
+// EnforceRevocations makes client, which must use RefuseRevokedServers, track its connections,
+// learn the revocations that coordinators publish, and record their confirmations. It returns client.
 func (l *RevocationList) EnforceRevocations(client *http.Client) *http.Client {
 	client.Transport = revocationTransport{Transport: client.Transport.(*http.Transport), list: l}
 	return client
@@ -138,19 +131,21 @@ func (t revocationTransport) RoundTrip(request *http.Request) (*http.Response, e
 			abortConnection(connection)
 		}
 	}}
+	requestTime := time.Now()
 	response, err := t.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
-	if err != nil {
-		return nil, err
+	if err != nil || response.TLS == nil || getRole(response.TLS.PeerCertificates[0]) != RoleCoordinator {
+		return response, err
 	}
-	header := response.Header.Get(protocol.HeaderRevocations)
-	if header == "" || response.TLS == nil || getRole(response.TLS.PeerCertificates[0]) != RoleCoordinator {
-		return response, nil
+	if header := response.Header.Get(protocol.HeaderRevocations); header != "" {
+		var revocations protocol.Revocations
+		if err := json.Unmarshal([]byte(header), &revocations); err != nil {
+			response.Body.Close()
+			return nil, fmt.Errorf("decode header %s: %w", protocol.HeaderRevocations, err)
+		}
+		t.list.AddRevocations(revocations)
 	}
-	var revocations protocol.Revocations
-	if err := json.Unmarshal([]byte(header), &revocations); err != nil {
-		response.Body.Close()
-		return nil, fmt.Errorf("decode header %s: %w", protocol.HeaderRevocations, err)
+	if response.StatusCode == http.StatusOK {
+		t.list.addConfirmation(response.TLS.PeerCertificates[0], requestTime)
 	}
-	t.list.AddRevocations(revocations)
 	return response, nil
 }

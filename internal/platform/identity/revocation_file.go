@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 
 	"sparsemerge/internal/format/protocol"
@@ -28,6 +29,19 @@ func readRevocations(directory string) (protocol.Revocations, error) {
 		err = nil
 	}
 	return stored.Revocations, err
+}
+
+// CommitRevocations enforces, publishes and stores the revocations of the replicated state. Calls must not overlap.
+func (c *Credentials) CommitRevocations(revocations protocol.Revocations) {
+	union, isChanged := c.committedRevocations.Load().ComputeUnion(revocations)
+	if !isChanged {
+		return
+	}
+	c.AddRevocations(union)
+	c.committedRevocations.Store(&union)
+	if err := StoreRevocations(filepath.Dir(c.identityPath), union); err != nil {
+		slog.Error("the revocations are not stored beside the credentials; copy "+RevocationFile+" from the cluster directory", "error", err)
+	}
 }
 
 // StoreRevocations adds revocations to the RevocationFile in directory.

@@ -31,8 +31,8 @@ func TestClientLearnsRevocationsOnlyFromCoordinatorsAndEndsItsConnections(t *tes
 	authority := createTestAuthority(t)
 	coordinator := issueTestCredentials(t, authority, RoleCoordinator, "127.0.0.1")
 	aggregator := issueTestCredentials(t, authority, RoleAggregator, "127.0.0.1")
-	coordinator.AddRevocations(protocol.Revocations{string(RoleAggregator): PermanentCutoff})
-	aggregator.AddRevocations(protocol.Revocations{string(RoleCoordinator): PermanentCutoff})
+	coordinator.CommitRevocations(protocol.Revocations{string(RoleAggregator): PermanentCutoff})
+	aggregator.CommitRevocations(protocol.Revocations{string(RoleCoordinator): PermanentCutoff})
 	operator := issueTestCredentials(t, authority, RoleOperator)
 	client := operator.EnforceRevocations(&http.Client{Transport: &http.Transport{TLSClientConfig: operator.GetClientTLS()}, Timeout: time.Minute})
 

@@ -165,7 +165,7 @@ func (c *Core) AdvanceClock() {
 // ReceiveMessage processes a message from a peer. The transport may drop and delay messages, but must deliver
 // those of one peer and one Lane in order, also across a restart of that peer.
 func (c *Core) ReceiveMessage(message Message) {
-	if message.To != c.config.ID {
+	if !message.isValidFor(c.config.ID) {
 		return
 	}
 	c.election.contactTicks[message.From] = c.tickCount
@@ -183,6 +183,21 @@ func (c *Core) ReceiveMessage(message Message) {
 		c.completeRequest(message.Result.convertToResult())
 	case message.Raft != nil && c.node != nil:
 		c.receiveRaft(message.Raft)
+	}
+}
+
+// RefuseMessage replaces ReceiveMessage while the sender's certificate may be revoked. It changes neither the term nor
+// the log. It fails the requests that would wait for the message, and reports the log's position, which an override needs.
+func (c *Core) RefuseMessage(message Message) {
+	const cause = "no majority of the voters has confirmed the revocations"
+	switch {
+	case !message.isValidFor(c.config.ID):
+	case message.Probe != nil && message.Probe.Term == 0:
+		c.answerProbe(message.From, *message.Probe)
+	case message.Proposal != nil:
+		c.replyToOrigin(message.Proposal, RemoteResult{Failure: cause})
+	case message.Result != nil:
+		c.failSentRequests(cause)
 	}
 }
 

@@ -29,6 +29,11 @@ type Message struct {
 	Health   *Health
 }
 
+// isValidFor reports whether the message is addressed to receiver, and names no sender but From, which the transport authenticates.
+func (m Message) isValidFor(receiver uint64) bool {
+	return m.To == receiver && (m.Raft == nil || m.Raft.GetFrom() == m.From) && (m.Proposal == nil || m.Proposal.Origin == m.From)
+}
+
 // GetLane returns the lane that carries the message.
 func (m Message) GetLane() Lane {
 	if m.Proposal != nil || m.Result != nil || m.Raft.GetType() == raftpb.MsgApp || m.Raft.GetType() == raftpb.MsgSnap {

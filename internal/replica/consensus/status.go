@@ -26,6 +26,10 @@ type Status struct {
 	// Ready reports that the replica has caught up since it started, so that it may answer clients.
 	Ready      bool `json:"ready"`
 	Recovering bool `json:"recovering"`
+	// IsLogUnverified reports that neither the runtime marker nor a complete probing has covered the log yet.
+	IsLogUnverified bool `json:"-"`
+	// IsOverridden reports that the probe rounds of OverrideRecovery are in progress.
+	IsOverridden bool `json:"-"`
 	// AwaitedPeers are the replicas that the recovery waits for.
 	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
 	// DiskError is the current failure of the local disk.
@@ -64,6 +68,7 @@ func (c *Core) GetStatus() Status {
 	}
 	if c.recovery != nil {
 		status.AwaitedPeers = c.listAwaitedPeers()
+		status.IsLogUnverified, status.IsOverridden = c.node == nil, c.recovery.probing != nil && c.recovery.probing.isOverride
 		if c.recovery.membership.Index > membership.Index {
 			membership = c.recovery.membership
 		}

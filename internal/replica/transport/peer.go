@@ -2,6 +2,9 @@ package transport
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +70,22 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 		t.workers.Go(func() { t.runPusher(created) })
 	}
 	t.workers.Go(func() { t.runMonitor(created) })
+	t.workers.Go(func() { t.runLeaseRenewal(created) })
 	return created
+}
+
+// runLeaseRenewal makes requests only for their confirmations, which Config.Client records. A message on a stream
+// cannot replace them, because its age is unknown.
+func (t *Transport) runLeaseRenewal(target *peer) {
+	for start := time.Now(); wait.SleepForDuration(target.lifetime, keepaliveInterval-time.Since(start)); {
+		start = time.Now()
+		ctx, cancel := context.WithTimeout(target.lifetime, streamTimeout)
+		if response, err := t.callPeer(ctx, target, http.MethodGet, t.config.HealthPath, url.Values{}, nil); err == nil {
+			_, _ = io.Copy(io.Discard, response.Body) // keeps the connection reusable
+			_ = response.Body.Close()
+		}
+		cancel()
+	}
 }
 
 // runMonitor counts intervals instead of reading the clock, so that a pause of this process does not count.

@@ -149,9 +149,17 @@ func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus
 		if err := decoder.Decode(&message); err != nil {
 			return errors.Join(err, context.Cause(ctx))
 		}
+		hasLease := t.config.HasLease()
+		if !t.config.IsReplica(response.TLS, source.id) {
+			return fmt.Errorf("the certificate of replica %d has expired or is revoked", source.id)
+		}
 		t.markReachable(source)
-		if message.From == source.id {
+		switch {
+		case message.From != source.id:
+		case hasLease:
 			t.config.Receiver.ReceiveMessage(message)
+		default:
+			t.config.Receiver.RefuseMessage(message)
 		}
 	}
 }

@@ -7,6 +7,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,7 @@ var errClosed = fmt.Errorf("%w: it has stopped", consensus.ErrUnavailable)
 // Receiver takes the transport's notifications. They mean the same as the methods of consensus.Core.
 type Receiver interface {
 	ReceiveMessage(message consensus.Message)
+	RefuseMessage(message consensus.Message)
 	ReportDisconnect(peer uint64)
 	ReportLostBlob(name digest.Digest, err error)
 }
@@ -48,6 +50,12 @@ type Config struct {
 	Store    *blob.Store
 	Receiver Receiver
 	Logger   *slog.Logger
+	// IsReplica reports whether the other end of a connection has an unrevoked certificate of replica id.
+	IsReplica func(connection *tls.ConnectionState, id uint64) bool
+	// HasLease reports whether a later call of IsReplica applies every complete revocation.
+	HasLease func() bool
+	// HealthPath is a path that every running peer answers with status 200.
+	HealthPath string
 }
 
 // Transport is safe for concurrent use.
@@ -103,14 +111,24 @@ func (t *Transport) addWorker() bool {
 func (t *Transport) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+streamPath, t.adaptHandler(t.serveStream))
-	mux.Handle("POST "+blobsPath, t.adaptHandler(t.servePush))
-	mux.Handle("GET "+blobsPath+"/{digest}", t.adaptHandler(t.serveBlob))
-	mux.Handle("POST "+offersPath+"/{digest}", t.adaptHandler(t.serveOffer))
+	mux.Handle("POST "+blobsPath, t.adaptHandler(t.requireLease(t.servePush)))
+	mux.Handle("GET "+blobsPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveBlob)))
+	mux.Handle("POST "+offersPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveOffer)))
 	return mux
 }
 
 // peerHandler returns an error only before it has written a response.
 type peerHandler func(writer http.ResponseWriter, request *http.Request, from uint64) error
+
+// requireLease checks the certificate again, because the confirmation that grants the lease may revoke it.
+func (t *Transport) requireLease(handle peerHandler) peerHandler {
+	return func(writer http.ResponseWriter, request *http.Request, from uint64) error {
+		if !t.config.HasLease() || !t.config.IsReplica(request.TLS, from) {
+			return fmt.Errorf("no majority of the voters has confirmed the certificate of replica %d", from)
+		}
+		return handle(writer, request, from)
+	}
+}
 
 // adaptHandler checks the parameters "from" and "to" of a request. The latter matters when a replacement
 // takes over the address of a retired replica.
@@ -120,6 +138,10 @@ func (t *Transport) adaptHandler(handle peerHandler) http.Handler {
 		from, err := strconv.ParseUint(query.Get("from"), 10, 64)
 		if err != nil || from == t.config.ID || query.Get("to") != strconv.FormatUint(t.config.ID, 10) {
 			http.Error(writer, fmt.Sprintf("expected a request from a peer to replica %d", t.config.ID), http.StatusMisdirectedRequest)
+			return
+		}
+		if !t.config.IsReplica(request.TLS, from) {
+			http.Error(writer, fmt.Sprintf("from=%d does not match the client certificate", from), http.StatusForbidden)
 			return
 		}
 		if err = errClosed; t.addWorker() {
@@ -149,6 +171,10 @@ func (t *Transport) callPeer(ctx context.Context, target *peer, method, path str
 	if err != nil {
 		return nil, err
 	}
+	if !t.config.IsReplica(response.TLS, target.id) {
+		defer response.Body.Close()
+		return nil, fmt.Errorf("the server at %s has no valid certificate of replica %d", target.address, target.id)
+	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // the status is the error; the text only explains it
@@ -175,7 +201,7 @@ func (t *Transport) IsReachable(id uint64) bool {
 	return found != nil && found.getSession().Err() == nil
 }
 
-// HasReachablePeer reports whether IsReachable is true for any member.
+// HasReachablePeer reports whether this replica has a lease and IsReachable is true for any member.
 func (t *Transport) HasReachablePeer() bool {
 	return len(t.listReachablePeers()) > 0
 }
@@ -186,7 +212,11 @@ func (t *Transport) findPeer(id uint64) *peer {
 	return t.peers[id]
 }
 
+// listReachablePeers returns the members with which blobs may be exchanged.
 func (t *Transport) listReachablePeers() []*peer {
+	if !t.config.HasLease() {
+		return nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Values(t.peers)), func(candidate *peer) bool {
