@@ -56,3 +56,54 @@ They learn of it with their next heartbeat, and one that was cut off would have 
 | **A lease of 3 s from each accepted heartbeat, which the command outlasts** | The command takes 6 s |
 
 A coordinator without a quorum now refuses an aggregator at once. It used to wait for a barrier, but had written the header before it.
+
+## Nodes that have missed the revocation of a coordinator
+
+The lease above came from any one coordinator, including the revoked one, and replicas had none. Three tests with separate processes showed the result:
+
+- Of five coordinators, an old copy of the revoked one raised the term of a replica that had missed the revocation, and its certificate downloaded a blob.
+- Of three, `cluster revoke` succeeded while one other was down, which left that one and the old copy a majority.
+- A restarted aggregator merged for the revoked certificate, and let it authorize a download.
+
+A request's `from`, the server at a peer's address and the sender inside a Raft message were not compared with the certificate either, so one certificate could act as every voter.
+
+| Option | Flaw |
+| --- | --- |
+| Refuse ids outside the membership | A replaced key keeps its id. A replica that missed a replacement could no longer form a majority with the new voter |
+| A timestamp on `isConnected` | Stops a paused coordinator, but a revoked one still confirms itself |
+| Confirmation by a majority that excludes the peer | Two of three, or three of five, could no longer serve |
+| Drop messages while `isIsolated` | Ticks stop during a pause, a stream's messages have no known age, and its header is as old as the stream |
+| Revoke only when every coordinator has confirmed | No revocation with one of five down |
+| **A lease from a majority that may include the peer, and a revocation on a majority that excludes it** | Two requests per second and peer. A node must itself reach a majority |
+
+Only the last was built; the others were rejected by reasoning. It replaces the aggregator's own lease, and the command waits 3 s instead of 6.
+
+**Why it suffices.** Of 2f+1 coordinators, f+1 other than the subject X have stored the revocation, so at most f-1 others lack it. With X they are f, and a lease needs f+1.
+So one confirmation of each lease is from an informed coordinator. It counts from the start of its request, and the command outlasts that, so a pause or delay cannot make it stale.
+A replica that may have lost its disk does not count itself, which costs nothing: its recovery needs as many answers.
+Any coordinator's certificate counts, so the transport still dials the address that an unknown id gives, but accepts only that id's certificate there.
+Raft and the recovery already count no vote or answer from outside the membership.
+
+**Found on the way.**
+
+- Refusing every message without a lease would break the override: a rebooted peer without a lease would not report its position. Probes without a term are answered.
+- Checking the certificate per message would have silenced a stream permanently once its certificate expired after a renewal. Such a stream now reconnects.
+- A coordinator stored and published whatever list a response carried, so one uninformed replica could have spread a false revocation of every node. It now stores and publishes only committed ones.
+
+### What cannot be achieved
+
+Let a node V reach only a set S that, with V, is a majority, and in which every coordinator is revoked or lacks the revocation. Compare a second history
+without any revocation, in which the coordinators outside S have crashed. The revoked ones hold the same keys in both, so they can send the same bytes, and V cannot tell the two apart.
+A majority must serve in the second, so V obeys in the first. Hence no protocol does better than to keep such an S from existing:
+
+- With one of three down, the revocation of another cannot be complete. The same holds with two of five down.
+- Two revoked coordinators of three are a majority for a node without state. So are one revoked and one that has lost everything, unless no recovering coordinator may confirm, which would prevent a start after a power loss.
+- A replica of five that reaches only the leader used to follow it. It cannot tell that leader from a revoked one, so it now waits. Signed confirmations that the leader relays would allow it; they were not built.
+
+Short-lived certificates would bound the time, but need the authority online, and end the cluster when it is not.
+
+### The signing key
+
+Members accept signed messages only over TLS from an unrevoked coordinator; a cache supplies only bytes with a known digest. So the key alone gains nothing against an informed member.
+A lease for members would protect the others, but would exclude every member that reaches only one coordinator. A key per coordinator would
+change every receipt, manifest and invitation, and an uninformed member would still accept it. Neither was built; `docs/threat-model.md` states the limit.

@@ -19,7 +19,7 @@ is never used twice.
 
 ## Peer protocol
 
-All routes need a coordinator certificate and the query parameters `from` and `to`.
+All routes need the query parameters `from` and `to`, and the certificate of coordinator `from`. The blob routes also need the server's [lease](revocation.md).
 
 | Route | Purpose |
 | --- | --- |

@@ -21,7 +21,8 @@ func newClusterRevokeCommand() *cobra.Command {
 		Short: "Replace the key of a node, the operator or the monitor, and revoke its earlier certificates",
 		Long: "Issue a new key and certificate for NAME, and revoke all its earlier certificates. Coordinators and aggregators\n" +
 			"close their connections with those and refuse new ones. A node is unavailable until it has the new identity.pem,\n" +
-			"so revoke one coordinator at a time. The command needs a quorum and the authority/ directory.",
+			"so revoke one coordinator at a time. The command needs the authority/ directory, and a majority of the\n" +
+			"coordinators without counting NAME.",
 		Example: "  sparsemerge cluster revoke operator\n  sparsemerge cluster revoke monitor\n  sparsemerge cluster revoke aggregator-2",
 		Args:    cobra.ExactArgs(1),
 	}
