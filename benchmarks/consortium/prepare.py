@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy
 from transformers import AutoTokenizer
 
-from sparsemerge.simulation.dataset import load_dataset
+from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import create_members
 
@@ -22,7 +22,7 @@ ATTACKS = ("flip", "noise", "wide-spike", "inflate")
 def write_workload(options: SimulationOptions, directory: Path) -> None:
     """Writes members.json, test.npy and one JSON Lines file per member."""
     tokenizer = AutoTokenizer.from_pretrained(options.base_model)
-    dataset = load_dataset(options.data, tokenizer, options.sequence_length, options.evaluation_tokens, False)
+    dataset = load_cached_dataset(options, tokenizer)
     directory.mkdir(parents=True)
     numpy.save(directory / "test.npy", dataset.test.tokens)
     attacks, rows = itertools.cycle(ATTACKS), []
@@ -45,6 +45,7 @@ if __name__ == "__main__":
     parser.add_argument("--members", type=int, default=400)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--hostile", type=float, default=0, help="fraction of hostile members")
+    parser.add_argument("--cache-directory", type=Path, help="as in sparsemerge-simulate")
     parser.add_argument("--output", type=Path, required=True, help="new directory")
     arguments = vars(parser.parse_args())
     output_directory = arguments.pop("output")

@@ -76,6 +76,9 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
     speeds = log.training_curves.Scalars("train/tokens_per_second")
     step_seconds = log.sum_increments("training_seconds") / log.sum_increments("step_count")
     conditions = log.select_events("member")[0]
+    # Under a limited share, the trainer's background threads prolong its steps. That time is not training.
+    planned_seconds = conditions["step_seconds"] / conditions["speed"] if conditions["step_seconds"] else step_seconds
+    training_seconds = log.sum_increments("step_count") * min(step_seconds, planned_seconds)
     return {
         **{key: conditions[key] for key in ("index", "link_mbit", "link_scale", "attack")},
         "speed": round(conditions["speed"], 2),
@@ -83,7 +86,7 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
         "fastest_step_seconds": round(step_seconds * conditions["speed"], 3),
         "start_count": len(log.select_events("start")),
         "first_step_seconds": round(find_first_step(log) - creation_time, 1),
-        "training_fraction": round(log.sum_increments("training_seconds") / (end_time - opening_time), 3),
+        "training_fraction": round(training_seconds / (end_time - opening_time), 3),
         "tokens_per_second": round(float(numpy.median([speed.value for speed in speeds])), 1),
         "step_count": round(sum(steps.value for steps in log.training_curves.Scalars("train/steps"))),
         "saved_count": len(list_saved_rounds(log)),

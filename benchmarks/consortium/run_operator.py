@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--adapter", type=Path, required=True, help="initial adapter directory")
     parser.add_argument("--output", type=Path, required=True, help="directory for invitations and measurements")
     parser.add_argument("--start-delay", type=float, default=20, help="seconds from the last enrolment to the run")
+    parser.add_argument("--evaluation-pause", type=float, default=0, help="seconds between two evaluations")
     arguments, run_flags = parser.parse_known_args()
     arguments.run_flags = run_flags
     arguments.members = json.loads((arguments.workload / "members.json").read_text())
@@ -95,6 +96,7 @@ def evaluate_versions(arguments: argparse.Namespace) -> None:
         append_event(arguments.output, "loss", version=version, loss=total / tokens[:, 1:].numel())
         model, version = adapted.unload(), version + 1
         shutil.rmtree(export_directory)
+        time.sleep(arguments.evaluation_pause)
 
 
 def verify_run(arguments: argparse.Namespace) -> None:

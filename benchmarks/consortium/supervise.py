@@ -1,21 +1,20 @@
 """Runs a command, limits its share of processor time, and records its processor time and memory."""
 
 import argparse
-import contextlib
 import json
+import multiprocessing
 import os
 import re
 import signal
-import subprocess
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-# A limited process runs once per period.
-PERIOD_SECONDS, LONGEST_SLICE_SECONDS = 0.3, 0.05
-PROCESSOR_COUNT = int(os.environ.get("OMP_NUM_THREADS", len(os.sched_getaffinity(0))))
+# A limited process runs at most once per period. Shorter slices would be spent mostly on refilling the caches.
+PERIOD_SECONDS, SHORTEST_SLICE_SECONDS, LONGEST_SLICE_SECONDS = 0.3, 0.007, 0.05
+FORK_CONTEXT = multiprocessing.get_context("fork")
 SAMPLE_INTERVAL_SECONDS = 10
 
 
@@ -26,36 +25,49 @@ def append_event(output_directory: Path, event: str, **fields: Any) -> None:
         print(json.dumps({"event": event, "time": round(time.time(), 3), **fields}), file=file)
 
 
-def supervise_command(
-    command: Sequence[str | Path],
+def supervise_function(
+    function: Callable[[], None],
     output_directory: Path,
     choose_share: Callable[[], float] = lambda: 1,
     read_fields: Callable[[], dict[str, Any]] = dict,
 ) -> int:
-    """Returns the command's exit code. Each sample, and the exit event, includes the result of `read_fields`."""
+    """Calls `function` in a forked process, and returns its exit code. Events include the result of `read_fields`.
+
+    After each time slice the process is stopped until all its threads have used `choose_share()` of one processor.
+    """
+
+    def run_with_log() -> None:
+        with (output_directory / "process.log").open("a") as log:
+            for stream in (sys.stdout, sys.stderr):
+                os.dup2(log.fileno(), stream.fileno())
+        function()
+
     append_event(output_directory, "start")
-    with (output_directory / "process.log").open("a") as log:
-        process = subprocess.Popen(command, stdout=log, stderr=log)
-    sample_time = 0.0
-    while process.poll() is None:
+    process = FORK_CONTEXT.Process(target=run_with_log)
+    process.start()
+    sample_time = resume_time = cpu_seconds = 0.0
+    while process.is_alive():
         if time.monotonic() >= sample_time:
             sample_time = time.monotonic() + SAMPLE_INTERVAL_SECONDS
             append_event(output_directory, "sample", **_read_usage(process.pid), **read_fields())
-        _run_time_slice(process, choose_share())
-    append_event(output_directory, "exit", code=process.returncode, **read_fields())
-    return process.returncode
+        share, previous_cpu_seconds = choose_share(), cpu_seconds
+        # A late wake-up is compensated, but an idle process accumulates no credit.
+        resume_time = max(resume_time, time.monotonic() - LONGEST_SLICE_SECONDS)
+        _run_time_slice(process.pid, share)
+        cpu_seconds = _read_cpu_seconds(process.pid)
+        resume_time += (cpu_seconds - previous_cpu_seconds) / share if share < 1 else 0
+        time.sleep(max(0, resume_time - time.monotonic()))
+    append_event(output_directory, "exit", code=process.exitcode, **read_fields())
+    return process.exitcode
 
 
-def _run_time_slice(process: subprocess.Popen[bytes], processor_share: float) -> None:
-    """Lets the process run, and then stops it until it has used `processor_share` of its OMP_NUM_THREADS processors."""
-    start_time, start_cpu_seconds = time.monotonic(), _read_cpu_seconds(process.pid)
-    process.send_signal(signal.SIGCONT)
-    time.sleep(min(LONGEST_SLICE_SECONDS, PERIOD_SECONDS * processor_share))
+def _run_time_slice(process_id: int, processor_share: float) -> None:
+    os.kill(process_id, signal.SIGCONT)
+    time.sleep(min(LONGEST_SLICE_SECONDS, max(SHORTEST_SLICE_SECONDS, PERIOD_SECONDS * processor_share)))
     if processor_share < 1:
-        process.send_signal(signal.SIGSTOP)
-        with contextlib.suppress(OSError):  # send_signal has reaped a process that exited.
-            used_seconds = (_read_cpu_seconds(process.pid) - start_cpu_seconds) / PROCESSOR_COUNT
-            time.sleep(max(0, start_time + used_seconds / processor_share - time.monotonic()))
+        os.kill(process_id, signal.SIGSTOP)
+        # The clock of a running thread is up to one scheduler tick behind.
+        os.waitid(os.P_PID, process_id, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
 
 def _read_cpu_seconds(process_id: int) -> float:
@@ -76,4 +88,4 @@ if __name__ == "__main__":
     parser.add_argument("--output", type=Path, required=True, help="directory for the log and the samples")
     parser.add_argument("command", nargs="+")
     arguments = parser.parse_args()
-    sys.exit(supervise_command(arguments.command, arguments.output))
+    sys.exit(supervise_function(lambda: os.execvp(arguments.command[0], arguments.command), arguments.output))

@@ -1,26 +1,118 @@
-"""`sparsemerge-train` with one of the simulator's attacks, or prepared for a limited share of a processor."""
+"""Prepares `sparsemerge-train` to run in forked processes that share one model, time their steps, and may attack."""
 
-import argparse
+import dataclasses
+import itertools
+import json
 import os
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator
+from multiprocessing.sharedctypes import RawValue
 from pathlib import Path
 from typing import Any
 
 import numpy
 import torch
+from peft import PeftConfig
+from tqdm import tqdm
 
 from sparsemerge.agent.client import AgentClient, Task
-from sparsemerge.commands.train import main
+from sparsemerge.commands import train
 from sparsemerge.simulation.attacks import apply_attack
-from sparsemerge.training import contract_training
-from sparsemerge.training.examples import Example
-from sparsemerge.training.language_model import LanguageModelTrainer
+from sparsemerge.training import contract_training, coordinate_map
+from sparsemerge.training.coordinate_map import CoordinateMap
+from sparsemerge.training.examples import Example, encode_public_text
+from sparsemerge.training.hardware import release_memory
+from sparsemerge.training.language_model import ModelOptions, load_trainer
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.probes import select_measured_tokens
+from sparsemerge.training.rounds import Round
+from sparsemerge.training.settings import TrainerSettings
 
-TIMED_STEP_COUNT = 3
-# A virtual machine's first accesses to pages are slow, and the limit would multiply that. The allocator keeps them.
-PREFAULTED_BYTES = 128 << 20
+# The first steps generate kernels and fault pages in, which a limited share would prolong. The last one is timed.
+WARM_UP_STEP_COUNT = 3
+# The least weight of the newest step in the moving average of the steps' processor time.
+NEWEST_STEP_WEIGHT = 0.25
+
+
+class PreloadedTrainer:
+    """Loads the model, tokenizer and coordinate map of the run's initial adapter, which forked processes then share."""
+
+    def __init__(self, adapter_directory: Path, flags: list[str]) -> None:
+        # Thread pools do not survive a fork.
+        torch.set_num_threads(1)
+        os.environ["TOKENIZERS_PARALLELISM"] = "false"
+        tqdm.monitor_interval = 0  # Every stop and continuation would wake its thread, at the member's expense.
+        self._flags = flags
+        options = ModelOptions.from_arguments(train.create_parser().parse_args(["--data=", *flags]))
+        config = dataclasses.replace(PeftConfig.from_pretrained(adapter_directory), inference_mode=False)
+        fields = json.loads((adapter_directory / "sparsemerge.json").read_text())
+        settings = TrainerSettings.from_specification({"trainer": fields})
+        self._trainer, self._tokenizer = load_trainer(config, settings, options)
+        tokens = encode_public_text(self._tokenizer, settings.sequence_length + 1)[0].tolist()
+        self._examples = [Example(tokens, tokens)] * settings.batch_size
+        self._probe_tokens = select_measured_tokens(torch.tensor(settings.probe_tokens))
+        self._layout, map_path = AdapterLayout(self._trainer.model), adapter_directory / coordinate_map.FILE_NAME
+        self._map = CoordinateMap.read_file(map_path, self._layout) if map_path.exists() else CoordinateMap({})
+        self._warm_up_trainer()
+        self._trainer.optimizer.state.clear()
+        release_memory()
+
+    def run_entry_point(self, member_flags: list[str], timer: "StepTimer | None", attack: str | None) -> None:
+        """Runs `sparsemerge-train`. Call it once, in a forked process. `timer` is for an emulated step time."""
+
+        def get_trainer(*_: object) -> tuple[object, object]:
+            if timer:
+                timer.install_measurement(self._warm_up_trainer())
+                # The held-out sample is sized for one second of a whole processor. This gives one sequence.
+                contract_training.EVALUATION_TOKEN_COUNT = 1
+            return self._trainer, self._tokenizer
+
+        CoordinateMap.read_file = lambda *_: self._map
+        contract_training.load_trainer = get_trainer
+        if attack:
+            install_attack(attack)
+        sys.argv[1:] = [*member_flags, *self._flags]
+        train.main()
+
+    def _warm_up_trainer(self) -> float:
+        """Returns the processor time of a step. The optimizer's state is left at its initial zeros."""
+        with self._map.attach_to_model(self._trainer.model, self._layout):
+            self._trainer.compute_mean_loss(self._examples)
+            with torch.no_grad():
+                self._trainer.model(input_ids=self._probe_tokens)
+            for _ in range(WARM_UP_STEP_COUNT):
+                start_time = time.thread_time()
+                self._trainer.run_step(self._examples, learning_rate=0)
+            seconds = time.thread_time() - start_time
+        for state in self._trainer.optimizer.state.values():
+            for tensor in state.values():
+                tensor.zero_()
+        return seconds
+
+
+class StepTimer:
+    """Measures the main thread's processor time per step in a forked trainer, for the parent process to read."""
+
+    def __init__(self) -> None:
+        self._mean_seconds = RawValue("d")
+
+    def get_mean_seconds(self) -> float:
+        """Returns the moving average, or 0 until the first step begins."""
+        return self._mean_seconds.value
+
+    def install_measurement(self, initial_seconds: float) -> None:
+        """Times all later steps of this process."""
+        iterate_steps, mean = Round.iterate_steps, self._mean_seconds
+        weights = (max(NEWEST_STEP_WEIGHT, 1 / step_count) for step_count in itertools.count(1))
+
+        def iterate_timed_steps(current_round: Round) -> Iterator[int]:
+            for index in iterate_steps(current_round):
+                mean.value, start_time = mean.value or initial_seconds, time.thread_time()
+                yield index
+                mean.value += next(weights) * (time.thread_time() - start_time - mean.value)
+
+        Round.iterate_steps = iterate_timed_steps
 
 
 def install_attack(attack: str) -> None:
@@ -42,34 +134,3 @@ def install_attack(attack: str) -> None:
         submit_delta(client, task, **fields)
 
     AgentClient.submit_delta, AgentClient.get_vector = submit_hostile_delta, get_version
-
-
-def install_calibration(path: Path) -> None:
-    """Writes the processor time of a step to `path` before the first one, and shrinks the held-out sample."""
-    run_step = LanguageModelTrainer.run_step
-
-    def run_first_step(trainer: LanguageModelTrainer, examples: Sequence[Example], rate: float) -> torch.Tensor:
-        LanguageModelTrainer.run_step = run_step
-        torch.ones(PREFAULTED_BYTES, dtype=torch.uint8)
-        for _ in range(TIMED_STEP_COUNT):
-            start_time = time.process_time()
-            trainer.compute_gradients(examples)
-            trainer.optimizer.zero_grad()
-        path.write_text(str(time.process_time() - start_time))
-        return run_step(trainer, examples, rate)
-
-    LanguageModelTrainer.run_step = run_first_step
-    # The sample is sized for one second of a whole processor. This gives its minimum of one sequence.
-    contract_training.EVALUATION_TOKEN_COUNT = 1
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--attack")
-    parser.add_argument("--calibration-file", type=Path)
-    options, sys.argv[1:] = parser.parse_known_args()
-    if options.calibration_file:
-        install_calibration(options.calibration_file)
-    if options.attack:
-        install_attack(options.attack)
-    main()
