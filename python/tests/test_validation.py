@@ -15,7 +15,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from sparsemerge import SparsemergeError, save_initial_adapter
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config, load_model
-from sparsemerge.training.validation import check_model, check_running_statistics, watch_labels
+from sparsemerge.training.validation import ModelMonitor, check_model, check_running_statistics, watch_labels
 
 
 def create_specification(model, base_directory, directory):
@@ -209,3 +209,20 @@ def test_initial_adapter_pins_the_commit_that_was_loaded(commit, base_directory,
         "example/base", create_lora_config(4, "CAUSAL_LM"), revision=commit, cache_dir=tmp_path, local_files_only=True
     )
     assert create_specification(model, base_directory, tmp_path / "initial")["adapter_config"]["revision"] == commit
+
+
+@pytest.mark.parametrize(
+    ("change_model", "message"),
+    [
+        (lambda model: model.get_input_embeddings().requires_grad_(), "not part of the run's adapter"),
+        (lambda model: model.requires_grad_(False), "frozen"),
+        (lambda model: model.merge_adapter(), "merged"),
+    ],
+)
+def test_change_of_the_model_between_rounds_is_refused(base_directory, change_model, message):
+    model = create_model(base_directory)
+    monitor = ModelMonitor(model, AdapterLayout(model))
+    monitor.check_model()
+    change_model(model)
+    with pytest.raises(SparsemergeError, match=message):
+        monitor.check_model()

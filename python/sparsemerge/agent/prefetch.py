@@ -46,11 +46,11 @@ class Prefetcher:
     def fetch_vectors(self, minimum_version: int) -> int:
         """Waits for `minimum_version` or a newer one, and returns the number of the version after that."""
         start = self._fetch_vector(START, minimum_version, lambda _: True)
-        version = self._fetch_vector(VERSION, start.version, self._needs_version)
+        vectors = {START: start}
+        if self._needs_version(start.version):  # The agent may hold a newer version by now, which may not be needed.
+            vectors[VERSION] = self._fetch_vector(VERSION, start.version, self._needs_version)
         with self._lock:
-            self._vectors[START] = start
-            if version.values.size:
-                self._vectors[VERSION] = version
+            self._vectors |= {name: vector for name, vector in vectors.items() if vector.values.size}
         return start.version + 1
 
     def start_fetching(self, minimum_version: int) -> None:

@@ -14,8 +14,8 @@ LEVELS_PER_RMS = 2
 def measure_change(layout: AdapterLayout, reference: torch.Tensor) -> float:
     """Returns the value of one int8 level of the change since `reference`, which is 0 only if nothing has changed."""
     squared_norm = largest = 0.0
-    for change in layout.iterate_changes(reference):
-        squared_norm += change.view(-1).dot(change.view(-1)).item()
+    for change, _ in layout.iterate_changes(reference):
+        squared_norm += change.dot(change).item()
         largest = max(largest, change.abs_().max().item())
     if not math.isfinite(squared_norm):
         raise SparsemergeError("local training produced NaN or infinity; check the data, the loss and the precision")
@@ -25,7 +25,7 @@ def measure_change(layout: AdapterLayout, reference: torch.Tensor) -> float:
 def take_levels(layout: AdapterLayout, reference: torch.Tensor, level_value: float) -> list[torch.Tensor]:
     """Returns the change as int8 levels, and adds them to `reference`. The rounding error stays in the next change."""
     levels = []
-    for change, (_, part) in zip(layout.iterate_changes(reference), layout.split_values(reference), strict=True):
+    for change, part in layout.iterate_changes(reference):
         part.add_(change.div_(level_value).round_(), alpha=level_value)
         levels.append(change.to(torch.int8))
     return levels

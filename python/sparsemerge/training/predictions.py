@@ -29,8 +29,7 @@ class Predictions:
             # Small parts bound the temporary tensors for a large vocabulary.
             for parts in zip(self.logits.split(16), other.logits.split(16), strict=True):
                 expected, actual = (logits.log_softmax(-1, torch.float32) for logits in parts)
-                total = torch.nn.functional.kl_div(actual, expected, reduction="sum", log_target=True).item()
-                divergence += total / len(self.logits)
+                divergence -= actual.sub_(expected).mul_(expected.exp_()).sum().item() / len(self.logits)
         if self.features is not None and other.features is not None:
             change = (other.features.float() - self.features.float()) / _compute_feature_size(self.features)
             divergence += FEATURE_DIVERGENCE * change.square().sum(-1).mean().item()
@@ -60,7 +59,7 @@ def compute_predictions(model: Any, tokens: torch.Tensor, call_model: Callable[.
     has_features = model.get_output_embeddings() is None
     if has_features and model.config.is_encoder_decoder:  # Its classification head reads the state at the EOS token.
         tokens = torch.nn.functional.pad(tokens[:, :-1], (0, 1), value=model.config.eos_token_id)
-    if any(type(module).__name__.endswith("ForMultipleChoice") for module in model.modules()):
+    if any(type(module).__name__.endswith("ForMultipleChoice") for module in list_modules(model)):
         tokens = tokens[:, None]  # [sequence, choice, position]
     inputs: dict[str, Any] = {"input_ids": tokens.to(model.device), "output_hidden_states": has_features}
     if model.config.is_encoder_decoder:
@@ -75,13 +74,22 @@ def compute_predictions(model: Any, tokens: torch.Tensor, call_model: Callable[.
 @contextlib.contextmanager
 def disable_dropout(model: torch.nn.Module) -> Iterator[None]:
     """Puts the model in evaluation mode, and restores each module's mode on exit."""
-    modes = {module: module.training for module in model.modules()}
-    model.eval()
+    training_modules = [module for module in list_modules(model) if module.training]
+    if training_modules:
+        model.eval()
     try:
         yield
     finally:
-        for module, is_training in modes.items():
-            module.training = is_training
+        for module in training_modules:
+            module.training = True
+
+
+def list_modules(model: torch.nn.Module) -> list[Any]:
+    """Returns all modules, a shared one repeatedly. It is several times faster than modules(), which builds names."""
+    modules = [model]
+    for module in modules:
+        modules += [child for child in module._modules.values() if child is not None]
+    return modules
 
 
 def _compute_feature_size(features: torch.Tensor) -> torch.Tensor:

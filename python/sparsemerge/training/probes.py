@@ -5,7 +5,7 @@ from typing import Any
 import torch
 
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
+from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.processes import run_on_main
 
 PROBE_COUNT, PROBE_LENGTH = 8, 32
@@ -38,20 +38,22 @@ class ModelChange:
 
     def compute_rms(self) -> float:
         """Implements LocalChange."""
-        norms = torch.stack([change.norm() for change in self._layout.iterate_changes(self._reference)])
-        return run_on_main(lambda: norms.norm().item()) / self._layout.parameter_count**0.5
+        squared_norm = sum(change.dot(change).item() for change, _ in self._layout.iterate_changes(self._reference))
+        return run_on_main(lambda: (squared_norm / self._layout.parameter_count) ** 0.5)
 
     def measure_divergence(self) -> float:
         """Implements LocalChange."""
         return run_on_main(self._compare_predictions) if len(self._tokens) else 0
 
+    @torch.no_grad()
     def _compare_predictions(self) -> float:
-        self._swap_values()
-        try:
-            start = _probe_model(self._model, self._tokens)
-        finally:
+        with disable_dropout(self._model):
             self._swap_values()
-        return start.compute_divergence(_probe_model(self._model, self._tokens))
+            try:
+                start = compute_predictions(self._model, self._tokens)
+            finally:
+                self._swap_values()
+            return start.compute_divergence(compute_predictions(self._model, self._tokens))
 
     @torch.no_grad()
     def scale_values(self, factor: float) -> None:
@@ -59,15 +61,9 @@ class ModelChange:
         for tensor, part in self._layout.split_values(self._reference):
             tensor.lerp_(part.to(tensor), 1 - factor)
 
-    @torch.no_grad()
     def _swap_values(self) -> None:
         """Swaps the model's values with the reference, which needs no third copy of the adapter."""
         for tensor, part in self._layout.split_values(self._reference):
             values = tensor.clone()
             tensor.copy_(part)
             part.copy_(values)
-
-
-def _probe_model(model: Any, tokens: torch.Tensor) -> Predictions:
-    with torch.no_grad(), disable_dropout(model):
-        return compute_predictions(model, tokens)

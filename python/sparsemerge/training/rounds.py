@@ -26,7 +26,7 @@ from sparsemerge.training.probes import ModelChange
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.step_size import RateController, StepSizes
-from sparsemerge.training.validation import check_running_statistics, check_trainable_tensors
+from sparsemerge.training.validation import ModelMonitor
 from sparsemerge.training.version_evaluation import VersionEvaluator
 
 if TYPE_CHECKING:
@@ -94,6 +94,7 @@ class RoundLoop:
         self._has_probes = bool(probe_tokens)
         self._versions: dict[str, tuple[int, torch.Tensor]] = {}
         self._change = ModelChange(model, layout, self._reference, torch.tensor(probe_tokens))
+        self._monitor = ModelMonitor(model, layout)
         self._controller = RateController()
         self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
         self._pipeline = Pipeline(
@@ -218,8 +219,7 @@ class RoundLoop:
         step_count, is_pipelined = current_round.step_count, self.task.overlap_seconds > 0 and not self._privacy
         if not is_pipelined:
             release_memory()  # The probes, the evaluation and the agent need it next.
-        check_trainable_tensors(self._model, self._layout)
-        check_running_statistics(self._model, self._layout)
+        self._monitor.check_model()
         if self._privacy:
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
@@ -252,7 +252,7 @@ class RoundLoop:
         if scale := level_value * is_pipelined:  # Only a pipelined round keeps the rounding error.
             parts: Iterable[torch.Tensor] = take_levels(self._layout, self._reference, level_value)
         else:
-            parts = self._layout.iterate_changes(self._reference)
+            parts = (change for change, _ in self._layout.iterate_changes(self._reference))
         run_on_main(lambda: write_tensors(path, parts))
         self._write_seconds = time.monotonic() - start_time
         return scale

@@ -107,6 +107,27 @@ def check_running_statistics(model: PeftModel, layout: AdapterLayout) -> None:
             )
 
 
+class ModelMonitor:
+    """Runs the two checks above whenever a flag that they read has changed. They are too slow for every short round."""
+
+    def __init__(self, model: PeftModel, layout: AdapterLayout) -> None:
+        self._model, self._layout = model, layout
+        self._flags: list[tuple[object, str, bool]] = []
+
+    def check_model(self) -> None:
+        """Raises SparsemergeError as check_trainable_tensors and check_running_statistics do."""
+        if self._flags and all(getattr(owner, name) == value for owner, name, value in self._flags):
+            return
+        check_trainable_tensors(self._model, self._layout)
+        check_running_statistics(self._model, self._layout)
+        self._flags = [(item, "requires_grad", item.requires_grad) for item in self._model.parameters()]
+        for module in self._model.modules():
+            if isinstance(module, BaseTunerLayer):
+                self._flags += [(module, name, getattr(module, name)) for name in ("merged", "disable_adapters")]
+            if hasattr(module, "track_running_stats"):
+                self._flags += [(module, name, getattr(module, name)) for name in ("training", "track_running_stats")]
+
+
 def watch_labels(model: PeftModel, objective: str | None) -> RemovableHandle:
     """Makes the first training batch that passes `labels` to a causal model raise if they contradict `objective`."""
 
