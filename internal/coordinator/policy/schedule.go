@@ -58,10 +58,12 @@ func scheduleRound(run *round.Run, next *round.Round) {
 
 // needsReservation is true for a member that missed the previous round. A member that has been too late
 // for a reservation also needs one while it is saved less often than the average: a round that closed without it would
-// leave it behind for several more.
+// leave it behind for several more. That excludes a pipelined trainer, which reports its step time: it does not fall
+// behind, and with long steps it has nothing new to send right after a save, so every round would last until the expiry.
 func needsReservation(run *round.Run, participant round.Participant) bool {
 	isBelowAverage := 100*participant.SavedCount < run.Settings.QuorumPercent*participant.EligibleCount
-	return participant.LastSavedRound < run.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage)
+	isPipelined := run.Settings.Overlap && run.Settings.LocalSteps == 0 && participant.Statistics.StepSeconds > 0
+	return participant.LastSavedRound < run.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage && !isPipelined)
 }
 
 func getLatestExpiry(current *round.Round) time.Duration {

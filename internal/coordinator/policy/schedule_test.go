@@ -36,3 +36,19 @@ func TestReservationsFollowContactsThatCommitBetweenPlanningAndOpening(t *testin
 		})
 	}
 }
+
+func TestOnlyABlockingTrainerKeepsItsReservationAfterASave(t *testing.T) {
+	for stepSeconds, isExpected := range map[float32]bool{0: true, 20: false} {
+		c := newConsortium(t, 10)
+		c.run.Settings.Overlap = true
+		c.openRound()
+		for range 2 { // Member 10 misses round 1, and lets its reservation of round 2 expire.
+			c.submitUpdates(c.listRoster()[:9], stepSeconds)
+			c.publishAtDeadline()
+		}
+		c.submitUpdates(append([]uint32{10}, c.listRoster()[:9]...), stepSeconds)
+		c.publishAtDeadline()
+		require.Equal(t, c.run.GetVersion(), c.run.Participants[10].LastSavedRound)
+		require.Equal(t, isExpected, c.run.Round.Reservations.Awaited[10], "step_seconds %v", stepSeconds)
+	}
+}
