@@ -43,8 +43,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument(
         "--step-seconds",
         type=float,
-        help="limit each trainer's whole processor time so that the fastest member's step takes this long, and apply "
-        "both limits only from the first step on (default: the fastest member has one processor)",
+        help="limit each trainer's whole processor time so that the fastest member's step takes this long "
+        "(default: the fastest member has one processor)",
     )
     return parser.parse_known_args()
 
@@ -94,17 +94,19 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
     append_event(output_directory, "member", index=index, **conditions, **member)
     if not (directory / "tensorboard").exists():
         enrol_member(arguments, member["name"], directory, output_directory)
-    link, timer = Link(arguments.link_scale), StepTimer() if arguments.step_seconds else None
+    link, timer = Link(arguments.link_scale), StepTimer()
     configure_proxy(directory, link)
 
+    if read_record(directory)["step_count"]:  # A restarted member catches up at its link's speed.
+        link.mbit = link_mbit
+
     def update_limits() -> float:
-        """Limits the link, and returns the processor share of the next time slice."""
-        if timer and not timer.get_mean_seconds():
+        """Limits the link from the first step on, and returns the processor share of the next time slice."""
+        if not (cpu_seconds := timer.get_mean_seconds()):
             return 1
         link.mbit = link_mbit
-        return member["speed"] * (timer.get_mean_seconds() / arguments.step_seconds if timer else 1)
+        return member["speed"] * cpu_seconds / (arguments.step_seconds or cpu_seconds)
 
-    update_limits()
     flags = [f"--directory={directory}", f"--data={arguments.workload / member['name']}.jsonl.gz"]
     run_trainer = functools.partial(trainer.run_entry_point, flags, timer, member["attack"])
     # An agent that the trainer starts logs only warnings, and the report needs its transfer times.
@@ -119,7 +121,7 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
 
 def run_members(arguments: argparse.Namespace, trainer_flags: list[str]) -> bool:
     """Returns whether any member failed."""
-    trainer = PreloadedTrainer(arguments.adapter, trainer_flags)
+    trainer = PreloadedTrainer(arguments.adapter, trainer_flags, has_small_share=bool(arguments.step_seconds))
     gc.freeze()  # Collections would otherwise traverse, and so copy, every inherited object.
     processes = [FORK_CONTEXT.Process(target=run_member, args=(arguments, trainer, item)) for item in arguments.indices]
     for process in processes:

@@ -38,12 +38,12 @@ NEWEST_STEP_WEIGHT = 0.25
 class PreloadedTrainer:
     """Loads the model, tokenizer and coordinate map of the run's initial adapter, which forked processes then share."""
 
-    def __init__(self, adapter_directory: Path, flags: list[str]) -> None:
+    def __init__(self, adapter_directory: Path, flags: list[str], has_small_share: bool) -> None:
         # Thread pools do not survive a fork.
         torch.set_num_threads(1)
         os.environ["TOKENIZERS_PARALLELISM"] = "false"
         tqdm.monitor_interval = 0  # Every stop and continuation would wake its thread, at the member's expense.
-        self._flags = flags
+        self._flags, self._has_small_share = flags, has_small_share
         options = ModelOptions.from_arguments(train.create_parser().parse_args(["--data=", *flags]))
         config = dataclasses.replace(PeftConfig.from_pretrained(adapter_directory), inference_mode=False)
         fields = json.loads((adapter_directory / "sparsemerge.json").read_text())
@@ -54,18 +54,19 @@ class PreloadedTrainer:
         self._probe_tokens = select_measured_tokens(torch.tensor(settings.probe_tokens))
         self._layout, map_path = AdapterLayout(self._trainer.model), adapter_directory / coordinate_map.FILE_NAME
         self._map = CoordinateMap.read_file(map_path, self._layout) if map_path.exists() else CoordinateMap({})
-        self._warm_up_trainer()
+        self._step_seconds = self._warm_up_trainer()
         self._trainer.optimizer.state.clear()
         release_memory()
 
-    def run_entry_point(self, member_flags: list[str], timer: "StepTimer | None", attack: str | None) -> None:
-        """Runs `sparsemerge-train`. Call it once, in a forked process. `timer` is for an emulated step time."""
+    def run_entry_point(self, member_flags: list[str], timer: "StepTimer", attack: str | None) -> None:
+        """Runs `sparsemerge-train`. Call it once, in a forked process."""
 
         def get_trainer(*_: object) -> tuple[object, object]:
-            if timer:
-                timer.install_measurement(self._warm_up_trainer())
+            if self._has_small_share:
+                self._step_seconds = self._warm_up_trainer()
                 # The held-out sample is sized for one second of a whole processor. This gives one sequence.
                 contract_training.EVALUATION_TOKEN_COUNT = 1
+            timer.install_measurement(self._step_seconds)
             return self._trainer, self._tokenizer
 
         CoordinateMap.read_file = lambda *_: self._map
