@@ -68,6 +68,7 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, ad
     tokens = torch.tensor(json.loads((adapter_directory / "sparsemerge.json").read_text())["probe_tokens"])
     losses = {point["version"]: point["loss"] for point in consortium.get_run()["losses"]}
     result_version = json.loads((consortium.directory / "firm" / "adapter" / "training.json").read_text())["version"]
+    assert result_version == consortium.get_run()["result_version"]
     assert losses[result_version] == pytest.approx(model(tokens, labels=tokens).loss.item(), 1e-4)
 
     consortium.create_run(adapter_directory, rounds=2)
