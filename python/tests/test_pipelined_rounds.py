@@ -2,8 +2,8 @@
 
 import itertools
 import signal
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
@@ -76,18 +76,29 @@ def test_training_outlasts_a_stopped_agent_for_a_bounded_time(consortium, base_d
     directory = start_run(consortium, model, base_directory, rounds=3, **SETTINGS)
     agent = consortium.start_process("agent", consortium.binary, "member", "agent", "--directory", directory)
     wait_until((directory / "agent.address").exists)
-    step_times = []
-    with sparsemerge.Member(directory) as member:
-        for _ in iterate_steps(member, model):
-            if not step_times:
-                agent.send_signal(signal.SIGSTOP)
-                threading.Timer(6, agent.send_signal, [signal.SIGCONT]).start()
-            step_times.append(time.monotonic())
+    first_round_times, later_times = [], []
 
-    first_round_count = deltas[0][0]
-    assert step_times[first_round_count] - step_times[0] < 4, "round 2 waited for the agent"
-    assert not any(4 < step_time - step_times[0] < 5.9 for step_time in step_times)
-    assert sum(step_count for step_count, _ in deltas) >= sum(step_time - step_times[0] < 4 for step_time in step_times)
+    def resume_agent():
+        """Returns the start times of the steps after round 1 that preceded the resumption."""
+        try:
+            wait_until(lambda: later_times)  # Round 2 must not wait for the agent.
+            time.sleep(5.5)
+            return later_times.copy()
+        finally:
+            agent.send_signal(signal.SIGCONT)
+
+    with ThreadPoolExecutor() as executor, sparsemerge.Member(directory) as member:
+        for current_round, _ in iterate_steps(member, model):
+            if not first_round_times:
+                agent.send_signal(signal.SIGSTOP)
+                resumption = executor.submit(resume_agent)
+            (first_round_times if current_round.number == 1 else later_times).append(time.monotonic())
+
+    overlap_times = resumption.result()
+    # The process can be descheduled between the last check of the time and the start of the last step.
+    assert all(step_time - overlap_times[0] < 3.5 for step_time in overlap_times[:-1])
+    assert deltas[0][0] == len(first_round_times)
+    assert sum(step_count for step_count, _ in deltas[1:]) >= len(overlap_times)
 
 
 def test_discarded_delta_also_drops_the_training_after_it(consortium, base_directory, deltas):
