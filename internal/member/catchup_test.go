@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,27 +121,55 @@ func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
 	require.Less(t, float64(f.getStatus().BytesReceived)/denseSize, 1.25)
 }
 
+// transferSample is the number of bytes that the proxy had forwarded to the member at one time.
+type transferSample struct {
+	time      time.Time
+	byteCount int64
+}
+
+// computePeakMbit returns the highest throughput in the intervals that can be the agent's last measurement: those of at
+// least minimumMeasurementSeconds that end within that time of the last sample.
+func computePeakMbit(samples []transferSample) (peakMbit float64) {
+	const minimumMeasurementSeconds = 5
+	for index, last := range samples {
+		if samples[len(samples)-1].time.Sub(last.time).Seconds() > minimumMeasurementSeconds {
+			continue
+		}
+		for _, first := range samples[:index] {
+			if seconds := last.time.Sub(first.time).Seconds(); seconds >= minimumMeasurementSeconds {
+				peakMbit = max(peakMbit, float64(last.byteCount-first.byteCount)/bytesPerMegabit/seconds)
+			}
+		}
+	}
+	return peakMbit
+}
+
 func TestReportedLinkSpeedAdmitsASlowMember(t *testing.T) {
 	t.Parallel()
 	const linkMbit = 1
 	f := startCatchUp(t, 0, 1000, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit) })
 	var requiredMbit float64
 	var version uint32
+	var samples []transferSample
+	grantedBytes := int64(unlimitedAllowance)
 	status := f.trainUntil("the operator is told", func(member.Status) bool {
 		// The link carries about 3/4 of a delta in a planned round. The allowance keeps it there in a busy machine's longer rounds.
 		if newest := f.getVersion(); newest > version {
 			version = newest
-			f.proxy.downloadAllowance.Store(f.returning.getManifest(version).Delta.Size * 3 / 4)
+			allowance := f.returning.getManifest(version).Delta.Size * 3 / 4
+			grantedBytes += allowance - f.proxy.downloadAllowance.Swap(allowance)
 		}
+		samples = append(samples, transferSample{time.Now(), grantedBytes - f.proxy.downloadAllowance.Load()})
 		clusterStatus, err := f.Operator.Client.GetStatus(t.Context())
 		require.NoError(t, err)
 		requiredMbit = clusterStatus.Members[0].RequiredLinkMbit
 		return requiredMbit > 0
 	})
 	f.proxy.downloadAllowance.Store(unlimitedAllowance)
-	require.Less(t, requiredMbit, 1.2*linkMbit)
+	measuredMbit := computePeakMbit(samples)
+	require.Less(t, requiredMbit, 1.2*min(measuredMbit, linkMbit))
 	require.Contains(t, status.LastError, fmt.Sprintf("lower slowest_link_mbit to %g", requiredMbit))
-	t.Logf("a link of %d Mbit/s asks for %g", linkMbit, requiredMbit)
+	t.Logf("a link of %.3g Mbit/s asks for %g", measuredMbit, requiredMbit)
 	run, err := f.Operator.WaitForRun(t.Context(), f.run)
 	require.NoError(t, err)
 	settings := run.Settings
