@@ -50,6 +50,9 @@ func (f *fixture) signFullUpdate(member *testMember, round uint32) []byte {
 func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 5, func(settings *protocol.RunSettings) { settings.MinimumMembers, settings.MinimumUpdates = 3, 3 })
+	for _, member := range f.members[1:3] { // Once they were absent, the pending quorum would close the round empty.
+		f.startPolling(member, protocol.ReadinessReady)
+	}
 	first := f.signFullUpdate(f.members[0], 1)
 	require.Equal(t, protocol.CodeUnavailable, f.sendPlainRequest("2", f.members[0], protocol.RouteSubmitUpdate, first).Code)
 	for _, member := range f.members[3:] {

@@ -183,8 +183,8 @@ func TestRoundOneWaitsForPreparingMembersUpToATimeout(t *testing.T) {
 			if trainingSeconds > 1 {
 				time.Sleep(time.Second)
 				require.Equal(t, protocol.RunWaiting, f.waitForVersion(0).RunState)
-				stopPolling()
 				f.startPolling(f.members[2], protocol.ReadinessReady)
+				stopPolling() // In the other order, the member could be out of contact when the round opens.
 			}
 			view := f.waitForRound(f.members[0], 1)
 			require.Greater(t, time.Since(start), time.Second)

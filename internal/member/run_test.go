@@ -20,7 +20,10 @@ func TestRoundOneWaitsForTheTrainerTheMapAndTheVersion(t *testing.T) {
 	m.waitForStatus("the agent connects", func(status member.Status) bool { return status.RunState == protocol.RunNone })
 	descriptions := make(chan *member.RunDescription)
 	go func() {
-		description, _ := m.trainer.GetRun(t.Context(), protocol.RunID{})
+		var description *member.RunDescription
+		for err := error(nil); description == nil && err == nil; { // A long poll can time out before the run is created.
+			description, err = m.trainer.GetRun(t.Context(), protocol.RunID{})
+		}
 		descriptions <- description
 	}()
 	m.waitForStatus("the trainer prepares", func(status member.Status) bool { return status.Readiness == protocol.ReadinessPreparing })
