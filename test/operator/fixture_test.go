@@ -14,6 +14,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +30,7 @@ import (
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -273,6 +276,33 @@ func (s shell) completeRound(firms []*firm, submit func(index int, task *member.
 	})
 	require.Equal(s.t, len(firms), run.LastPublication.SavedCount)
 	return run
+}
+
+// countMergedEntries returns the entries that each server merges in the round that trainRound completes. It repeats the
+// round only if a coordinator has logged that it reassigned a late shard, which a descheduled aggregator causes.
+func (c *consortium) countMergedEntries(trainRound func() protocol.RunStatus) map[string]int64 {
+	const maximumRoundCount = 5
+	for roundCount := 1; ; roundCount++ {
+		run := trainRound()
+		lateShard := regexp.MustCompile(fmt.Sprintf(`"shard reassigned".* job=%s/%d .*aggregator is too slow`, run.ID, run.Version))
+		if !slices.ContainsFunc(c.cluster.Coordinators, func(node *localcluster.Node) bool { return lateShard.MatchString(node.ReadLogTail()) }) {
+			return run.LastPublication.EntryCounts
+		}
+		require.Less(c.t, roundCount, maximumRoundCount, "a shard was late in every round")
+	}
+}
+
+// attachTrainers keeps a task request of each firm open. Without one, a firm is reported as not training after 15 s.
+func (s shell) attachTrainers(firms []*firm) {
+	for _, attached := range firms {
+		go func() {
+			for previousID := ""; wait.SleepForDuration(s.t.Context(), pollInterval); {
+				if task, _ := attached.trainer.GetTask(s.t.Context(), previousID); task != nil {
+					previousID = task.ID
+				}
+			}
+		}()
+	}
 }
 
 // readVersion returns the weights that the firm's agent holds for the newest version.

@@ -24,6 +24,7 @@ import (
 func TestRenewalReachesRunningNodes(t *testing.T) {
 	t.Parallel()
 	c, firms := startTraining(t, 1)
+	c.attachTrainers(firms)
 	renewCertificates := func(dayCount int) {
 		definition := c.cluster.Operator.Cluster
 		definition.CertificateDays = dayCount
@@ -79,16 +80,18 @@ func TestRollingRestartKeepsTheRunGoing(t *testing.T) {
 func TestAddAndRemoveAggregator(t *testing.T) {
 	t.Parallel()
 	c, firms := startTraining(t, 1)
+	c.attachTrainers(firms)
+	trainRound := func() protocol.RunStatus { return c.trainRound(firms...) }
 	added := runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress())
 	require.Contains(t, listWarnings(c.getReport()), "aggregator_missing")
 	process := c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
 	c.runCommand("cluster", "wait")
-	require.Positive(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
+	require.Positive(t, c.countMergedEntries(trainRound)[added.Address])
 
 	c.runCommand("cluster", "remove-aggregator", "2")
 	require.NoError(t, process.StopProcess())
 	c.runCommand("cluster", "wait")
-	require.Zero(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
+	require.Zero(t, c.countMergedEntries(trainRound)[added.Address])
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Aggregators, 1) })
 	require.Empty(t, c.getReport().Warnings)
 }
@@ -96,6 +99,7 @@ func TestAddAndRemoveAggregator(t *testing.T) {
 func TestReplaceCoordinator(t *testing.T) {
 	t.Parallel()
 	c, firms := startTraining(t, 0)
+	c.attachTrainers(firms)
 	lost := c.findLeader()
 	c.eraseNode(lost)
 	require.Contains(t, listWarnings(c.getReport()), fmt.Sprintf("sparsemerge cluster replace-coordinator %d", lost.ID))

@@ -87,9 +87,10 @@ func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	t.Parallel()
 	c, firms := startTraining(t, 1)
 	removed := c.cluster.Aggregators[0]
-	require.Positive(t, c.getRun().LastPublication.EntryCounts[removed.Address])
+	trainRound := func() protocol.RunStatus { return c.trainRound(firms...) }
+	require.Positive(t, c.countMergedEntries(trainRound)[removed.Address])
 	c.runCommand("cluster", "remove-aggregator", "1")
-	require.Zero(t, c.trainRound(firms...).LastPublication.EntryCounts[removed.Address])
+	require.Zero(t, c.countMergedEntries(trainRound)[removed.Address])
 	require.True(t, removed.IsRunning())
 
 	// A new aggregator may get the same name.
@@ -98,7 +99,7 @@ func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	require.Equal(t, removed.Name, added.Name)
 	c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
 	c.runCommand("cluster", "wait")
-	require.Positive(t, c.trainRound(firms...).LastPublication.EntryCounts[added.Address])
+	require.Positive(t, c.countMergedEntries(trainRound)[added.Address])
 }
 
 func TestRevocationEndsEveryEarlierCertificate(t *testing.T) {

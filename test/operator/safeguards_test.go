@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
 )
@@ -55,9 +56,24 @@ func TestRunPausesWhenTheMajoritysLossRegresses(t *testing.T) {
 	c.runCommand("status", "--strict")
 }
 
+// completeScreenedRound is completeRound, and also waits for the screening that follows the publication.
+func (c *consortium) completeScreenedRound(firms []*firm, submit func(index int, task *member.Task)) protocol.RunStatus {
+	published := c.completeRound(firms, submit)
+	c.waitUntil(func(t *assert.CollectT) {
+		backup, err := c.cluster.Operator.Client.GetBackup(c.t.Context())
+		require.NoError(t, err)
+		state, err := round.ParseState(backup.State)
+		require.NoError(t, err)
+		if run := state.GetLastRun(); state.HasFormat(round.PolicyFormatVersion) && run.Ending == "" {
+			require.Equal(t, published.Version, run.Screening.Version)
+		}
+	})
+	return published
+}
+
 // trainWithCommonDirection completes a round in which the firms share a direction, which flipper negates.
 func (c *consortium) trainWithCommonDirection(firms []*firm, flipper *firm) protocol.RunStatus {
-	return c.completeRound(firms, func(index int, task *member.Task) {
+	return c.completeScreenedRound(firms, func(index int, task *member.Task) {
 		values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
 		for position, common := range generateValues(1, parameterCount) {
 			if values[position] += common / 2; firms[index] == flipper {
@@ -75,6 +91,8 @@ func TestScreeningSuspendsASignFlipperTemporarily(t *testing.T) {
 	firms := c.inviteFirms(6)
 	c.writeAdapter("initial")
 	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.5") // The residual does not outlast the attack.
+	// In another mode, its agent sends the negated residual on its return unless the honest delta arrives within a second.
+	firms[0].trainer.Mode = member.ModeLockstep
 	getFlipper := func() protocol.MemberStatus { return c.getReport().Members[0] }
 
 	run := c.getRun()

@@ -22,7 +22,7 @@ func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testin
 
 	for version := uint32(0); version == 0 || getWeightRatio() == 1; version++ {
 		require.Less(t, int(version), 10, "the member that repeats its updates still has its full weight")
-		c.completeRound(firms, func(index int, task *member.Task) {
+		c.completeScreenedRound(firms, func(index int, task *member.Task) {
 			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
 			for position, common := range generateValues(1, parameterCount) {
 				values[position] += common / 8

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,6 +33,11 @@ func openMemberDetail(t *testing.T, pageURL string, member uint32) browsertest.P
 	return page
 }
 
+// removeSilenceDuration removes the one part of a warning that depends on the time of the request.
+func removeSilenceDuration(report []byte) []byte {
+	return regexp.MustCompile(`(no heartbeat for) [0-9m]+s`).ReplaceAll(report, []byte("$1"))
+}
+
 // waitForWarnings waits until the page and `status` have the same warnings, with exactly the expected codes.
 func (s shell) waitForWarnings(pageURL string, expectedCodes ...string) (pageReport health.Report) {
 	s.t.Helper()
@@ -40,8 +46,8 @@ func (s shell) waitForWarnings(pageURL string, expectedCodes ...string) (pageRep
 		output, _ := s.newCommand("status", "--json", "--timeout", "3s").Output() // Its exit code is 3 without a quorum.
 		var commandReport health.Report
 		pageReport = health.Report{}
-		require.NoError(t, json.Unmarshal([]byte(content), &pageReport))
-		require.NoError(t, json.Unmarshal(output, &commandReport))
+		require.NoError(t, json.Unmarshal(removeSilenceDuration([]byte(content)), &pageReport))
+		require.NoError(t, json.Unmarshal(removeSilenceDuration(output), &commandReport))
 		require.Equal(t, commandReport.Warnings, pageReport.Warnings)
 		var codes []string
 		for _, warning := range pageReport.Warnings {

@@ -57,8 +57,9 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
 		run = c.trainWithCommonDirection(firms, firms[0])
 	}
-	trainRound := func() {
+	trainRound := func() protocol.RunStatus {
 		run = c.trainWithCommonDirection(firms[len(firms)-run.Round.Descriptor.RosterCount:], nil)
+		return run
 	}
 	for _, node := range cluster.ListNodes() {
 		require.NoError(t, node.StopProcess())
@@ -68,8 +69,7 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		if !acceptsMembers {
 			continue
 		}
-		trainRound()
-		require.Len(t, run.LastPublication.EntryCounts, len(cluster.Aggregators), "aggregators of both releases merge")
+		require.Len(t, c.countMergedEntries(trainRound), len(cluster.Aggregators), "aggregators of both releases merge")
 	}
 	for index, upgraded := range firms {
 		require.NoError(t, upgraded.agent.StopProcess())
