@@ -28,3 +28,20 @@ original may still be held and be saved later, and checkers rely on one meaning 
 The load generator's checker used to excuse such restores, and now counts each as a violation. In 100 restores of a real
 agent during rounds, shortly after each copy, it found none: 56 losses were declared from a mark alone and 9 from a saved update,
 and the other copies were current. A mark costs three coordinators 4 to 5 ms of CPU together when no two share a log write.
+
+## Only the cluster
+
+The [check on separate machines](independent-check.md#violations) hit the remaining case: an agent accepted a delta without a quorum, its
+directory was restored, and a power loss erased the mark file.
+
+| Option | Flaw |
+| --- | --- |
+| Fsync the mark file in a persistent directory | Fixes that history, but not a restored snapshot of the machine |
+| Report a possible loss whenever a task is open and the mark file is missing | The machine then looks the same as after an ordinary power loss, so each of those would be reported |
+| **Answer the trainer only after the cluster has the mark** | No confirmation during an outage |
+
+**The first rejection of that option was a wrong guess.** The next task already waited for the mark, so the early answer gained no training.
+The agent still stores the delta and starts its upload at once. Only the answer waits, which the trainer does in the background. The mark file is deleted.
+
+Two more losses went unreported. The cluster took a second corrupt residual for a repeated report if no update was saved between them, so
+every report now has the generation. By reading, an unsent report was dropped when the agent entered the next run; it is now sent first.

@@ -55,13 +55,13 @@ func BenchmarkCatchUp(b *testing.B) {
 	proxy.isHalfDuplex.Store(true)
 	slow := cluster.joinMember("firm 0", proxy.URL)
 	slow.startTrainer()
-	for index := 1; index <= 6; index++ { // Six random updates of all partitions give a delta of the reference's size.
+	for index := 1; index <= 10; index++ { // Ten random updates of all partitions give a delta of the reference's size.
 		other := cluster.joinMember(fmt.Sprint("firm ", index), "")
 		other.startAgent()
 		other.startTrainer()
 	}
 	cluster.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 80, 0, true, 2
+		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 90, 0, true, 2
 		settings.SlowestLinkMbit, settings.Learning.Compression, settings.Learning.PartitionPeriod = linkMbit, 100, 1
 	})
 	// measureRounds reports the mean and the longest time between versions until isDone.

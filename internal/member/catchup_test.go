@@ -68,19 +68,27 @@ func (f *catchUpFixture) getStatus() member.Status {
 	return status
 }
 
-// trainUntil keeps the rounds going until the returning member's status meets condition.
+// trainUntil keeps the rounds going until the returning member's status meets condition. A busy machine gets
+// minimumRoundCount rounds, however long they take.
 func (f *catchUpFixture) trainUntil(description string, condition func(member.Status) bool) (status member.Status) {
-	waitUntil(f.t, description, func() bool {
-		for _, other := range f.others {
-			if status = f.getStatus(); condition(status) {
-				return true
+	const minimumRoundCount = 60
+	deadline, lastVersion := time.Now().Add(waitTimeout), f.getVersion()+minimumRoundCount
+	for isMet := false; !isMet; {
+		version := f.getVersion()
+		require.True(f.t, time.Now().Before(deadline) || version < lastVersion, "timeout while waiting until %s", description)
+		waitUntil(f.t, description+" or the round ends", func() bool {
+			for _, other := range f.others {
+				status = f.getStatus()
+				if isMet = condition(status); isMet {
+					return true
+				}
+				if task := other.pollTask(pollInterval); task != nil {
+					other.submitDelta(task)
+				}
 			}
-			if task := other.pollTask(pollInterval); task != nil {
-				other.submitDelta(task)
-			}
-		}
-		return false
-	})
+			return f.getVersion() > version
+		})
+	}
 	f.t.Logf("%s: %.3f times the dense size at version %d", description, float64(status.BytesReceived)/denseSize, f.getVersion())
 	return status
 }
