@@ -84,6 +84,16 @@ A replica that may have lost its disk does not count itself, which costs nothing
 Any coordinator's certificate counts, so the transport still dials the address that an unknown id gives, but accepts only that id's certificate there.
 Raft and the recovery already count no vote or answer from outside the membership.
 
+**Cost.** Three coordinator processes on a busy shared machine, alternating the two versions three times, with 15 samples each:
+
+| Time until a linearizable read, median and maximum | Before | With the lease |
+| --- | --- | --- |
+| On a follower, after the leader is killed | 0.46 s, 0.68 s | 0.44 s, 0.67 s |
+| On a replica that resumes after a pause of 3.5 s | 0.35 s, 0.90 s | 0.23 s, 1.19 s |
+
+Most fault tests timed out when all ran at once at a load average of up to 700 on 32 cores, and all passed four at a time at 300. With both versions
+on the same two overloaded cores, 3 of 4 tests timed out without the lease and 4 of 4 with it. That does not show whether the lease worsens starvation.
+
 **Found on the way.**
 
 - Refusing every message without a lease would break the override: a rebooted peer without a lease would not report its position. Probes without a term are answered.
