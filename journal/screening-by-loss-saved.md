@@ -1,6 +1,7 @@
 # Screening judged by the loss that it saves
 
 This replaces the rules of [screening-by-pairwise-agreement.md](screening-by-pairwise-agreement.md) and [screening-weight-limit.md](screening-weight-limit.md).
+[screening-small-rosters.md](screening-small-rosters.md) changed the allowance and the treatment of returning members.
 
 **Problem.** On fresh data without an attacker, 0.3.0 suspended 3 of 16 members on `tokens` and 11 of 400 on `scale`. It ignored rounds of fewer than
 5 updates, so two sign flippers of five left 0.29 of the improvement. Its five detectors had never been measured one by one.

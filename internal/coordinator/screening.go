@@ -38,6 +38,9 @@ func (s *screener) screenMembers(ctx context.Context) error {
 			}
 		}
 		for _, saved := range run.Retained.Payloads[command.Version] {
+			if state.GetMember(saved.Member).State == protocol.MemberSuspended {
+				continue // The update precedes the suspension, so it must not count as a repeated attack.
+			}
 			updates = append(updates, screening.Update{
 				Member: saved.Member, SavedCount: run.Participants[saved.Member].SavedCount,
 				ReadPayload: func() ([]byte, error) { return s.readPayload(ctx, saved.Update) },

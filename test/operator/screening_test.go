@@ -20,13 +20,11 @@ func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testin
 		return float64(members[0].Weight) / float64(members[1].Weight)
 	}
 
+	// The other members have no common direction, or the repetition would suspend its member at once.
 	for version := uint32(0); version == 0 || getWeightRatio() == 1; version++ {
 		require.Less(t, int(version), 10, "the member that repeats its updates still has its full weight")
 		c.completeScreenedRound(firms, func(index int, task *member.Task) {
 			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
-			for position, common := range generateValues(1, parameterCount) {
-				values[position] += common / 8
-			}
 			if index == 0 {
 				values = generateValues(2, parameterCount)
 			}

@@ -95,7 +95,7 @@ func (c *consortium) publishAtDeadline() {
 func (c *consortium) limitWeights(suspensionEnd uint32, members ...uint32) {
 	command := &round.Screen{Revision: c.run.Screening.Revision, State: screening.State{NoiseSums: map[uint32]float64{}}, SuspensionEnd: suspensionEnd}
 	for _, member := range members {
-		if command.State.NoiseSums[member] = 100; suspensionEnd > 0 {
+		if command.State.NoiseSums[member] = 11; suspensionEnd > 0 {
 			command.Suspensions = append(command.Suspensions, screening.Suspension{Member: member})
 		}
 	}

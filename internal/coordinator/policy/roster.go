@@ -5,13 +5,11 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/learning/statistics"
 )
 
 const (
-	// A member that screening has limited has at most the others' median weight over weightLimitDivisor. Its updates are
-	// still saved, and have enough entries to show an agreement; see journal/screening-weight-limit.md.
-	weightLimitDivisor = 10
 	// largestDerivedMinimum is where further updates no longer lower the exposure much; see journal/minimum-updates.md.
 	largestDerivedMinimum = 20
 	// nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
@@ -57,7 +55,7 @@ func assignWeights(run *round.Run, members []*round.Member, minimumUpdates int) 
 		weights = append(weights, min(member.ContractCount, run.Settings.WeightCap))
 	}
 	if run.Settings.HasEqualWeights() {
-		minimumWeight = max(slices.Min(weights), weightLimitDivisor)
+		minimumWeight = max(slices.Min(weights), screening.WeightLimitDivisor)
 		weights = slices.Repeat([]uint32{minimumWeight}, len(members))
 	}
 	for index, member := range members {
@@ -75,7 +73,7 @@ func assignWeights(run *round.Run, members []*round.Member, minimumUpdates int) 
 		}
 	}
 	for _, member := range limitedMembers {
-		roster[member] = min(roster[member], max(1, median/weightLimitDivisor))
+		roster[member] = min(roster[member], run.Screening.State.ComputeWeightLimit(member, median))
 	}
 	return roster, minimumWeight
 }

@@ -1,6 +1,7 @@
 package screening_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,13 +15,13 @@ import (
 	"sparsemerge/internal/learning/sparsify"
 )
 
-const parameterCount, partitionPeriod, fullWeight = 16_384, 2, 100
+const parameterCount, partitionPeriod, fullWeight, seedCount = 16_384, 2, 100, 3
 
 // components are independent standard normal values at one parameter. common is shared by all members and cohort by a
-// cohort, and both are constant. own is drawn for each member and round.
+// cohort, and both are constant. own is drawn for each member and round. merged is the sum of the earlier rounds' mean updates.
 type components struct {
-	common, cohort, own float64
-	round, index        int
+	common, cohort, own, merged float64
+	round, index, member        int
 }
 
 // behavior returns a member's delta at one parameter.
@@ -28,6 +29,7 @@ type behavior func(components) float64
 
 func getHonestValue(c components) float64   { return 0.15*c.common + c.own }
 func getFlippedValue(c components) float64  { return -getHonestValue(c) }
+func getNoise(c components) float64         { return c.own }
 func getInflatedNoise(c components) float64 { return 100 * c.own }
 
 // limitToRounds returns a behavior that follows attack from round first to round last, and is honest otherwise.
@@ -49,18 +51,28 @@ type scenario struct {
 // outcome lists for each member the rounds that suspended it, and those after which its weight was limited.
 type outcome struct{ suspensionRounds, limitedRounds map[uint32][]int }
 
+// checkSeeds runs the scenario as one parallel subtest per seed.
+func (s scenario) checkSeeds(t *testing.T, name string, checkOutcome func(t *testing.T, seedIndex int, result outcome)) {
+	for seedIndex := range seedCount {
+		t.Run(fmt.Sprintf("%s, seed %d", name, seedIndex+1), func(t *testing.T) {
+			t.Parallel()
+			checkOutcome(t, seedIndex, s.runRounds(t, uint64(seedIndex+1)))
+		})
+	}
+}
+
 // runRounds builds the updates as agents do, with error feedback. A round saves the 60% of its roster that have waited
-// longest, and among equals the cohort.
-func (s scenario) runRounds(t *testing.T) outcome {
+// longest, at least 3, and among equals the cohort.
+func (s scenario) runRounds(t *testing.T, seed uint64) outcome {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
-	random := rand.New(rand.NewPCG(1, 2))
+	random := rand.New(rand.NewPCG(seed, 2))
 	scorer, state := screening.NewScorer(p, random), screening.State{}
 	shared := make([]components, parameterCount)
 	for index := range shared {
 		shared[index] = components{common: random.NormFloat64(), cohort: random.NormFloat64(), index: index}
 	}
-	residuals, savedRounds := make([][parameterCount]float32, s.memberCount), slices.Repeat([][]int{{0}}, s.memberCount)
+	residuals, lastSavedRounds, savedCounts := make([][parameterCount]float32, s.memberCount), make([]int, s.memberCount), make([]int, s.memberCount)
 	result := outcome{map[uint32][]int{}, map[uint32][]int{}}
 	for round := 1; round <= s.roundCount; round++ {
 		var roster []uint32
@@ -74,23 +86,30 @@ func (s scenario) runRounds(t *testing.T) outcome {
 				getValue = s.cohortBehavior
 			}
 			for index, values := range shared {
-				values.own, values.round = random.NormFloat64(), round
+				values.own, values.round, values.member = random.NormFloat64(), round, int(member)
 				residuals[member][index] += float32(getValue(values))
 			}
 		}
-		slices.SortStableFunc(roster, func(a, b uint32) int { return slices.Max(savedRounds[a]) - slices.Max(savedRounds[b]) })
+		slices.SortStableFunc(roster, func(a, b uint32) int { return lastSavedRounds[a] - lastSavedRounds[b] })
+		quorum := roster[:max(3, (len(roster)*60+99)/100)]
 		var updates []screening.Update
-		for _, member := range roster[:(len(roster)*60+99)/100] {
-			savedRounds[member] = append(savedRounds[member], round)
-			payload := buildPayload(t, p, residuals[member][:], round, state.IsWeightLimited(member), random)
-			updates = append(updates, screening.Update{Member: member, SavedCount: len(savedRounds[member]) - 1, ReadPayload: func() ([]byte, error) { return payload, nil }})
+		for _, member := range quorum {
+			lastSavedRounds[member], savedCounts[member] = round, savedCounts[member]+1
+			weight, residual := uint32(fullWeight), residuals[member]
+			if state.IsWeightLimited(member) {
+				weight = state.ComputeWeightLimit(member, weight)
+			}
+			payload := buildPayload(t, p, residuals[member][:], round, weight, random)
+			for index, remainder := range residuals[member] {
+				shared[index].merged += float64(residual[index]-remainder) * float64(weight) / float64(fullWeight*len(quorum))
+			}
+			updates = append(updates, screening.Update{Member: member, SavedCount: savedCounts[member], ReadPayload: func() ([]byte, error) { return payload, nil }})
 		}
 		scores, err := scorer.ScoreRound(updates, len(roster))
 		require.NoError(t, err)
 		var suspensions []screening.Suspension
 		state, suspensions = screening.AccumulateEvidence(state, scores)
 		for _, suspension := range suspensions {
-			require.Contains(t, suspension.Reason, "opposed")
 			result.suspensionRounds[suspension.Member] = append(result.suspensionRounds[suspension.Member], round)
 		}
 		for member := range state.NoiseSums {
@@ -103,15 +122,11 @@ func (s scenario) runRounds(t *testing.T) outcome {
 }
 
 // buildPayload subtracts an update from residual. Its plan is that of a run whose deltas have the variance 1.
-func buildPayload(t *testing.T, p *codec.Partitioning, residual []float32, round int, isLimited bool, random *rand.Rand) []byte {
+func buildPayload(t *testing.T, p *codec.Partitioning, residual []float32, round int, weight uint32, random *rand.Rand) []byte {
 	const magnitude, entryLimit = 3, parameterCount / partitionPeriod / 4
 	plan := protocol.Plan{
 		Step: magnitude * fullWeight, ReferenceWeight: fullWeight, EntryBound: 4 * magnitude, NormBound: 1.65 * magnitude * math.Sqrt(entryLimit),
 		PartitionPeriod: partitionPeriod, PartitionPhase: (round + round/(2*partitionPeriod)) % partitionPeriod, EntryLimit: entryLimit, ByteLimit: parameterCount,
-	}
-	weight := uint32(fullWeight)
-	if isLimited {
-		weight /= 10
 	}
 	update, err := sparsify.BuildUpdate(p, residual, plan, weight, random)
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/learning/statistics"
 )
 
 const (
@@ -29,8 +30,9 @@ const (
 	// For normal values, the standard deviation over the median absolute deviation, and the standard error of the
 	// median over that of the mean.
 	deviationRatio, medianErrorRatio = 1.48, 1.25
-	// In a small run, one or two attackers inflate the deviation between the n members. It is therefore multiplied by
-	// 1 - deviationCorrection/n for a member's first earlyUpdateCount updates, in which honest members still agree.
+	// In a small run, one or two attackers inflate the deviation between the n members, and cancel the others' mean agreement.
+	// For a member's first earlyUpdateCount updates, in which honest members still agree, the deviation is therefore
+	// multiplied by 1 - deviationCorrection/n, and the mean does not limit MedianAgreement.
 	deviationCorrection, earlyUpdateCount = 4, 12
 )
 
@@ -47,8 +49,9 @@ type Update struct {
 type Score struct {
 	Member     uint32
 	SavedCount int
-	// Agreement is the median sign agreement with the other members' updates, and MedianAgreement is that of the median
-	// member. Their unit is the standard deviation between the members, and unrelated updates score about 0.
+	// Agreement is the median sign agreement with the other members' updates. MedianAgreement is that of the median member,
+	// but at most its mean agreement, which is 0 once honest members with different data cancel each other. Their unit is
+	// the standard deviation between the members, and unrelated updates score about 0.
 	Agreement, MedianAgreement float64
 	// Repetition is the cosine with the member's previous update in the same partitions, minus that of the median member
 	// if that is positive. It is 0 without a previous update.
@@ -71,8 +74,9 @@ type memberHistory struct {
 	zScores  map[uint32]float64
 	sketches map[int]*signSketch
 	// medianZScore has the standard error samplingError if all signs are random.
-	medianZScore, samplingError float64
-	// cosine compares the last two updates, or is NaN.
+	medianZScore, samplingError, meanZScore float64
+	// cosine is that of the last update that had a previous one in its partitions, or NaN. Without the earlier values,
+	// a member that is saved in every round would often be the only one with a cosine, and so the median member.
 	cosine float64
 }
 
@@ -93,18 +97,20 @@ func (s *Scorer) ScoreRound(updates []Update, memberCount int) ([]Score, error) 
 	}
 	center := s.computeMemberMedian(func(history *memberHistory) float64 { return history.medianZScore })
 	deviation := deviationRatio * s.computeMemberMedian(func(history *memberHistory) float64 { return math.Abs(history.medianZScore - center) })
+	meanCenter := s.computeMemberMedian(func(history *memberHistory) float64 { return history.meanZScore })
 	medianCosine := s.computeMemberMedian(func(history *memberHistory) float64 { return history.cosine })
 	for index := range scores {
 		score := &scores[index]
 		history := s.histories[score.Member]
-		unit := deviation
+		unit, medianAgreement := deviation, min(center, meanCenter)
 		if score.SavedCount <= earlyUpdateCount {
 			unit *= 1 - deviationCorrection/float64(max(1, memberCount))
+			medianAgreement = center
 		}
 		unit = max(unit, history.samplingError)
-		score.Agreement, score.MedianAgreement = history.medianZScore/unit, center/unit
-		if !math.IsNaN(history.cosine) {
-			score.Repetition = history.cosine - max(0, medianCosine)
+		score.Agreement, score.MedianAgreement = history.medianZScore/unit, medianAgreement/unit
+		if score.Repetition -= max(0, medianCosine); math.IsNaN(score.Repetition) {
+			score.Repetition = 0
 		}
 	}
 	return scores, nil
@@ -118,7 +124,7 @@ func (s *Scorer) drawSample() {
 	s.histories = map[uint32]*memberHistory{}
 }
 
-// compareUpdates adds the updates to their members' histories, and returns scores that only name the members.
+// compareUpdates adds the updates to their members' histories, and returns scores with the raw cosine as Repetition.
 func (s *Scorer) compareUpdates(updates []Update, peerCount int) (scores []Score, _ error) {
 	p := s.partitioning
 	layout := bitmapLayout{stripeEnds: make([]int, (p.GetParameterCount()+codec.StripeLength-1)/codec.StripeLength)}
@@ -132,12 +138,15 @@ func (s *Scorer) compareUpdates(updates []Update, peerCount int) (scores []Score
 		if len(sample.Indices) == 0 {
 			continue
 		}
-		scores = append(scores, Score{Member: update.Member, SavedCount: update.SavedCount})
 		if s.histories[update.Member] == nil {
-			s.histories[update.Member] = &memberHistory{zScores: map[uint32]float64{}, sketches: map[int]*signSketch{}}
+			s.histories[update.Member] = &memberHistory{zScores: map[uint32]float64{}, sketches: map[int]*signSketch{}, cosine: math.NaN()}
 		}
 		history, sketches := s.histories[update.Member], buildSketches(p, sample, s.hashSeed)
-		history.cosine = computeCosine(sketches, history.sketches)
+		cosine := computeCosine(sketches, history.sketches)
+		if !math.IsNaN(cosine) {
+			history.cosine = cosine
+		}
+		scores = append(scores, Score{Member: update.Member, SavedCount: update.SavedCount, Repetition: cosine})
 		maps.Copy(history.sketches, sketches)
 		if signs := layout.buildBitmap(sample); len(references) < referenceLimit {
 			references[update.Member] = signs
@@ -163,29 +172,25 @@ func (s *Scorer) compareWithPeers(member uint32, signs signBitmap, references ma
 		}
 	}
 	zScores := slices.Collect(maps.Values(history.zScores))
-	// A peer without a comparison is assumed to agree, as strongly as any other agrees or disagrees.
-	for len(zScores) > 0 && len(zScores) < peerCount {
+	history.meanZScore = 0
+	for _, zScore := range zScores {
+		history.meanZScore += zScore / float64(len(zScores))
+	}
+	// The member itself and each peer without a comparison are assumed to agree, as strongly as any other agrees or disagrees.
+	peerCount = max(1, peerCount, len(zScores))
+	for len(zScores) > 0 && len(zScores) <= peerCount {
 		zScores = append(zScores, max(slices.Max(zScores), -slices.Min(zScores)))
 	}
-	history.medianZScore, history.samplingError = computeUpperMedian(zScores), medianErrorRatio/math.Sqrt(float64(max(1, len(zScores))))
+	history.medianZScore, history.samplingError = statistics.ComputeMedian(zScores), medianErrorRatio/math.Sqrt(float64(peerCount))
 }
 
-// computeMemberMedian returns the upper median over the members whose value is not NaN.
+// computeMemberMedian returns the median over the members whose value is not NaN.
 func (s *Scorer) computeMemberMedian(getValue func(*memberHistory) float64) float64 {
 	var values []float64
 	for _, history := range s.histories {
 		values = append(values, getValue(history))
 	}
-	return computeUpperMedian(slices.DeleteFunc(values, math.IsNaN))
-}
-
-// computeUpperMedian sorts values, and returns 0 if there are none.
-func computeUpperMedian(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
+	return statistics.ComputeMedian(slices.DeleteFunc(values, math.IsNaN))
 }
 
 // readSample returns the entries of update in partitions first to end-1.

@@ -22,67 +22,82 @@ func requireCohort(t *testing.T, rounds map[uint32][]int, cohortSize, lastRound 
 	}
 }
 
+// requireLastingLimits requires that exactly the cohort is limited, each member from lastRound or earlier until the end.
+func (s scenario) requireLastingLimits(t *testing.T, result outcome, lastRound int) {
+	requireCohort(t, result.limitedRounds, s.cohortSize, lastRound)
+	for _, rounds := range result.limitedRounds {
+		require.Len(t, rounds, s.roundCount-rounds[0]+1)
+	}
+}
+
 func TestSignFlippersAreSuspendedAndNeverRegainTheirWeight(t *testing.T) {
+	t.Parallel()
 	getIdenticalValue := func(c components) float64 { return -0.15*c.common + c.cohort }
+	getInflatedValue := func(c components) float64 { return 100 * getFlippedValue(c) }
 	for name, test := range map[string]struct {
 		scenario
-		lastRound int
+		lastRounds [seedCount]int
 	}{
-		"3 of 30":          {scenario{30, 3, 30, getFlippedValue, getHonestValue}, 4},
-		"3 identical":      {scenario{30, 3, 12, getIdenticalValue, getHonestValue}, 4},
-		"3 after round 20": {scenario{30, 3, 35, limitToRounds(21, 35, getFlippedValue), getHonestValue}, 32},
-		"12 of 120":        {scenario{120, 12, 4, getFlippedValue, getHonestValue}, 4},
-		"1 of 4":           {scenario{4, 1, 40, getFlippedValue, getHonestValue}, 8},
-		"1 of 5":           {scenario{5, 1, 40, getFlippedValue, getHonestValue}, 8},
-		"2 of 5":           {scenario{5, 2, 40, getFlippedValue, getHonestValue}, 12},
+		"3 of 30":          {scenario{30, 3, 30, getFlippedValue, getHonestValue}, [seedCount]int{4, 4, 4}},
+		"3 identical":      {scenario{30, 3, 12, getIdenticalValue, getHonestValue}, [seedCount]int{4, 4, 4}},
+		"3 after round 20": {scenario{30, 3, 35, limitToRounds(21, 35, getFlippedValue), getHonestValue}, [seedCount]int{32, 32, 33}},
+		"8 of 30":          {scenario{30, 8, 20, getFlippedValue, getHonestValue}, [seedCount]int{12, 12, 15}},
+		"3 of 9":           {scenario{9, 3, 20, getFlippedValue, getHonestValue}, [seedCount]int{12, 12, 12}},
+		"12 of 120":        {scenario{120, 12, 6, getFlippedValue, getHonestValue}, [seedCount]int{4, 4, 6}},
+		"1 of 4":           {scenario{4, 1, 70, getFlippedValue, getHonestValue}, [seedCount]int{8, 8, 8}},
+		"1 of 5":           {scenario{5, 1, 70, getFlippedValue, getHonestValue}, [seedCount]int{8, 8, 8}},
+		"1 of 5, inflated": {scenario{5, 1, 70, getInflatedValue, getHonestValue}, [seedCount]int{8, 8, 8}},
+		"2 of 5":           {scenario{5, 2, 70, getFlippedValue, getHonestValue}, [seedCount]int{12, 12, 12}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			result := test.runRounds(t)
-			requireCohort(t, result.suspensionRounds, test.cohortSize, test.lastRound)
-			requireCohort(t, result.limitedRounds, test.cohortSize, test.lastRound)
-			for _, rounds := range result.limitedRounds {
-				require.Len(t, rounds, test.roundCount-rounds[0]+1)
-			}
+		test.checkSeeds(t, name, func(t *testing.T, seedIndex int, result outcome) {
+			requireCohort(t, result.suspensionRounds, test.cohortSize, test.lastRounds[seedIndex])
+			test.requireLastingLimits(t, result, test.lastRounds[seedIndex])
 		})
 	}
 }
 
-func TestRepeatedUpdatesLimitTheWeight(t *testing.T) {
-	for name, attack := range map[string]behavior{
-		"inflated noise":   getInflatedNoise,
-		"shared direction": func(c components) float64 { return 3 * c.cohort },
-		"shared spikes":    func(c components) float64 { return float64(100 * max(0, 1-c.index%200)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			result := scenario{20, 2, 30, attack, getHonestValue}.runRounds(t)
-			requireCohort(t, result.limitedRounds, 2, 10)
-			require.Contains(t, result.limitedRounds[0], 30)
-		})
-	}
-}
-
-func TestLimitedMemberThatKeepsRepeatingIsSuspended(t *testing.T) {
+func TestRepeatedUpdatesLimitTheWeightAndSuspend(t *testing.T) {
 	t.Parallel()
-	requireCohort(t, scenario{20, 2, 30, getInflatedNoise, getHonestValue}.runRounds(t).suspensionRounds, 2, 30)
+	for name, test := range map[string]scenario{
+		"inflated noise":   {20, 2, 30, getInflatedNoise, getHonestValue},
+		"no common signal": {20, 2, 30, getInflatedNoise, getNoise},
+		"shared direction": {20, 2, 30, func(c components) float64 { return 3 * c.cohort }, getHonestValue},
+		"shared spikes":    {20, 2, 30, func(c components) float64 { return float64(100 * max(0, 1-c.index%200)) }, getHonestValue},
+	} {
+		test.checkSeeds(t, name, func(t *testing.T, _ int, result outcome) {
+			test.requireLastingLimits(t, result, 10)
+			requireCohort(t, result.suspensionRounds, test.cohortSize, test.roundCount)
+		})
+	}
 }
 
 func TestUnusualHonestMembersAreNeitherSuspendedNorLimited(t *testing.T) {
-	getNoise := func(c components) float64 { return c.own }
+	t.Parallel()
 	getConstant := func(c components) float64 { return 3*c.common + c.own }
+	// Each descends towards its own optimum. Near the joint optimum the cohort opposes all others, who agree with each other.
+	getCohortDescent := func(c components) float64 { return 0.1*(4*c.common+8*c.cohort-c.merged) + c.own }
+	getOtherDescent := func(c components) float64 { return 0.1*(4*c.common-c.merged) + c.own }
 	for name, test := range map[string]scenario{
-		"similar contracts":  {16, 5, 70, func(c components) float64 { return getHonestValue(c) + 0.3*c.cohort }, getHonestValue},
-		"privacy noise":      {16, 3, 70, getNoise, getHonestValue},
-		"no steps":           {16, 3, 20, func(components) float64 { return 0 }, getHonestValue},
-		"16 times the steps": {16, 2, 70, func(c components) float64 { return 2.4*c.common + 4*c.own }, getHonestValue},
-		"small deltas":       {16, 3, 70, func(c components) float64 { return getHonestValue(c) / 16 }, getHonestValue},
-		"no common signal":   {5, 0, 300, nil, getNoise},
-		"all members repeat": {16, 0, 70, nil, getConstant},
+		"similar contracts":        {16, 5, 70, func(c components) float64 { return getHonestValue(c) + 0.3*c.cohort }, getHonestValue},
+		"unrelated contracts":      {16, 1, 70, func(c components) float64 { return 0.15*c.cohort + c.own }, getHonestValue},
+		"another optimum, 1 of 5":  {5, 1, 70, getCohortDescent, getOtherDescent},
+		"another optimum, 4 of 16": {16, 4, 70, getCohortDescent, getOtherDescent},
+		"privacy noise":            {16, 3, 70, getNoise, getHonestValue},
+		"privacy noise, 1 of 5":    {5, 1, 70, getNoise, getHonestValue},
+		"no steps":                 {16, 3, 20, func(components) float64 { return 0 }, getHonestValue},
+		"16 times the steps":       {16, 2, 70, func(c components) float64 { return 2.4*c.common + 4*c.own }, getHonestValue},
+		"small deltas":             {16, 3, 70, func(c components) float64 { return getHonestValue(c) / 16 }, getHonestValue},
+		"5% of the parameters":     {16, 3, 30, func(c components) float64 { return getHonestValue(c) * float64(max(0, 1-c.index%20)) }, getHonestValue},
+		"no common signal":         {5, 0, 300, nil, getNoise},
+		"all members repeat":       {16, 0, 70, nil, getConstant},
+		"agrees with half and opposes half": {
+			16, 2, 30, func(c components) float64 { return 0.2*c.cohort + c.own },
+			func(c components) float64 { return 0.25*c.common + 0.3*(float64(c.member%2)-0.5)*c.cohort + c.own },
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := test.runRounds(t)
+			result := test.runRounds(t, 1)
 			require.Empty(t, result.suspensionRounds)
 			require.Empty(t, result.limitedRounds)
 		})
@@ -92,58 +107,80 @@ func TestUnusualHonestMembersAreNeitherSuspendedNorLimited(t *testing.T) {
 // A limited weight leaves large rounding errors in the residual, which must not start another limit.
 func TestMemberThatStopsFlippingRegainsItsWeightPermanently(t *testing.T) {
 	t.Parallel()
-	result := scenario{16, 1, 60, limitToRounds(1, 4, getFlippedValue), getHonestValue}.runRounds(t)
-	require.Len(t, result.suspensionRounds[0], 1)
-	require.Less(t, slices.Max(result.limitedRounds[0]), 35)
+	scenario{16, 1, 60, limitToRounds(1, 4, getFlippedValue), getHonestValue}.checkSeeds(t, "1 of 16", func(t *testing.T, seedIndex int, result outcome) {
+		require.Len(t, result.suspensionRounds[0], 1)
+		require.Less(t, slices.Max(result.limitedRounds[0]), [seedCount]int{35, 40, 40}[seedIndex])
+	})
 }
 
-// Each member's agreement is standard normal, as if it had nothing in common with a median member that clearly agrees.
-func TestAtMostOnePercentOfUnrelatedMembersAreSuspendedIn3000Updates(t *testing.T) {
+// createUpdate returns an update with the given level at the first 400 indices of stripe, negated at the first negatedCount.
+func createUpdate(t *testing.T, p *codec.Partitioning, member uint32, stripe int, level int32, negatedCount int) screening.Update {
+	entries := codec.Entries{Levels: append(slices.Repeat([]int32{-level}, negatedCount), slices.Repeat([]int32{level}, 400-negatedCount)...)}
+	for index := range entries.Levels {
+		entries.Indices = append(entries.Indices, uint32(stripe*codec.StripeLength+index))
+	}
+	payload, err := codec.EncodeUpdate(p, entries)
+	require.NoError(t, err)
+	return screening.Update{Member: member, SavedCount: 1, ReadPayload: func() ([]byte, error) { return payload, nil }}
+}
+
+func TestAgreementDependsOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
+	p, err := codec.NewPartitioning(parameterCount)
+	require.NoError(t, err)
+	var updates []screening.Update
+	for member, level := range []int32{-30, 1, 2, 3, 1} {
+		updates = append(updates, createUpdate(t, p, uint32(member), 0, level, 0))
+	}
+	scores, err := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound(updates, len(updates))
+	require.NoError(t, err)
+	const agreement = 20 / (1.25 / 2) // The z-score of 400 equal signs, over the standard error of a median of 4.
+	expected := []screening.Score{{Member: 0, SavedCount: 1, Agreement: -agreement, MedianAgreement: agreement}}
+	for member := uint32(1); member <= 4; member++ {
+		expected = append(expected, screening.Score{Member: member, SavedCount: 1, Agreement: agreement, MedianAgreement: agreement})
+	}
+	require.ElementsMatch(t, expected, scores)
+}
+
+func TestRepetitionIsMeasuredWhileTheOtherMembersSendNewPartitions(t *testing.T) {
+	p, err := codec.NewPartitioning(parameterCount)
+	require.NoError(t, err)
+	scorer := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6)))
+	var repetitions []float64
+	for _, other := range []struct{ stripe, negatedCount int }{{0, 0}, {0, 400}, {1, 0}} {
+		scores, err := scorer.ScoreRound([]screening.Update{
+			createUpdate(t, p, 0, 0, 1, 0), createUpdate(t, p, 1, other.stripe, 1, other.negatedCount), createUpdate(t, p, 2, other.stripe, 1, other.negatedCount),
+		}, 3)
+		require.NoError(t, err)
+		repetitions = append(repetitions, scores[slices.IndexFunc(scores, func(score screening.Score) bool { return score.Member == 0 })].Repetition)
+	}
+	require.Equal(t, []float64{0, 1, 1}, repetitions)
+}
+
+// Each member sends one stripe, so the scored members identify the sample.
+func TestSampleChangesEvery64Rounds(t *testing.T) {
 	t.Parallel()
-	const memberCount = 2000
-	random := rand.New(rand.NewPCG(3, 4))
-	scores, suspended := make([]screening.Score, memberCount), map[uint32]bool{}
-	var state screening.State
-	for savedCount := 1; savedCount <= 3000; savedCount++ {
-		for member := range scores {
-			scores[member] = screening.Score{Member: uint32(member), SavedCount: savedCount, Agreement: random.NormFloat64(), MedianAgreement: 3}
+	p, err := codec.NewPartitioning(8 << 20)
+	require.NoError(t, err)
+	var updates []screening.Update
+	for stripe := range p.GetPartitionCount() {
+		updates = append(updates, createUpdate(t, p, uint32(stripe), stripe, 1, 0))
+	}
+	scorer := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6)))
+	var previous map[uint32]bool
+	var changeRounds []int
+	for round := 1; round <= 130; round++ {
+		scores, err := scorer.ScoreRound(updates, len(updates))
+		require.NoError(t, err)
+		require.InEpsilon(t, len(updates)/4, len(scores), 0.25)
+		members := map[uint32]bool{}
+		for _, score := range scores {
+			members[score.Member] = true
 		}
-		var suspensions []screening.Suspension
-		state, suspensions = screening.AccumulateEvidence(state, scores)
-		for _, suspension := range suspensions {
-			suspended[suspension.Member] = true
+		if !maps.Equal(previous, members) {
+			previous, changeRounds = members, append(changeRounds, round)
 		}
 	}
-	require.LessOrEqual(t, len(suspended), memberCount/100)
-}
-
-func accumulateAgreements(state screening.State, agreements ...float64) (_ screening.State, suspensionCount int) {
-	for index, agreement := range agreements {
-		var suspensions []screening.Suspension
-		state, suspensions = screening.AccumulateEvidence(state, []screening.Score{{SavedCount: index + 1, Agreement: agreement, MedianAgreement: 4, Repetition: -0.2}})
-		suspensionCount += len(suspensions)
-	}
-	return state, suspensionCount
-}
-
-func TestReturningMemberIsSuspendedByOpposingAndRestoredByAgreeing(t *testing.T) {
-	suspected, suspensionCount := accumulateAgreements(screening.State{}, -100)
-	require.Empty(t, suspected.RemoveMember(0).EvidenceSums)
-	require.NotEmpty(t, suspected.EvidenceSums)
-	require.Zero(t, suspensionCount, "one update never suspends a member")
-	suspended, suspensionCount := accumulateAgreements(screening.State{}, -4, -4)
-	require.Equal(t, 1, suspensionCount)
-	expected := screening.State{EvidenceSums: maps.Clone(suspended.EvidenceSums), NoiseSums: maps.Clone(suspended.NoiseSums)}
-
-	_, suspensionCount = accumulateAgreements(suspended, -4)
-	require.Equal(t, 1, suspensionCount)
-	unrelated, suspensionCount := accumulateAgreements(suspended, make([]float64, 50)...)
-	require.Zero(t, suspensionCount)
-	require.True(t, unrelated.IsWeightLimited(0))
-	restored, _ := accumulateAgreements(suspended, 4, 4, 4)
-	require.False(t, restored.IsWeightLimited(0))
-	require.False(t, suspended.RemoveMember(0).IsWeightLimited(0))
-	require.Equal(t, expected, suspended, "no function modifies a State")
+	require.Equal(t, []int{1, 65, 129}, changeRounds)
 }
 
 func TestUnreadableUpdateNamesItsMember(t *testing.T) {

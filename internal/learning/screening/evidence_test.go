@@ -1,0 +1,137 @@
+package screening_test
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/learning/screening"
+)
+
+var (
+	opposing = screening.Score{Agreement: -100, MedianAgreement: 4}
+	agreeing = screening.Score{Agreement: 5, MedianAgreement: 4, Repetition: -0.2}
+)
+
+// memberRecord is the state after savedCount updates of member 0.
+type memberRecord struct {
+	screening.State
+	savedCount  int
+	suspensions []screening.Suspension
+}
+
+func (r memberRecord) addUpdates(updateCount int, score screening.Score) memberRecord {
+	for range updateCount {
+		r.savedCount++
+		score.SavedCount = r.savedCount
+		next, suspensions := screening.AccumulateEvidence(r.State, []screening.Score{score})
+		r.State, r.suspensions = next, append(suspensions, r.suspensions...)
+	}
+	return r
+}
+
+func TestEachRuleNeedsMoreUpdatesThanTheLogarithmOfTheSavedCount(t *testing.T) {
+	for agreeingCount, expectedCount := range map[int]int{0: 2, 20: 5, 1000: 10} {
+		for score, suspensionCount := range map[screening.Score]int{opposing: 1, {Repetition: 1}: 0} {
+			record := memberRecord{}.addUpdates(agreeingCount, agreeing).addUpdates(expectedCount-1, score)
+			require.False(t, record.IsWeightLimited(0), "%+v after %d agreeing updates", score, agreeingCount)
+			record = record.addUpdates(1, score)
+			require.True(t, record.IsWeightLimited(0), "%+v after %d agreeing updates", score, agreeingCount)
+			require.Len(t, record.suspensions, suspensionCount)
+		}
+	}
+}
+
+func TestConstantScoreTakesEffectOnlyAboveTheAllowances(t *testing.T) {
+	for score, expected := range map[screening.Score]bool{
+		{Agreement: -1.5, MedianAgreement: 4}:                 false,
+		{Agreement: -2, MedianAgreement: 4}:                   true,
+		{Agreement: -100, MedianAgreement: 0.7}:               false,
+		{Agreement: -100, MedianAgreement: 0.8}:               true,
+		{Repetition: 0.24}:                                    false,
+		{Repetition: 0.26}:                                    true,
+		{Agreement: -1, MedianAgreement: 4, Repetition: 0.1}:  false,
+		{Agreement: -1, MedianAgreement: 4, Repetition: 0.2}:  true,
+		{Agreement: 4.8, MedianAgreement: 4, Repetition: 0.6}: false,
+		{Agreement: 4.7, MedianAgreement: 4, Repetition: 0.3}: true,
+	} {
+		require.Equal(t, expected, memberRecord{}.addUpdates(5000, score).IsWeightLimited(0), "%+v", score)
+	}
+}
+
+func TestReturningMemberHasAHundredthOfTheWeightIfItOpposesAgain(t *testing.T) {
+	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
+	require.Len(t, record.suspensions, 1)
+	require.Contains(t, record.suspensions[0].Reason, "agreement of -100.0 standard deviations (median 4.0)")
+	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))
+
+	unrelated := record.addUpdates(50, screening.Score{MedianAgreement: 4})
+	require.Len(t, unrelated.suspensions, 1)
+	require.True(t, unrelated.IsWeightLimited(0))
+
+	record = record.addUpdates(2, opposing).addUpdates(3, screening.Score{MedianAgreement: 4})
+	require.Len(t, record.suspensions, 5, "every further update without agreement suspends the member")
+	require.EqualValues(t, 10, record.ComputeWeightLimit(0, 1000))
+	require.EqualValues(t, 1, record.ComputeWeightLimit(0, 10))
+
+	record = record.addUpdates(1, agreeing)
+	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))
+	record = record.addUpdates(7, agreeing)
+	require.False(t, record.IsWeightLimited(0))
+	require.Len(t, record.suspensions, 5)
+}
+
+func TestNoFunctionModifiesAState(t *testing.T) {
+	record := memberRecord{savedCount: 100}.addUpdates(1, screening.Score{MedianAgreement: 4, Repetition: 1})
+	expected := screening.State{EvidenceSums: maps.Clone(record.EvidenceSums), NoiseSums: maps.Clone(record.NoiseSums)}
+	require.Positive(t, expected.EvidenceSums[0]*expected.NoiseSums[0])
+
+	require.Empty(t, record.RemoveMember(0).EvidenceSums)
+	require.Empty(t, record.RemoveMember(0).NoiseSums)
+	require.NotEqual(t, expected, record.addUpdates(1, opposing).State)
+	require.Equal(t, expected, record.State)
+}
+
+// Each member's agreement has the standard deviation 1, and meanAgreement after its first 12 updates. The values are those
+// of the lowest honest members of recorded runs; see journal/screening-small-rosters.md.
+func TestAtMostOnePercentOfMembersWithOtherDataAreLimitedIn5000Rounds(t *testing.T) {
+	t.Parallel()
+	const memberCount, updateCount = 2000, 5000 * 60 / 100
+	for name, test := range map[string]struct{ meanAgreement, medianAgreement, autocorrelation float64 }{
+		"unrelated and correlated": {0, 3, 0.5},
+		"persistently opposed":     {-1.35, 1, 0.2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(3, 4))
+			deviations, scores, limited := make([]float64, memberCount), make([]screening.Score, memberCount), map[uint32]bool{}
+			for member := range deviations {
+				deviations[member] = random.NormFloat64()
+			}
+			var state screening.State
+			for savedCount := 1; savedCount <= updateCount; savedCount++ {
+				meanAgreement := 0.0
+				if savedCount > 12 {
+					meanAgreement = test.meanAgreement
+				}
+				for member, deviation := range deviations {
+					scores[member] = screening.Score{
+						Member: uint32(member), SavedCount: savedCount,
+						Agreement: meanAgreement + deviation, MedianAgreement: test.medianAgreement, Repetition: 0.05 * random.NormFloat64(),
+					}
+					deviations[member] = test.autocorrelation*deviation + math.Sqrt(1-test.autocorrelation*test.autocorrelation)*random.NormFloat64()
+				}
+				state, _ = screening.AccumulateEvidence(state, scores)
+				for member := range state.NoiseSums {
+					if state.IsWeightLimited(member) {
+						limited[member] = true
+					}
+				}
+			}
+			require.LessOrEqual(t, len(limited), memberCount/100)
+		})
+	}
+}
