@@ -5,6 +5,7 @@ import transformers
 from tiny_models import SIZES, VOCABULARY_SIZE, create_model
 
 from sparsemerge.training.adapter_creation import calibrate_model
+from sparsemerge.training.calibration_text import create_calibration_tokens
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import encode_public_text
 from sparsemerge.training.layout import AdapterLayout
@@ -76,6 +77,23 @@ def test_calibration_supports_heads_that_need_a_special_input(base_directory, ki
     calibration = calibrate_model(model, load_tokenizer(base_directory), 64)
     assert sorted(calibration.coordinate_map.tensor_maps) == AdapterLayout(model).names
     assert calibration.plain_values.isfinite().all()
+
+
+def test_sampled_text_has_the_distribution_of_the_model(base_directory):
+    torch.manual_seed(0)
+    model, tokenizer = create_model(base_directory).eval(), load_tokenizer(base_directory)
+    model.generation_config.update(do_sample=True, temperature=0.1, top_k=2, penalty_alpha=0.5)
+    tokens = create_calibration_tokens(model, tokenizer, 64, 8192, None)
+    distribution = torch.distributions.Categorical(logits=model(tokens).logits[:, 32:-1])
+    loss = -distribution.log_prob(tokens[:, 33:]).mean().item()
+    assert loss == pytest.approx(distribution.entropy().mean().item(), abs=0.1)
+
+
+def test_calibration_logs_the_progress_of_each_phase(base_directory, monkeypatch, caplog):
+    monkeypatch.setattr("sparsemerge.training.progress_log.INTERVAL_SECONDS", 0)
+    caplog.set_level("INFO", "sparsemerge")
+    calibrate_model(create_model(base_directory, r=16), load_tokenizer(base_directory), 64)
+    assert [message[:7] for message in caplog.messages if ": 50%" in message] == ["phase 1", "phase 2", "phase 3"]
 
 
 def test_a_dual_encoder_does_not_accept_text_alone():

@@ -6,18 +6,17 @@ docs/learning.md explains the rule for each kind of tensor.
 import contextlib
 import dataclasses
 import math
-import statistics
 
 import torch
 from peft import PeftModel
 from peft.tuners.lora import LoraLayer
-from tqdm import tqdm
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.map_factors import compress_levels
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
+from sparsemerge.training.progress_log import ProgressLog
 from sparsemerge.training.second_moments import SecondMoment, Whitening
 
 PASS_COUNT = 3
@@ -94,9 +93,11 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
     shares = {layer: _compute_share(layer) for layer in layers}
     total_share = sum(shares.values())
     attention = {part for item in model.modules() if "Attention" in type(item).__name__ for part in item.modules()}
+    progress = ProgressLog("phase 3 of 3, computing the map", len(layers))
     for layer in layers:
         first, last = layer.factors[0], layer.factors[-1]
         inputs, gradients = layer.inputs.compute_whitening(), layer.gradients.compute_whitening()
+        progress.finish_step()
         variance = TOTAL_SENSITIVITY * shares[layer] / total_share / last.numel()
         if layer.module in attention:
             variance *= ATTENTION_SHARE
@@ -141,7 +142,9 @@ def _measure_moments(
 ) -> dict[torch.Tensor, float]:
     """Fills the layers' moments, and returns the trace of the curvature over each parameter tensor."""
     tensors = [tensor for tensor in layout.tensors if isinstance(tensor, torch.nn.Parameter)]
-    traces: dict[torch.Tensor, list[float]] = {tensor: [] for tensor in tensors}
+    traces = dict.fromkeys(tensors, torch.zeros(()))
+    batches = tokens.split(max(1, TOKENS_PER_BATCH // tokens.shape[1]))
+    progress = ProgressLog("phase 2 of 3, measuring the layers", PASS_COUNT * len(batches))
     with contextlib.ExitStack() as stack, disable_dropout(model), torch.enable_grad():
         for tensor in tensors:  # PeftModel.from_pretrained freezes the adapter.
             stack.callback(tensor.requires_grad_, tensor.requires_grad)
@@ -152,18 +155,17 @@ def _measure_moments(
             for layer in layers if pass_index else ():
                 layer.inputs.start_next_pass()
                 layer.gradients.start_next_pass()
-            batches = tokens.split(max(1, TOKENS_PER_BATCH // tokens.shape[1]))
-            for batch in tqdm(batches, f"calibration {pass_index + 1} of {PASS_COUNT}", disable=None):
+            for batch in batches:
                 gradients = torch.autograd.grad(
                     compute_predictions(model, batch).sample_loss(), tensors, allow_unused=True
                 )
                 for tensor, gradient in zip(tensors, gradients, strict=True):
-                    traces[tensor].append(
-                        0 if gradient is None else gradient.float().square().sum().item() / batch.numel()
-                    )
-            if not math.isfinite(sum(map(sum, traces.values()))):
+                    if gradient is not None:
+                        traces[tensor] = traces[tensor] + gradient.float().norm().square() / batch.numel()
+                progress.finish_step()
+            if not all(map(math.isfinite, traces.values())):
                 raise SparsemergeError(f"the model's gradients in {model.dtype} are not finite; load it in float32")
-    return {tensor: statistics.fmean(values) for tensor, values in traces.items()}
+    return {tensor: trace.item() / (PASS_COUNT * len(batches)) for tensor, trace in traces.items()}
 
 
 def _compute_share(layer: _Layer) -> float:

@@ -4,18 +4,19 @@ import math
 from typing import Any
 
 import torch
-from tqdm import tqdm
-from transformers import PreTrainedTokenizerBase
+from transformers import LogitsProcessorList, PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.examples import encode_public_text, get_prefix
-from sparsemerge.training.predictions import disable_dropout
+from sparsemerge.training.predictions import disable_dropout, sample_classes
 from sparsemerge.training.probes import PROBE_LENGTH
+from sparsemerge.training.progress_log import ProgressLog
 
 CALIBRATION_LENGTH, PACKAGED_TOKEN_COUNT = 128, 4096
 # The share of a sampled sequence that is the package's own text, which keeps the model on the subject of contracts.
 PROMPT_SHARE = 0.25
-SEQUENCES_PER_BATCH = 32
+# Each position of a batch reads all weights. The key-value cache of more sequences would outgrow the second moments.
+SEQUENCES_PER_BATCH = 64
 
 
 def encode_packaged_text(model: Any, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> torch.Tensor:
@@ -36,8 +37,7 @@ def create_calibration_tokens(
         return tokens
     prompt_length = len(get_prefix(tokenizer)) + math.ceil(PROMPT_SHARE * length)
     prompts = encode_public_text(tokenizer, prompt_length, PACKAGED_TOKEN_COUNT)
-    batches = prompts[torch.linspace(0, len(prompts) - 1, sequence_count).long()].split(SEQUENCES_PER_BATCH)
-    return torch.cat([_sample_sequences(model, batch, length) for batch in tqdm(batches, "sampling", disable=None)])
+    return _sample_sequences(model, prompts[torch.linspace(0, len(prompts) - 1, sequence_count).long()], length)
 
 
 def _choose_length(model: Any, sequence_length: int) -> int:
@@ -58,14 +58,26 @@ def _select_sequences(tokenizer: PreTrainedTokenizerBase, text: str, count: int,
 
 def _sample_sequences(model: Any, prompts: torch.Tensor, length: int) -> torch.Tensor:
     """Samples from the model's own distribution, whatever its generation_config.json prefers."""
-    prompts, count = prompts.to(model.device), max(1, length - prompts.shape[1])
-    options = {"do_sample": True, "num_beams": 1, "temperature": 1.0, "top_k": 0, "top_p": 1.0, "use_cache": True}
+    batches, count = prompts.to(model.device).split(SEQUENCES_PER_BATCH), max(1, length - prompts.shape[1])
+    progress = ProgressLog("phase 1 of 3, sampling text", len(batches) * count)
+
+    def sample_tokens(_: torch.Tensor, logits: torch.Tensor) -> torch.Tensor:
+        """Makes the greedy search select a sampled token."""
+        progress.finish_step()
+        return logits.scatter_(1, sample_classes(logits)[:, None], torch.finfo(logits.dtype).max)
+
+    options = {
+        "do_sample": False,
+        "num_beams": 1,
+        "penalty_alpha": 0.0,  # Otherwise do_sample=False could select contrastive search.
+        "logits_processor": LogitsProcessorList([sample_tokens]),
+        "min_new_tokens": count,
+        "max_new_tokens": count,
+        "pad_token_id": 0,  # No sequence ends early, so it is never used.
+        "use_cache": True,
+    }
     with disable_dropout(model):
-        return model.generate(
-            input_ids=prompts,
-            attention_mask=torch.ones_like(prompts),
-            min_new_tokens=count,
-            max_new_tokens=count,
-            pad_token_id=0,  # No sequence ends early, so it is never used.
-            **options,
-        ).cpu()
+        sequences = [
+            model.generate(input_ids=item, attention_mask=torch.ones_like(item), **options) for item in batches
+        ]
+    return torch.cat(sequences).cpu()

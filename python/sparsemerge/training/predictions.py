@@ -39,14 +39,19 @@ class Predictions:
         """Returns the summed loss for random targets. Its gradient's second moment is the divergence's curvature."""
         losses = []
         if self.logits is not None:
-            # torch.multinomial draws a random number for each class, which takes longer than a small model's pass.
-            sums = self.logits.detach().softmax(-1, torch.float32).cumsum(-1)
-            targets = torch.searchsorted(sums, torch.rand_like(sums[:, -1:]) * sums[:, -1:])[:, 0]
+            targets = sample_classes(self.logits)
             losses.append(torch.nn.functional.cross_entropy(self.logits.float(), targets, reduction="sum"))
         if self.features is not None:
             scaled = self.features.float() * (2 * FEATURE_DIVERGENCE) ** 0.5 / _compute_feature_size(self.features)
             losses.append((scaled * torch.randn_like(scaled)).sum())
         return torch.stack(losses).sum()
+
+
+def sample_classes(logits: torch.Tensor) -> torch.Tensor:
+    """Returns one random class for each row of logits [prediction, class]."""
+    # torch.multinomial draws a random number for each class, which takes longer than a small model's pass.
+    sums = logits.detach().softmax(-1, torch.float32).cumsum_(-1)
+    return torch.searchsorted(sums, torch.rand_like(sums[:, -1:]) * sums[:, -1:])[:, 0]
 
 
 def accepts_text(model: Any) -> bool:

@@ -10,7 +10,7 @@ USES_ONEDNN = torch.backends.mkldnn.is_available() and platform.machine() == "x8
 
 
 def compute_product(inputs: torch.Tensor, weight: torch.Tensor, addend: torch.Tensor | None = None) -> torch.Tensor:
-    """Returns inputs @ weight.T + addend in the dtype of `inputs`. It may overwrite `addend`."""
+    """Returns inputs @ weight.T + addend in the dtype of `inputs`. The sum is stored in `addend`."""
     weight = weight.to(inputs.dtype)
     if not inputs.numel():  # An expert may get no token, and oneDNN refuses empty matrices.
         return inputs.new_zeros(len(inputs), len(weight)) if addend is None else addend

@@ -5,6 +5,7 @@ import dataclasses
 import torch
 
 from sparsemerge.training.map_factors import expand_levels, quantize_factors, restore_factors
+from sparsemerge.training.products import compute_product
 
 OVERSAMPLING = 8
 # Maps with equal factor counts are multiplied in one batch.
@@ -42,7 +43,8 @@ class SecondMoment:
         self._factor_limit = factor_limit if width > 2 * factor_limit else width
         self._sample_count = 0
         self._squares = torch.zeros(width, device=device)
-        self._product = torch.zeros(width, min(width, self._factor_limit + OVERSAMPLING), device=device)
+        # One vector per row, as in the basis, because the products are fastest in that layout.
+        self._product = torch.zeros(min(width, self._factor_limit + OVERSAMPLING), width, device=device)
         self._basis: torch.Tensor | None = None
 
     def has_samples(self) -> bool:
@@ -57,24 +59,24 @@ class SecondMoment:
         """Adds the vectors along the last dimension to the current pass."""
         samples = samples.detach().reshape(-1, len(self._squares)).float()
         if self._basis is not None:
-            self._product.addmm_(samples.T, samples @ self._basis)
+            compute_product(compute_product(self._basis, samples), samples.T, self._product)
             return
         self._sample_count += len(samples)
         self._squares += samples.square().sum(0)
-        for sums in (self._product.T, self.combinations):
-            sums.addmm_(torch.randn(len(sums), len(samples), device=samples.device), samples)
+        for sums in (self._product, self.combinations):
+            compute_product(torch.randn(len(sums), len(samples), device=samples.device), samples.T, sums)
 
     def start_next_pass(self) -> None:
         """Ends a pass over the samples."""
         if self.has_samples():
-            diagonal = self._compute_diagonal()[:, None]
-            self._basis = diagonal * torch.linalg.qr(diagonal * self._product).Q
+            diagonal = self._compute_diagonal()
+            self._basis = diagonal * torch.linalg.qr((diagonal * self._product).T).Q.T
             self._product.zero_()
 
     def compute_whitening(self) -> Whitening:
         """Returns the whitening, which shrinks the largest eigenvalues to the last one. It needs two passes."""
         diagonal = self._compute_diagonal()
-        vectors, eigenvalues, _ = torch.linalg.svd(diagonal[:, None] * self._product, full_matrices=False)
+        vectors, eigenvalues, _ = torch.linalg.svd((diagonal * self._product).T, full_matrices=False)
         count = max(1, min(self._factor_limit, self._sample_count // MINIMUM_SAMPLES_PER_FACTOR))
         vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
         total = (self._squares * diagonal**2).sum()
