@@ -24,10 +24,7 @@ def is_output_factor(name: str) -> bool:
 
 
 class TensorMap(torch.nn.Module):
-    """Maps each row x of one tensor to (x + (x @ vectors * coefficients) @ vectors.T) * diagonal.
-
-    `parts` are those three or, if that needs fewer multiplications, the one matrix that has the same effect.
-    """
+    """Maps each row x of one tensor to (x + (x @ vectors * coefficients) @ vectors.T) * diagonal."""
 
     def __init__(self, name: str, shape: torch.Size, *parts: torch.Tensor) -> None:
         super().__init__()
@@ -36,10 +33,6 @@ class TensorMap(torch.nn.Module):
         # Unlike buffers, attributes stay out of the state dict and are not rounded by a cast of the model.
         self.parts = [part.float() for part in parts]
         self.file_entries = dict(zip(PART_NAMES, parts, strict=True))
-        width, factor_count = self.file_entries["vectors"].shape
-        if 2 * factor_count >= width:
-            diagonal, vectors, coefficients = (part.double() for part in parts)
-            self.parts = [(diagonal.diag() + (vectors * coefficients) @ vectors.T * diagonal).float()]
 
     @classmethod
     def from_entries(cls, name: str, shape: torch.Size, entries: dict[str, torch.Tensor]) -> "TensorMap":
@@ -59,32 +52,23 @@ class TensorMap(torch.nn.Module):
 
     def invert_values(self, plain: torch.Tensor) -> torch.Tensor:
         """Returns the run's coordinates of a plain tensor."""
-        parts = [part.to(plain.device, torch.float64) for part in self.parts]
-        rows = (plain.flatten(1).T if self.maps_columns else plain.reshape(-1, len(parts[0]))).double()
-        if len(parts) == 1:
-            rows = torch.linalg.solve(parts[0], rows, left=False)
-        else:
-            diagonal, vectors, coefficients = parts
-            inner = torch.eye(len(coefficients)).to(vectors) + vectors.T @ vectors * coefficients
-            rows = rows / diagonal
-            rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
+        diagonal, vectors, coefficients = (part.to(plain.device, torch.float64) for part in self.parts)
+        rows = (plain.flatten(1).T if self.maps_columns else plain.reshape(-1, len(diagonal))).double() / diagonal
+        inner = torch.eye(len(coefficients)).to(vectors) + vectors.T @ vectors * coefficients
+        rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
         return (rows.T if self.maps_columns else rows).reshape(plain.shape).to(plain.dtype)
 
     def forward(self, values: torch.Tensor, multiply_matrices: Callable[..., torch.Tensor] = torch.mm) -> torch.Tensor:
         """Returns the plain tensor. Leading dimensions of `values` are preserved."""
         self.parts = [part.to(values.device) for part in self.parts]
-        parts = [part.to(values.dtype) for part in self.parts]
-        width = len(parts[0])
+        diagonal, vectors, coefficients = (part.to(values.dtype) for part in self.parts)
+        width = len(diagonal)
         # One product over the rows of all leading dimensions reads the parts only once.
         stack = values.reshape(-1, width, math.prod(self.shape[1:])).mT if self.maps_columns else values
         rows = stack.reshape(-1, width)
         with torch.autocast(values.device.type, enabled=False):
-            if len(parts) == 1:
-                plain = multiply_matrices(rows, parts[0])
-            else:
-                diagonal, vectors, coefficients = parts
-                components = multiply_matrices(rows, vectors) * coefficients
-                plain = multiply_matrices(components, vectors.T).add_(rows) * diagonal
+            components = multiply_matrices(rows, vectors) * coefficients
+            plain = multiply_matrices(components, vectors.T).add_(rows) * diagonal
         return (plain.view(stack.shape).mT.contiguous() if self.maps_columns else plain).reshape(values.shape)
 
 

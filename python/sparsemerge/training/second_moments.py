@@ -39,7 +39,7 @@ class SecondMoment:
 
     def __init__(self, width: int, factor_limit: int, device: torch.device, combination_count: int = 0) -> None:
         self.combinations = torch.zeros(combination_count, width, device=device)
-        # A narrow layer's map is one dense matrix, so further factors add no multiplications.
+        # The factors of a narrow layer cost little, so it may have as many as its width.
         self._factor_limit = factor_limit if width > 2 * factor_limit else width
         self._sample_count = 0
         self._squares = torch.zeros(width, device=device)
