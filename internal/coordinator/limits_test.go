@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -14,17 +15,21 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-// startRequest sends a request to the first coordinator on a connection of its own, with a body that may be shorter than
-// contentLength. statuses receives the response's status code, or 0 if the connection ends without one.
-func (f *fixture) startRequest(member *testMember, requestLine string, contentLength int, body []byte, statuses chan<- int) {
+// openConnection connects the member to the first coordinator.
+func (f *fixture) openConnection(member *testMember) net.Conn {
 	tlsConfig, err := identity.NewMemberTLS(member.key, f.cluster.Operator.Credentials.AuthorityDigest, identity.RoleCoordinator)
 	require.NoError(f, err)
-	address := f.cluster.Coordinators[0].Address
-	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(f.getContext(), "tcp", address)
+	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(f.getContext(), "tcp", f.cluster.Coordinators[0].Address)
 	require.NoError(f, err)
 	f.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+// startRequest sends a request with a body that may be shorter than contentLength. statuses receives the response's status
+// code, or 0 if the connection ends without one.
+func (f *fixture) startRequest(connection net.Conn, requestLine string, contentLength int, body []byte, statuses chan<- int) {
 	require.NoError(f, connection.SetDeadline(time.Now().Add(time.Minute)))
-	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: %s\r\nSparsemerge-Protocol: 2\r\nContent-Length: %d\r\n\r\n%s", requestLine, address, contentLength, body)
+	_, err := fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: %s\r\nSparsemerge-Protocol: 2\r\nContent-Length: %d\r\n\r\n%s", requestLine, connection.RemoteAddr(), contentLength, body)
 	require.NoError(f, err)
 	go func() {
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
@@ -32,8 +37,8 @@ func (f *fixture) startRequest(member *testMember, requestLine string, contentLe
 			statuses <- 0
 			return
 		}
+		_ = response.Body.Close() // This reads the rest of the response, so the connection can be reused.
 		statuses <- response.StatusCode
-		_ = response.Body.Close()
 	}()
 }
 
@@ -43,7 +48,7 @@ func TestANewUploadInterruptsOneThatIsStillArriving(t *testing.T) {
 	update := f.signUpdate(member.key, f.createHeader(member, 1), 10, 1)
 	requestLine := "POST " + protocol.RouteSubmitUpdate.FormatPath(f.run)
 	for range 2 {
-		f.startRequest(member, requestLine, len(update), update[:len(update)-1], statuses)
+		f.startRequest(f.openConnection(member), requestLine, len(update), update[:len(update)-1], statuses)
 	}
 	require.Equal(t, http.StatusRequestTimeout, <-statuses)
 
@@ -54,7 +59,7 @@ func TestANewUploadInterruptsOneThatIsStillArriving(t *testing.T) {
 	case <-time.After(time.Second):
 	}
 	completeStatuses := make(chan int, 1)
-	f.startRequest(member, requestLine, len(update), update, completeStatuses)
+	f.startRequest(f.openConnection(member), requestLine, len(update), update, completeStatuses)
 	require.Equal(t, http.StatusOK, <-completeStatuses)
 	require.Equal(t, http.StatusRequestTimeout, <-statuses)
 }
@@ -65,7 +70,7 @@ func TestAMemberHasAtMost32RequestsAndARevocationEndsThem(t *testing.T) {
 	member, statuses := f.members[0], make(chan int, requestLimit+excessCount)
 	requestLine := "GET " + protocol.RouteView.FormatPath() + "?tag=" + f.waitForRound(member, 1).Tag
 	for range requestLimit + excessCount {
-		f.startRequest(member, requestLine, 0, nil, statuses)
+		f.startRequest(f.openConnection(member), requestLine, 0, nil, statuses)
 	}
 	for range excessCount {
 		require.Equal(t, http.StatusServiceUnavailable, <-statuses)
@@ -84,12 +89,20 @@ func TestStalledUploadsDelayNoOtherUpload(t *testing.T) {
 	for _, member := range f.members {
 		updates = append(updates, f.signUpdate(member.key, f.createHeader(member, 1), 10, 1))
 	}
+	// The handshakes must not use up the first stalled upload's timeout. An unused connection would time out as well.
+	var connections []net.Conn
+	for _, member := range f.members {
+		connection, statuses := f.openConnection(member), make(chan int, 1)
+		f.startRequest(connection, "GET "+protocol.RouteView.FormatPath(), 0, nil, statuses)
+		require.NotZero(t, <-statuses)
+		connections = append(connections, connection)
+	}
 	stalledStatuses, honestStatuses := make(chan int, stalledCount), make(chan int, honestCount)
 	for index, update := range updates {
 		if index < stalledCount {
-			f.startRequest(f.members[index], requestLine, len(update), update[:len(update)-1], stalledStatuses)
+			f.startRequest(connections[index], requestLine, len(update), update[:len(update)-1], stalledStatuses)
 		} else {
-			f.startRequest(f.members[index], requestLine, len(update), update, honestStatuses)
+			f.startRequest(connections[index], requestLine, len(update), update, honestStatuses)
 			require.Equal(t, http.StatusOK, <-honestStatuses)
 		}
 	}
