@@ -37,7 +37,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	resumeTrainer := trainer.PauseTraining()
 
 	round := f.startGatedRound()
-	heal := f.Testbed.Network.AddRules(faults.Rule{Source: faults.SimulatedMembers, Effect: faults.DropReplies})
+	heal := f.Testbed.Network.AddRules(faults.Rule{Source: faults.SimulatedMembers, Effect: faults.DropRepliesAfterHandshake})
 	round.releaseAll()
 	f.waitUntil("round 1 is published without a reply", func() bool { return f.getStatus().Runs[0].Version == 1 })
 	require.Zero(t, round.countReplies())
@@ -45,7 +45,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	round.finishRound()
 
 	f.waitUntil("the agent has the task of round 2", func() bool { return trainer.GetCheckedRound() == 2 })
-	heal = f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropReplies})
+	heal = f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropRepliesAfterHandshake})
 	resumeTrainer()
 	f.waitUntil("the agent is saved in round 2", func() bool { return f.getAgentStatus(agent).LastSavedRound == 2 })
 	retention := protocol.GetDefaultRunSettings().VersionRetention

@@ -94,6 +94,21 @@ func TestDroppedRepliesStillDeliverRequests(t *testing.T) {
 	require.ErrorIs(t, readByte(client, 100*time.Millisecond), os.ErrDeadlineExceeded)
 }
 
+func TestOnlyTheHandshakeIsAnsweredWhileLaterRepliesAreDropped(t *testing.T) {
+	network, client, server := connectThroughNetwork(t)
+	network.AddRules(Rule{Source: "client", Effect: DropRepliesAfterHandshake})
+	exchangeBytes := func(timeout time.Duration) error {
+		for _, connection := range []net.Conn{client, server} {
+			_, err := connection.Write([]byte{1})
+			require.NoError(t, err)
+		}
+		require.NoError(t, readByte(server, time.Minute))
+		return readByte(client, timeout)
+	}
+	require.NoError(t, exchangeBytes(time.Minute))
+	require.ErrorIs(t, exchangeBytes(100*time.Millisecond), os.ErrDeadlineExceeded)
+}
+
 // Every container, sandbox or `ip netns exec` that starts on the machine copies the mounts that exist at that time.
 func TestPowerLossRemountsDiskThatAnotherMountNamespaceHolds(t *testing.T) {
 	disk := mountTestDisk(t)

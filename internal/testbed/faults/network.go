@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/platform/wait"
@@ -28,6 +29,9 @@ const (
 	// DropReplies delivers what the source sends and discards what the destination returns. A connection that has lost
 	// bytes is reset when more arrive after the rule is removed.
 	DropReplies
+	// DropRepliesAfterHandshake is DropReplies from the first write that follows a read, so that new TLS connections
+	// deliver their requests too.
+	DropRepliesAfterHandshake
 )
 
 // Rule applies to the connections that Source opens to Destination. Both are names; an empty name matches all.
@@ -123,6 +127,8 @@ type ruledConnection struct {
 	closeOnce    sync.Once
 	closed       chan struct{}
 
+	hasRead, hasEndedHandshake atomic.Bool
+
 	// queue holds what was written during a partition, as a socket's send buffer does. Without it, the alert that TLS
 	// writes when a client abandons a request would block that client.
 	mutex sync.Mutex
@@ -132,6 +138,7 @@ type ruledConnection struct {
 }
 
 func (c *ruledConnection) Write(content []byte) (int, error) {
+	c.hasEndedHandshake.Store(c.hasRead.Load())
 	c.mutex.Lock()
 	if isHeld, _ := c.network.hasEffect(c.link, HoldTraffic); isHeld && c.flushed == nil {
 		c.flushed = make(chan struct{})
@@ -177,6 +184,9 @@ func (c *ruledConnection) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		isDropped, _ := c.network.hasEffect(c.link, DropReplies)
+		if c.hasRead.Store(true); !isDropped && c.hasEndedHandshake.Load() {
+			isDropped, _ = c.network.hasEffect(c.link, DropRepliesAfterHandshake)
+		}
 		switch {
 		case isDropped && err == nil:
 			c.hasLostBytes = true
