@@ -139,7 +139,7 @@ def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkey
 
 
 @pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
-def test_weights_are_packed_only_in_float32_with_spare_memory_and_keep_the_results(monkeypatch, dtype, tolerance):
+def test_weights_are_packed_only_with_spare_memory_and_keep_the_results(monkeypatch, dtype, tolerance):
     reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
     prepare_model(model, CPU, dtype)
     if not (layers := kernels.list_packable_layers(model, dtype)):
@@ -147,7 +147,7 @@ def test_weights_are_packed_only_in_float32_with_spare_memory_and_keep_the_resul
     divergence = precision.measure_divergence(model, TOKENS, CPU)
     required_bytes = memory.count_reserved_bytes(model)
     required_bytes += 4 * memory.ACTIVATION_OVERHEAD * memory.measure_activations(model, TOKENS[:1])
-    for byte_count, is_packed in [(required_bytes, False), (2**40, dtype == torch.float32)]:
+    for byte_count, is_packed in [(required_bytes, False), (2**40, True)]:
         monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
         assert memory.fit_passes(model, TOKENS[:1], 4) == 4
         assert {hasattr(layer, "packed_weights") for layer in layers} == {is_packed}

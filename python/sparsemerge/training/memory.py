@@ -35,8 +35,7 @@ CGROUP_ROOT = Path("/sys/fs/cgroup")
 def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
     """Returns how many sequences like `tokens` fit in a CPU pass, up to `batch_size`.
 
-    If none fits, it checkpoints. If memory remains after `batch_size` sequences, it packs a float32 model's frozen
-    layers. In bfloat16 that gains nothing (journal/trainer-throughput.md).
+    If none fits, it checkpoints. If memory remains after `batch_size` sequences, it packs the frozen layers.
     """
     sequence_bytes = ACTIVATION_OVERHEAD * measure_activations(model, tokens)
     sequence_count = (count_available_bytes() / count_processes() - count_reserved_bytes(model)) / sequence_bytes
@@ -47,7 +46,7 @@ def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
         logger.info("memory is short, so %d of %d layers recompute their activations", len(selected), len(blocks))
     dtype = model.get_input_embeddings().weight.dtype
     packed_bytes = 2 * dtype.itemsize * sum(layer.weight.numel() for layer in list_packable_layers(model, dtype))
-    if dtype == torch.float32 and packed_bytes <= PACKED_MEMORY_SHARE * (sequence_count - batch_size) * sequence_bytes:
+    if packed_bytes <= PACKED_MEMORY_SHARE * (sequence_count - batch_size) * sequence_bytes:
         pack_frozen_layers(model, dtype, batch_size * tokens.numel())
     return max(1, min(batch_size, int(sequence_count)))
 
