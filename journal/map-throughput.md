@@ -26,5 +26,7 @@ Whole steps in tokens/s, median and range of three runs, on the machines of [the
 **The goal of no lower speed is missed**, by 8 to 16% in four rows. **A gain from oneDNN does not show in whole steps**: the expected 4% is below the
 spread, and its median is lower in three rows of four. It is kept on the isolated measurement alone. Probes and evaluations still use `torch.mm`.
 
+[Later work](step-cost.md) saved time elsewhere in the step.
+
 A first series on an idle machine timed out in all six runs without output. That machine probably lacked bfloat16, as the next one of its kind did:
 the [same wrong guess](trainer-throughput.md) as before.

@@ -30,7 +30,7 @@ Each change removed alone, on SmolLM2-360M, three runs:
 - With the map applied tensor by tensor, a 32-layer model of width 16, whose time is all Python and dispatch as on a GPU, ran at 0.74
   of the stock Trainer's speed. Mapping tensors of equal shape in one batch made that 1.8 (one run each).
 
-Tried and not kept:
+Tried and not kept at the time ([closer measurements](step-cost.md) later brought back packing, the attention and GELU):
 
 | Attempt | Result |
 | --- | --- |
