@@ -81,6 +81,7 @@ type testCluster struct {
 	replicas      map[uint64]*testReplica
 	peers         map[uint64]string
 	retainedCount int
+	retryCount    atomic.Int64
 }
 
 func newTestCluster(t testing.TB, voterCount uint64) *testCluster {
@@ -232,6 +233,7 @@ func (c *testCluster) retryWhileUnavailable(request func(context.Context) error)
 		if err := request(ctx); !errors.Is(err, ErrUnavailable) {
 			return err
 		}
+		c.retryCount.Add(1)
 		time.Sleep(10 * time.Millisecond)
 	}
 }

@@ -1,0 +1,33 @@
+# Tests on a starved machine
+
+One cluster test failed once in CI. To find the others of its kind, the test binaries ran in two to eight copies on two cores that other
+work also used. One failure was the system's; see the returning member in [reserved-slots.md](reserved-slots.md). These were the tests':
+
+| The test assumed that | What the system correctly did | The test now |
+| --- | --- | --- |
+| a former sign flipper's honest delta arrives within a 1 s round (failed 3 of 3 runs) | its agent sent the negated residual, and screening suspended it again | trains that member in lockstep mode |
+| a client has an idle connection when replies begin to be dropped | it reconnected, and no handshake could end | lets handshakes pass |
+| the final residual check happens within about five empty rounds | the agent's backoff made it take an update as each round opened | switches the trainers to lockstep mode for that check |
+| a member without requests is not absent within 3 s | closed the round empty | keeps the members polling |
+| no aggregator is descheduled for 600 ms | reassigned the shard | repeats the round if that was logged, at most four times |
+| no replica loses its leader during 60 submits | transferred blobs again | repeats the measurement if a request was repeated, at most four times |
+| the status is read within 15 s of a round | warned of too few trainers | keeps task requests open |
+| 530 handshakes take less than 20 s | timed out the first stalled upload | connects first |
+| two reports are requested in the same second | stated two different durations | ignores that duration |
+
+Screening also follows a publication asynchronously, so the tests that depend on its round wait for it. That race was found by reading.
+
+## What remains
+
+Timeouts of 1 to 4 minutes and round deadlines were not widened. They still expire when a cluster is starved until it has no
+leader: two copies of `test/faults` on two shared cores could not enrol 400 members, and the rounds of the test of invalid input
+reached their 30 s deadline. The agents' crash test needs a delta to be saved within its 2 s deadline.
+
+After such an availability violation, the load generator also reported wrong sums. It had been canceled within the check of a version,
+and applied that version again. Only the first violation of such a report counts.
+
+## Wrong guesses
+
+- That the unseeded noise of the private step-size test was near its limit. Eleven runs varied by at most 0.05 for either batch size, with at least 0.54 to spare.
+- That a delay of 1.2 s in each residual check would reproduce the final check's failure. It took eight rounds without a check.
+- That `taskset` confines the load. Dozens of clusters on one disk raised commits to 2 s, so later runs kept their files in memory.
