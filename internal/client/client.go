@@ -68,7 +68,9 @@ type Client struct {
 
 	mutex        sync.Mutex
 	coordinators []string
-	current      string
+	// current differs from initial after a failure. viewCount counts the views since the last failure.
+	initial, current string
+	viewCount        int
 }
 
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
@@ -86,8 +88,11 @@ func (c *Client) SetCoordinators(addresses []string) {
 		return
 	}
 	c.coordinators = slices.Clone(addresses)
+	if !slices.Contains(addresses, c.initial) {
+		c.initial = addresses[rand.IntN(len(addresses))]
+	}
 	if !slices.Contains(addresses, c.current) {
-		c.current = addresses[rand.IntN(len(addresses))]
+		c.current = c.initial
 	}
 }
 
@@ -119,7 +124,7 @@ func (c *Client) reportFailure(address string, err error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current == address {
+	if c.viewCount = 0; c.current == address {
 		c.current = c.coordinators[(slices.Index(c.coordinators, address)+1)%len(c.coordinators)]
 	}
 }

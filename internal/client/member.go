@@ -13,6 +13,9 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// viewsPerReplicaProbe is about two rounds.
+const viewsPerReplicaProbe = 4
+
 // EnrolMember binds the client's TLS key to the invitation with the given token.
 func (c *Client) EnrolMember(ctx context.Context, token string) (protocol.Enrolment, error) {
 	return callJSON[protocol.Enrolment](ctx, c, newRequest(protocol.RouteEnrol), protocol.EnrolmentRequest{Token: token})
@@ -42,7 +45,24 @@ func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Re
 		view, err = c.pollReplica(ctx, address, stallTimeout, tag, readiness)
 		return err
 	})
+	if err == nil {
+		go c.restoreInitialReplica(context.WithoutCancel(ctx), readiness)
+	}
 	return view, err
+}
+
+// restoreInitialReplica returns to the initial replica once that answers with a view again. Without it, successive
+// failures or a rolling upgrade would move all members to one replica.
+func (c *Client) restoreInitialReplica(ctx context.Context, readiness protocol.Readiness) {
+	c.mutex.Lock()
+	c.viewCount++
+	address, isDue := c.initial, c.current != c.initial && c.viewCount%viewsPerReplicaProbe == 0
+	c.mutex.Unlock()
+	if isDue && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), func([]byte) error { return nil }) == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.current = c.initial
+	}
 }
 
 // SetRequiredLink makes later view requests report the slowest_link_mbit that would admit the member, or nothing if mbit is 0.
@@ -50,14 +70,18 @@ func (c *Client) SetRequiredLink(mbit float64) {
 	c.requiredLink.Store(&mbit)
 }
 
-// pollReplica is one attempt of PollView.
-func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout time.Duration, tag string, readiness protocol.Readiness) (view View, err error) {
+func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) request {
 	message := newRequest(protocol.RouteView)
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
 	if mbit := c.requiredLink.Load(); mbit != nil && *mbit > 0 {
 		message.path += fmt.Sprintf("&%s=%f", protocol.ParameterRequiredLink, *mbit)
 	}
-	err = c.callReplica(ctx, address, stallTimeout, message, func(content []byte) error {
+	return message
+}
+
+// pollReplica is one attempt of PollView.
+func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout time.Duration, tag string, readiness protocol.Readiness) (view View, err error) {
+	err = c.callReplica(ctx, address, stallTimeout, c.newViewRequest(tag, readiness), func(content []byte) error {
 		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
 			return err
 		}
