@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
@@ -167,7 +168,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	if err != nil {
 		return "", err
 	}
-	summary, err := protocol.CheckBounds(partitioning, plan, save.Weight, a.content[protocol.UpdateOverhead:])
+	summary, err := a.checkBounds(partitioning, plan)
 	if err != nil {
 		return "", err
 	}
@@ -184,6 +185,13 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	}
 	outcome, _, err = a.lookUpOutcome(ctx, save)
 	return outcome, err
+}
+
+// checkBounds ignores the request's context, so that a sender that disconnects does not escape the audit log.
+func (a *admission) checkBounds(partitioning *codec.Partitioning, plan recipe.Plan) (codec.Summary, error) {
+	a.uploads.validations <- struct{}{}
+	defer func() { <-a.uploads.validations }()
+	return protocol.CheckBounds(partitioning, plan, a.header.Weight, a.content[protocol.UpdateOverhead:])
 }
 
 // submitUntilDecided keeps a deferred update and submits it again after each change, so that the member

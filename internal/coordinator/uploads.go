@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,9 @@ const (
 // uploadSlots admits one upload per member, and bounds the memory of all uploads.
 type uploadSlots struct {
 	receiveBuffer, completeUploads, heldUploads *semaphore.Weighted
+	// validations leaves one core to Raft, replication and the merge's prefetch. Go schedules goroutines in arrival order,
+	// so each of their steps would otherwise wait for a whole burst of validations. See journal/server-cpu.md.
+	validations chan struct{}
 
 	mutex    sync.Mutex
 	byMember map[uint32]*uploadSlot
@@ -45,7 +49,7 @@ func newUploadSlots() *uploadSlots {
 	return &uploadSlots{
 		receiveBuffer:   semaphore.NewWeighted(receiveBufferBytes),
 		completeUploads: semaphore.NewWeighted(completeUploadLimit), heldUploads: semaphore.NewWeighted(heldUploadLimit),
-		byMember: map[uint32]*uploadSlot{},
+		validations: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), byMember: map[uint32]*uploadSlot{},
 	}
 }
 
