@@ -28,7 +28,7 @@ type SumStatistics struct {
 // MeasurePartition returns the statistics of the sums of partition, given in local order.
 func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatistics {
 	var statistics SumStatistics
-	for position, stripeHash := range p.partitionHashes[partition] {
+	for position, stripeHash := range p.partitionHashes[partition][:len(p.partitionStripes[partition])] {
 		dotProduct, squaredNorm := measureStripe(getStripe(sums, position))
 		statistics.AddStatistics(SumStatistics{Checksum: dotProduct * stripeHash, SquaredNorm: squaredNorm})
 	}

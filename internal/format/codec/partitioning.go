@@ -36,7 +36,7 @@ type Partitioning struct {
 	// partitionStripes lists each partition's stripes in ascending order.
 	partitionStripes [][]uint32
 	// partitionHashes holds the checksum's hash of each of those stripes.
-	partitionHashes [][]uint64
+	partitionHashes [][maximumPartitionStripes]uint64
 	stripeLocations []stripeLocation
 }
 
@@ -54,7 +54,7 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 	p := &Partitioning{
 		parameterCount:   parameterCount,
 		partitionStripes: make([][]uint32, partitionCount),
-		partitionHashes:  make([][]uint64, partitionCount),
+		partitionHashes:  make([][maximumPartitionStripes]uint64, partitionCount),
 		stripeLocations:  make([]stripeLocation, stripeCount),
 	}
 	permutation := make([]int, partitionCount)
@@ -68,7 +68,7 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 			stripe := firstStripe + position
 			p.stripeLocations[stripe] = stripeLocation{uint32(partition), uint32(firstStripe / partitionCount * StripeLength)}
 			p.partitionStripes[partition] = append(p.partitionStripes[partition], uint32(stripe))
-			p.partitionHashes[partition] = append(p.partitionHashes[partition], hashStripe(stripe))
+			p.partitionHashes[partition][firstStripe/partitionCount] = hashStripe(stripe)
 		}
 	}
 	return p, nil

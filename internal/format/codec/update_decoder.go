@@ -47,26 +47,23 @@ func (u *Update) HasEntries(partition int) bool {
 
 // InspectUpdate validates payload completely and summarizes it.
 func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
-	var summary Summary
-	err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
-		summary.addEntries(entries, p.partitionHashes[partition])
+	var checksum uint64
+	summary, err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
+		checksum += computeChecksum(entries, &p.partitionHashes[partition])
 	})
-	if err != nil {
-		return Summary{}, err
+	if err == nil {
+		summary.Checksum = checksum
 	}
-	return summary, nil
+	return summary, err
 }
 
 //go:noinline
-func (s *Summary) addEntries(entries []localEntry, stripeHashes []uint64) {
-	var maximumSquare, squaredNorm, checksum uint64
+func computeChecksum(entries []localEntry, stripeHashes *[maximumPartitionStripes]uint64) (checksum uint64) {
 	for position := range entries {
-		index, level := entries[position].index, uint64(entries[position].level)
-		checksum += level * stripeHashes[index>>stripeBits] * offsetHashes[index%StripeLength]
-		maximumSquare, squaredNorm = max(maximumSquare, level*level), squaredNorm+level*level
+		index := entries[position].index
+		checksum += uint64(entries[position].level) * stripeHashes[index>>stripeBits%maximumPartitionStripes] * offsetHashes[index%StripeLength]
 	}
-	maximumLevel := max(s.MaximumLevel, int32(math.Sqrt(float64(maximumSquare))))
-	*s = Summary{s.EntryCount + len(entries), maximumLevel, s.SquaredNorm + squaredNorm, s.Checksum + checksum}
+	return checksum
 }
 
 // DecodeUpdate returns the entries of payload.
@@ -74,7 +71,7 @@ func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 	// An entry takes at least one bit, and rarely under four, so the allocations are proportional to the payload size.
 	unordered := make([]localEntry, 0, 2*len(payload))
 	stripeStarts := make([]uint32, len(p.stripeLocations)+1)
-	err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
+	_, err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
 		for _, entry := range entries {
 			entry.index = p.GetFlatIndex(partition, entry.index)
 			unordered = append(unordered, entry)
@@ -96,13 +93,23 @@ func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 	return entries, nil
 }
 
-func visitUpdate(p *Partitioning, payload []byte, visit func(partition int, entries []localEntry)) error {
+// visitUpdate returns a summary without the checksum.
+func visitUpdate(p *Partitioning, payload []byte, visit func(partition int, entries []localEntry)) (summary Summary, err error) {
 	update, err := ParseUpdate(p, payload)
-	var decoder SegmentDecoder
-	for partition := 0; err == nil && partition < p.GetPartitionCount(); partition++ {
-		_, err = decoder.decodeSegment(update, partition, func(entries []localEntry) { visit(partition, entries) })
+	if err != nil {
+		return Summary{}, err
 	}
-	return err
+	var decoder SegmentDecoder
+	for partition := range p.GetPartitionCount() {
+		count, err := decoder.decodeSegment(update, partition, func(entries []localEntry) { visit(partition, entries) })
+		if err != nil {
+			return Summary{}, err
+		}
+		summary.EntryCount += count
+		summary.SquaredNorm += decoder.squaredNorm
+		summary.MaximumLevel = max(summary.MaximumLevel, int32(decoder.maximumLevel))
+	}
+	return summary, nil
 }
 
 // localEntry is an entry whose index counts within its partition.
@@ -121,7 +128,7 @@ const (
 )
 
 // SegmentDecoder decodes a segment in chunks. Admission and merge both use it. Its arrays have a fixed size, so that one
-// register addresses them and the decoding loop spills none. The zero value is ready; it is not safe for concurrent use.
+// register addresses them in the decoding loop. The zero value is ready; it is not safe for concurrent use.
 type SegmentDecoder struct {
 	// input starts with the chunk's bytes. Other bytes are left from earlier chunks; a segment that uses them is refused.
 	input   [chunkInputSize + 8]byte
@@ -131,8 +138,9 @@ type SegmentDecoder struct {
 	bitCount                 uint32
 	gapState, magnitudeState uint32
 	history, lastIndex       uint32
-	// magnitudeUnion is the bitwise OR of the absolute levels above 4.
-	magnitudeUnion uint32
+	// maximumLevel and squaredNorm describe the segment. Until an entry is decoded, its absolute level counts as 1.
+	maximumLevel uint32
+	squaredNorm  uint64
 }
 
 // AddSegment adds the levels that update has in partition to sums, which are in local order, and
@@ -157,6 +165,7 @@ func addLevels(sums []int32, entries []localEntry) {
 func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func([]localEntry)) (int, error) {
 	segment := update.frame.body[update.frame.offsets[partition]:update.frame.offsets[partition+1]]
 	if len(segment) == 0 {
+		d.maximumLevel, d.squaredNorm = 0, 0
 		return 0, nil
 	}
 	length := update.partitioning.GetPartitionLength(partition)
@@ -167,7 +176,7 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func
 	input := segment[size:]
 	states := bitReader{input: input}
 	d.gapState, d.magnitudeState = states.readBits(stateBits), states.readBits(stateBits)
-	d.bitCount, d.history, d.lastIndex, d.magnitudeUnion = 2*stateBits, initialHistory, math.MaxUint32, 0
+	d.bitCount, d.history, d.lastIndex, d.maximumLevel, d.squaredNorm = 2*stateBits, initialHistory, math.MaxUint32, 1, count
 	for remainingCount := int(count); remainingCount > 0; remainingCount -= chunkLength {
 		entryCount := min(remainingCount, chunkLength)
 		input, d.bitCount = input[d.bitCount/8:], d.bitCount%8
@@ -178,7 +187,7 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func
 		if d.lastIndex >= uint32(length) {
 			return 0, newMalformedError("partition %d has index %d, beyond its length %d", partition, d.lastIndex, length)
 		}
-		if d.magnitudeUnion > MaximumLevel {
+		if d.maximumLevel > MaximumLevel {
 			return 0, newMalformedError("partition %d has a level above %d in absolute value", partition, MaximumLevel)
 		}
 		visit(d.entries[chunkLength-entryCount:])
@@ -191,7 +200,7 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func
 
 // decodeChunk fills d.entries from position to their end.
 func (d *SegmentDecoder) decodeChunk(tables *decodingTables, position uint) {
-	gapState, magnitudeState, history, index, bitCount := d.gapState, d.magnitudeState, d.history, d.lastIndex, d.bitCount
+	gapState, magnitudeState, history, bitCount := d.gapState, d.magnitudeState, d.history, d.bitCount
 	_ = tables.classMasks[0] // Moves the nil check out of the loop.
 	for ; position < chunkLength; position++ {
 		// This is selectUpdateContext with a predictable branch, which keeps the comparison out of the dependency chain.
@@ -202,26 +211,28 @@ func (d *SegmentDecoder) decodeChunk(tables *decodingTables, position uint) {
 		gapState, magnitudeState = (contextStart+gapState)%decodingTableLength, (contextStart+magnitudeState)%decodingTableLength
 		offset := uint(bitCount) / 8 % chunkInputSize
 		window := binary.LittleEndian.Uint64(d.input[offset:offset+8]) >> (bitCount % 8)
-		sign := -int32(window & 1)
+		d.entries[position].level = tables.signs[window&1]
 		window >>= 1
 
 		class := tables.gaps.classes[gapState]
 		history = advanceHistory(history, uint32(class))
-		index += tables.classSuccessors[class] + uint32(window)>>(tables.gaps.stateBitCounts[gapState]%32)&tables.classMasks[class]
-		d.entries[position].index = index
+		d.lastIndex += tables.classSuccessors[class] + uint32(window)>>(tables.gaps.stateBitCounts[gapState]%32)&tables.classMasks[class]
+		d.entries[position].index = d.lastIndex
 		gapBitCount := uint32(tables.gaps.bitCounts[gapState])
 		gapState = uint32(tables.gaps.stateBases[gapState]) + uint32(window)&uint32(tables.gaps.stateMasks[gapState])
-		window, bitCount = window>>(gapBitCount%64), bitCount+gapBitCount+1
+		bitCount += gapBitCount + 1
 
-		magnitude := uint32(tables.magnitudes.classes[magnitudeState]) + 1
-		if magnitude > 4 { // Smaller classes have no extra bits.
-			class = uint8(magnitude - 1)
-			magnitude = tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
-			d.magnitudeUnion |= magnitude
+		if tables.magnitudes.isUnit[magnitudeState] { // journal/server-cpu.md has the cost of this branch for other updates.
+			magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState])
+			continue
 		}
-		d.entries[position].level = (int32(magnitude) ^ sign) - sign
+		window, class = window>>(gapBitCount%64), tables.magnitudes.classes[magnitudeState]
+		magnitude := tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
+		d.entries[position].level *= int32(magnitude)
+		d.maximumLevel = max(d.maximumLevel, magnitude)
+		d.squaredNorm += uint64(magnitude*magnitude - 1)
 		bitCount += uint32(tables.magnitudes.bitCounts[magnitudeState])
 		magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState]) + uint32(window)&uint32(tables.magnitudes.stateMasks[magnitudeState])
 	}
-	d.gapState, d.magnitudeState, d.history, d.lastIndex, d.bitCount = gapState, magnitudeState, history, index, bitCount
+	d.gapState, d.magnitudeState, d.history, d.bitCount = gapState, magnitudeState, history, bitCount
 }

@@ -47,16 +47,21 @@ type decodingTable struct {
 	stateBases, stateMasks [decodingTableLength]uint16
 	// bitCounts includes the extra bits, which follow the state bits.
 	stateBitCounts, bitCounts, classes [decodingTableLength]uint8
+	// isUnit marks the states that decode to 1 and read no bit, as over 90% of a reference update's magnitudes do.
+	isUnit [decodingTableLength]bool
 }
 
-// decodingTables holds everything that decodeEntries looks up, behind one pointer.
+// decodingTables holds everything that decodeChunk looks up, behind one pointer.
 type decodingTables struct {
 	gaps, magnitudes decodingTable
 	// A value plus 1 is its class's successor plus the extra bits, which its class's mask selects.
 	classSuccessors, classMasks [1 << 8]uint32
+	// signs is indexed by the sign bit.
+	signs [2]int32
 }
 
 func (t *decodingTables) fillConstants() {
+	t.signs = [2]int32{1, -1}
 	for class := range uint32(gapClassCount) {
 		extraBitCount := countExtraBits(class)
 		t.classSuccessors[class], t.classMasks[class] = (class-2*extraBitCount)<<extraBitCount+1, 1<<extraBitCount-1
@@ -85,7 +90,7 @@ func (t *decodingTable) buildContext(context int, frequencies []uint32) {
 		stateBitCount := uint8(stateBits + 1 - bits.Len32(rank))
 		t.stateBases[index], t.stateMasks[index] = uint16(rank<<stateBitCount-stateCount), 1<<stateBitCount-1
 		t.stateBitCounts[index], t.bitCounts[index] = stateBitCount, stateBitCount+uint8(countExtraBits(uint32(class)))
-		t.classes[index] = class
+		t.classes[index], t.isUnit[index] = class, class|stateBitCount == 0
 	}
 }
 
