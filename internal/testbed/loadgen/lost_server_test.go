@@ -77,6 +77,7 @@ func BenchmarkLostServer(b *testing.B) {
 	report := session.FinishRun(b.Context())
 	require.Empty(b, report.Violations)
 	b.Logf("median %.2f s, %.4f CPU seconds per update, counts %v", report.VersionIntervalSeconds, report.CPUSecondsPerUpdate, report.Counts)
+	b.Logf("servers %v, usage %v", report.Servers, report.Usage)
 	for _, round := range slices.Sorted(maps.Keys(roundSeconds)) {
 		b.Logf("round %d: %.2f s", round, roundSeconds[round])
 		if role, found := roles[round]; found {
