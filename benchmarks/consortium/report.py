@@ -160,7 +160,7 @@ def create_report(directories: list[Path], target_loss: float) -> Record:
         "seconds_from_opening_to_target_loss": min(target_seconds, default=None),
         "map_download_seconds": round(operator.select_events("create")[0]["map_bytes"] / link_bytes_per_second, 1),
         "version_interval_seconds": compute_quantiles(numpy.diff(list(times.values()))),
-        "stage_seconds": {name: compute_quantiles(row[name] for row in stages) for name in STAGES},
+        "stage_seconds": {name: compute_quantiles(row[name] for row in stages) for name in STAGES if stages},
         "versions": [
             {
                 **{key: record[key] for key in ("version", "saved_count", "delta_bytes")},
