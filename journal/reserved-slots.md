@@ -107,6 +107,16 @@ round after. The test of a returning member failed once in CI for this reason, a
 | Record an ordered list of candidates, which the state machine filters and truncates | exact, but moves policy into the state machine and needs a new field |
 | **Plan the remaining slots for absent members; the opening already drops the slots of absent members** | chosen; if more members are behind than the quorum has slots, such a return can still wait one more round |
 
+## A pipelined trainer with long steps
+
+With 100 real trainers, nearly every round lasted until the expiry: 13.3 s for a plan of 11.9 s. The slowest members had let a reservation
+expire during their first step and stayed below the average, so they were awaited even right after a save. They had no new delta then, and sent nothing.
+
+| Option | Result |
+| --- | --- |
+| Show the reservation in the view, so that the agent sends from its residual | not built: about half of the members are below the average, so a run could reach its quorum while nobody trains |
+| **Await a member that reports its step time only after a miss** | chosen: a median of 12.4 s, in one run. The slowest quarter is saved in 0.50 of the rounds instead of 0.58 |
+
 ## Round 1 without trainers
 
 It opened at once, so its target time had passed or nearly passed when the trainers arrived, and every ten minutes published an empty

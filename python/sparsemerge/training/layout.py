@@ -6,7 +6,7 @@ from typing import Any
 
 import torch
 from peft import PeftModel, get_peft_model_state_dict
-from torch._utils import _flatten_dense_tensors, _unflatten_dense_tensors
+from torch._utils import _flatten_dense_tensors
 
 from sparsemerge.errors import SparsemergeError
 
@@ -70,28 +70,24 @@ class AdapterLayout:
         for tensor, part in self.split_values(values):
             part.copy_(tensor)
 
-    def split_chunks(self) -> Iterator[tuple[list[torch.Tensor], slice]]:
-        """Yields consecutive tensors of one dtype and device, with about CHUNK_SIZE values, and their flat range."""
-        entries, start = zip(self.tensors, itertools.accumulate(self.sizes), strict=True), 0
-        for _, group in itertools.groupby(entries, lambda item: (item[0].dtype, item[0].device, item[1] // CHUNK_SIZE)):
-            tensors, ends = zip(*group, strict=True)
-            yield list(tensors), slice(start, ends[-1])
-            start = ends[-1]
-
     @torch.no_grad()
     def iterate_changes(self, reference: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-        """Yields each chunk's flat difference from `reference`, in float32 on the CPU, and its view of `reference`."""
-        for tensors, indices in self.split_chunks():
-            part = reference[indices]
+        """Yields each chunk's flat difference from `reference`, in float32 on the CPU, and its view of `reference`.
+
+        A chunk has consecutive tensors of one dtype and device, with about CHUNK_SIZE values.
+        """
+        entries, start = zip(self.tensors, itertools.accumulate(self.sizes), strict=True), 0
+        for _, chunk in itertools.groupby(entries, lambda item: (item[0].dtype, item[0].device, item[1] // CHUNK_SIZE)):
+            tensors, ends = zip(*chunk, strict=True)
+            part, start = reference[start : ends[-1]], ends[-1]
             yield _flatten_dense_tensors(tensors).cpu() - part, part
 
     @torch.no_grad()
     def rebase_changes(self, reference: torch.Tensor, start: torch.Tensor) -> None:
         """Sets the model to `start` plus its difference from `reference`, and `reference` to the rounded `start`."""
-        for tensors, indices in self.split_chunks():
-            part, rounded = reference[indices], start[indices].to(tensors[0].dtype)
-            values = _flatten_dense_tensors(tensors).sub_(part.to(tensors[0])).add_(rounded.to(tensors[0]))
-            torch._foreach_copy_(tensors, _unflatten_dense_tensors(values, tensors))
+        for (tensor, part), (_, start_part) in zip(self.split_values(reference), self.split_values(start), strict=True):
+            rounded = start_part.to(tensor.dtype)
+            tensor.sub_(part.to(tensor)).add_(rounded.to(tensor.device))
             part.copy_(rounded)
 
 

@@ -1,0 +1,62 @@
+# Real trainers against the simulator
+
+**Problem.** 400 emulated trainers needed 12 machines for their memory and 11 minutes to start, and they needed 1.2 to 1.3 times the simulator's time.
+
+All figures are from single runs of `quick` on one machine with a load average of 130 to 900. A step took about 195 ms of processor time there.
+
+## The benchmark
+
+| Change | Before | After |
+| --- | --- | --- |
+| Fork the trainers from a parent that holds the model, tokenizer and map | 0.75 GB per member | 0.20 GB with agent and supervisor. 100 members reach round 1 after 46 s |
+| Derive the share from the main thread's processor time per step | It followed the steps' wall-clock time, which hid the background threads | They are charged, and the training share excludes them |
+| Charge the map | A step with the map took 3.75 s | 4.15 s, as in the simulator |
+| Slices of at least 7 ms | The slowest member's first step took twice its estimate, in slices of 2 ms | Not measured by itself |
+
+**A wrong guess:** that the product's own held-out sample would do. One evaluation then took a member over a minute, so the sample stays at one sequence.
+
+## Processor time per submission, in ms
+
+After each member's first nine submissions. Before: 40 members and 168 submissions. After: 100 members and 2,448, with longer slices.
+
+| Part | Before | After | Cause of the change |
+| --- | --- | --- | --- |
+| Steps | 353 | 314 | 1.88 against 1.58 steps; the first sample has mostly fast members |
+| Probes | 12.1 | 7.4 | Fewer in the second sample. One costs 0.7 to 0.9 steps, and the simulator charges about 0.45. No gain from the shorter module walks was isolated |
+| Evaluation | 4.9 | 5.0 | |
+| Requests for vectors | 9.9 | 8.1 | No request for a version that is not evaluated |
+| Requests for delta, status and task | 6.2 | 5.5 | |
+| The rest of the other threads | 8.5 | 5.3 | The benchmark turns off tqdm's thread |
+| Measuring and writing the change | 8.1 | 6.7 | Small tensors are processed in chunks |
+| Moving to the start point | 2.0 | 2.7 | Chunks, since reverted |
+| Checks of the model | 4.4 | within the next row | They run only after a flag has changed |
+| The rest of the main thread: tokenizing, contract check, record, curves | 15 | 14 | |
+| **Outside the steps** | **71** | **55** | |
+
+**Roofline.** One copy of the 1.6 MB vector takes 0.14 ms, and a round needs about eight, so 1 ms. The rest is probably cache misses of code
+that runs once a round: a walk over the model's modules without their names still took 2 to 3 ms, so the checks now read a stored list of flags.
+Each blocked thread also wakes for every stop and continuation, which cost an idle thread about 3 ms a round. That belongs to the emulation, and is not refunded.
+
+| Tried, in a loop on one thread | 393,216 parameters | 35.8M | Decision |
+| --- | --- | --- | --- |
+| Chunks for measuring and rounding | 2.6 to 1.4 ms | 125 to 138 ms | Kept: it gains 0.4% of an emulated round and costs 0.1% of a full-size one |
+| Chunks for the move to the start point | 1.3 to 1.3 ms | 53 to 76 ms | Reverted |
+
+Not built, at about 0.5% each: one prefetch thread across submissions, no status request for the log line, and one pass for both norms.
+
+## The run
+
+The machine stalled for 93 s without free memory, and the duration was extended by as much. The times and shares below exclude the stall.
+
+| | Simulator | Real trainers |
+| --- | --- | --- |
+| Time with the map's download | 1,571 s | 1,567 s |
+| Test loss | 3.671 | 3.687 |
+| Steps | 19,045 | 16,989 |
+| Training share, median | 0.98 | 0.87, and 0.885 late in the run. With the background threads counted as training, as before, 0.90 and 0.92 |
+| Versions | 126, a mean of 11.8 s apart | 119, a median of 12.4 s apart |
+| Share of the rounds saved | 0.60 on average | 0.50 for the slowest quarter, 0.59 to 0.67 for the others |
+
+The 11% of missing steps is about the time that the simulator needs for this difference in loss. The goal of 0.90 at 5 Mbit/s is missed.
+Rounds first lasted 13.3 s because of [unused reservations](reserved-slots.md#a-pipelined-trainer-with-long-steps). Of the remaining 5%, the agent's wait for a late delta is 3%.
+Round 1 took 26 s, because most members need a step and a probe before their first delta.
