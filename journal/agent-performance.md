@@ -42,3 +42,34 @@ On ext4 the whole benchmark did not finish within its 110 s timeout, so the comm
 it took 10.0 s against 0.93 s at 40M, 10.8 times; a task took 1.70 s against 0.16 s. On an overloaded machine the commit's ratio was
 15 and 19. Every step is linear. Why tmpfs was five times slower than ext4 at 40M was not found; the first touch of a fresh
 virtual machine's memory, in 4 kB pages, is a guess.
+
+## Vectors in place
+
+**Problem.** Pipelined rounds keep the version and the residual in memory. Both were immutable, so each change allocated a second one, and the peak at 40M rose from 0.3 to 0.7 GB.
+
+**Minimum.** A start point needs both vectors in every round: 320 MB. One delta (7 MB), one update's entries (about 13 MB) and the
+runtime (about 20 MB) make 360 MB. Less would need a dense file to be written, or a log to be replayed, in every round.
+
+| How a response reads a vector that must change | Flaw |
+| --- | --- |
+| A lock | A paused trainer stalls the agent |
+| Abort the response | A trainer that needs more than a round to read it never gets one |
+| Always copy | Each collision restores the old peak |
+| **Wait up to 0.5 s, then copy** | A slow reader still costs a copy |
+
+Only the last was built. `BenchmarkAgentProcess` with `GOMAXPROCS=2`, 36 or 40 rounds, four alternating runs on an overloaded machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Peak MB | 682, 680, 831, 775 | 418, 417, 423, 414 |
+| Peak MB after a restart | 865, 652, 652, 651 | 450, 453, 450, 435 |
+| CPU seconds per round | 1.78, 1.86, 1.61, 1.42 | 1.44, 1.67, 1.37, 1.46 |
+| MB written per round | 31.5, 32.3, 32.9, 32.7 | 31.1, 32.2, 32.7, 32.7 |
+
+The changes were not measured alone. By calculation, each vector saves 160 MB, and streaming the log entry 20 MB. Selection no longer copies the
+admitted partitions (40 to 80 MB), which this benchmark's single member does not have. A collection after each 8 MB keeps garbage from doubling the heap.
+The 60 MB above the minimum are probably the intermediate arrays of selection, quantization and encoding.
+After 36 rounds in each trainer mode, one with a partition period of 2, the weights had the same digests as before.
+
+**Costs.** A delta is now decoded after its download, not during it, which delays a version by the 0.15 s measured above. A refused delta or
+a failed write spoils the residual in memory, so its log is replayed. A result other than the last version still needs a third vector.

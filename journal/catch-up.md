@@ -105,3 +105,25 @@ The limit for the last row is 490 s of transfer plus those rounds.
 | When is it ready again? | At a lag of three versions: five reservations expired during the last deltas, and it was reported as late | Once it can get a task |
 | The longest chain of deltas | Half of D takes 21 minutes at s = 0.9 (calculated) | A third, where both methods cost the same at s = 0.8 |
 | The link's speed | The fastest of four intervals, or the second fastest, which asked for 1.3 Mbit/s on a link of 1: socket buffers move bytes between intervals | The mean over four publications and at least 5 s, which asked for 0.90 to 0.96. Two slow measurements in a row pause the download |
+
+## Three runs each
+
+`BenchmarkCatchUp` now has pipelined trainers, and uploads share the throttled link. The machine was heavily overloaded.
+Times are in seconds, and rounds are means with the longest in parentheses.
+
+| Workload | New member saved | Round before | During | Returning member saved | Round before | During |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4M, 0.5 Mbit/s, s = 0.74 | 513 | 14.9 (15.1) | 14.7 (15.5) | 264 | 14.1 (14.2) | 13.9 (14.2) |
+| | 528 | 15.1 (15.8) | 14.7 (15.3) | 278 | 14.1 (14.5) | 13.9 (14.1) |
+| | 529 | 14.8 (15.1) | 14.3 (14.8) | 265 | 14.0 (14.2) | 13.9 (14.2) |
+| 40M, 5 Mbit/s, s = 0.6, before vectors changed in place | 488 | 12.0 (12.7) | 11.9 (13.5) | 136 | 11.8 (13.0) | 12.5 (13.8) |
+| | 473 | 12.0 (13.4) | 11.8 (14.2) | 126 | 11.5 (13.7) | 12.7 (15.9) |
+| | 496 | 12.0 (12.8) | 11.8 (14.3) | 139 | 11.6 (12.9) | 12.6 (17.7) |
+
+The load fell during the first three runs, which flatters their comparison. In two of them the new member's last third had rounds of 15.2 s
+in place of 14.3 s, as when it takes reservations. **At 40M, one returning member's rounds were 10.3% longer**, and single rounds far more. Accepting a delta then took
+up to 6 s in another benchmark on that machine, so the load is the probable cause, but these runs cannot show that.
+
+A stall of the whole machine ended three more runs at 40M, and spoiled the returning phase of three at 4M with s = 0.63, whose new members were saved after 474 to 486 s.
+
+**Wrong guess.** More members gave smaller deltas, because the partition period grows with their count. The benchmark now sets it to 1.

@@ -1,7 +1,7 @@
 # Independent check of 0.4.0 on separate machines
 
 A model that had written none of the product repeated the [check on one machine](#independent-check-of-040-on-one-machine), with its clients and checker and with new seeds.
-No saved update was lost, doubled or wrongly summed. One fault of revocation is fixed. The checker also reported two stated limits, which remain:
+No saved update was lost, doubled or wrongly summed. One fault of revocation is fixed. The checker also reported two stated limits, which were fixed later ([marks](state-marks.md#only-the-cluster), [restarts](restarted-agents.md)):
 one member's delta was lost unreported, and a trainer with very long steps missed over 10 rounds after its restart.
 
 ## Method

@@ -13,3 +13,6 @@ A new process also knew neither the trainer's mode nor how long it may be silent
 
 A member without a residual still sends nothing: before its first delta, and after a discard or a declared loss. An empty update
 would count as saved, but would lower the round's mean and conceal no other update.
+
+The independent checker then ran on one machine (seed 93001): 86 rounds, 20 server faults, 164 member faults and no violation. A pipelined and a blocking
+trainer had 20 s steps, 11 restarts of their agents each, and no discards. They were saved 35 and 21 times, from 6 and 7 deltas.
