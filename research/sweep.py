@@ -17,7 +17,7 @@ REPORT_KEYS = (
     *("upload_compression", "download_bits_per_parameter", "longest_missed_streak"),
     *("suspended_honest_count", "suspended_hostile_count", "better_than_alone_fraction", "epsilon_lower_bound"),
     *("weight_limited_honest_count", "weight_limited_hostile_count"),
-    *("pause_count", "map_download_seconds", "probe_seconds", "map_multiplication_seconds"),
+    *("pause_count", "map_download_seconds", "probe_seconds", "map_multiplication_seconds", "shrinkage_seconds"),
 )
 
 

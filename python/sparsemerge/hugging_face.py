@@ -114,6 +114,7 @@ def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, member_d
     for current_round in rounds:
         for _ in current_round.iterate_steps():
             yield current_round.learning_rate
+        current_round.epoch_count = record.epoch + 0.5  # The middle of the current pass, whose length can be unknown.
         record.write_file(member_directory)
 
 

@@ -44,12 +44,15 @@ def test_run_is_charged_the_map_and_each_round(has_overlap, expected_times, expe
 
 
 def test_member_spends_all_its_time_on_whole_steps_and_charges():
-    clock, step_counts = MemberClock(12, RelativeCosts(map_multiplications=0.25, probe_pass=0.5)), []
-    for _ in range(210):
+    clock, step_counts = MemberClock(12, RelativeCosts(map_multiplications=0.25, probe_pass=0.5, shrinkage=0.125)), []
+    for _ in range(225):
         step_counts.append(clock.plan_steps(10, None).step_count)
         clock.charge_probes(step_counts[-1])
+        if step_counts[-1]:
+            clock.charge_shrinkage()
     assert set(step_counts) == {0, 1}
     assert (sum(step_counts), clock.map_multiplication_seconds, clock.probe_seconds) == (100, 300, 600)
+    assert clock.shrinkage_seconds == 150
 
 
 def test_member_moves_to_a_version_at_the_first_step_boundary_after_its_arrival():

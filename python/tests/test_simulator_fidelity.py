@@ -75,6 +75,7 @@ def run_trainer(member_directory, options, simulated_member, tokens, step_counts
                 clock.seconds += STEP_SECONDS
                 rows = generator.integers(simulated_member.rows.start, simulated_member.rows.stop, options.batch_size)
                 trainer.run_step([Example(row, row) for row in tokens[rows].tolist()], current_round.learning_rate)
+            current_round.epoch_count = clock.seconds / STEP_SECONDS * options.batch_size / len(simulated_member.rows)
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,9 @@ class RandomWalk:
     def scale_values(self, factor):
         self.rms *= factor
 
+    def shrink_singular_values(self):
+        """A random walk has no dominant direction."""
+
 
 def train_round(controller, curvature, step_count, step_per_rate=0.5):
     change = RandomWalk(curvature)
@@ -91,3 +94,22 @@ def test_a_change_that_no_scale_brings_under_the_limit_becomes_negligible(diverg
 def test_a_change_that_is_not_finite_is_an_error():
     with pytest.raises(SparsemergeError, match="NaN or infinity"):
         train_round(RateController(PLANNED), 1, 1, step_per_rate=math.nan)
+
+
+@pytest.mark.parametrize(
+    ("round_change", "round_number", "epoch_count", "expected_share"),
+    [
+        (2e-3, 100, 0.9, 1),
+        (2e-3, 100, 5, 0.2),
+        (2e-3, 4, 1000, 1),
+        (2e-3, 8, 1000, 0.5),
+        (0, 100, 5, 0.2),
+        (0, 0, 5, 1),
+    ],
+)
+def test_a_change_is_divided_by_the_passes_over_the_data(round_change, round_number, epoch_count, expected_share):
+    change = RandomWalk(0)
+    change.rms = INITIAL_RATE / 2
+    controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, round_change, round=round_number))
+    controller.finish_round(change, 1, epoch_count)
+    assert change.rms == pytest.approx(expected_share * INITIAL_RATE / 2)

@@ -6,7 +6,7 @@ func TestPrivateRunLowersOnlyDerivedStepSizes(t *testing.T) {
 	state := State{IsCalibrated: true}
 	planRound := func(settings Settings, memberCount int, isPrivate bool) Plan {
 		return PlanRound(settings, state, RoundInput{
-			ParameterCount: 40_000_000, TrainedRoundCount: warmupRoundCount, TotalRoundCount: 60, Members: make([]Statistics, memberCount), IsPrivate: isPrivate,
+			ParameterCount: 40_000_000, TrainedRoundCount: maximumWarmupRoundCount, TotalRoundCount: 60, Members: make([]Statistics, memberCount), IsPrivate: isPrivate,
 		})
 	}
 	settings := GetDefaultSettings()

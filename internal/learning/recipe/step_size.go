@@ -9,22 +9,23 @@ import (
 
 // journal/one-step-size-rule.md has the measurements behind these values.
 const (
-	// fullGain suits defaultCompression and decay 1. Beyond it the sharpest directions oscillate, at any member count.
-	fullGain = 6.0
+	// fullGain suits defaultCompression, decay 1 and gainMemberCount members. Beyond it the sharpest directions oscillate,
+	// and sooner with fewer members, whose noise excites them.
+	fullGain, gainMemberCount, gainExponent = 6.0, 40.0, 0.08
 	// A smaller update, or a residual that decays, carries less of a delta.
 	compressionExponent, decayCompensation = 0.6, 3
-	// At first all members move the same way, so the gain rises from initialGainShare over warmupRoundCount rounds.
-	initialGainShare, warmupRoundCount = 0.4, 30
+	// At first all members move the same way, so the gain rises from initialGain during warmupFraction of the run.
+	initialGain, warmupFraction                      = 3.3, 0.25
+	minimumWarmupRoundCount, maximumWarmupRoundCount = 8.0, 30.0
 
 	// referenceChange is the gain times Plan.RoundChange in a run with as many rounds as members. More members average
 	// more noise away, and more rounds add more of it up.
 	referenceChange, changeExponent = 0.024, 0.22
 	// noiseTokensPerParameter is the size of the run, over all members and rounds, that gets half the squared change.
-	noiseTokensPerParameter = 1.5
+	// A delta from maximumNoiseTokens gets at least that, because the directions that matter do not grow with the adapter.
+	noiseTokensPerParameter, maximumNoiseTokens = 1.5, 4096.0
 	// The divergence sets the rate of a member without a planned change, and otherwise only guards against a poor map.
 	defaultLocalDivergence, plannedLocalDivergence = 0.09, 0.25
-	// Below this member count the merge averages too little of a member's change away for plannedLocalDivergence.
-	plannedDivergenceMemberCount = 12
 
 	learningRatePerRMS  = 0.25
 	maximumLearningRate = 4e-3
@@ -44,7 +45,9 @@ const (
 // setStepSizes sets the decay, the gain and what members steer their learning rate by. An explicit rate is not steered.
 func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 	memberCount, roundCount := float64(len(input.Members)), float64(max(1, input.TotalRoundCount))
-	gain := fullGain * min(1, initialGainShare+(1-initialGainShare)*float64(input.TrainedRoundCount)/warmupRoundCount)
+	warmupRoundCount := min(max(warmupFraction*roundCount, minimumWarmupRoundCount), maximumWarmupRoundCount)
+	warmup := min(1, float64(input.TrainedRoundCount)/warmupRoundCount)
+	gain := (1-warmup)*initialGain + warmup*fullGain*math.Pow(memberCount/gainMemberCount, gainExponent)
 	p.Decay, p.LocalDivergence = settings.Decay, cmp.Or(settings.LocalDivergence, defaultLocalDivergence)
 	switch {
 	case settings.LearningRate != 0:
@@ -58,8 +61,8 @@ func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 		}
 	default:
 		p.RoundChange = referenceChange / gain * math.Pow(memberCount/roundCount, changeExponent)
-		p.NoiseTokens = noiseTokensPerParameter * float64(input.ParameterCount) / (memberCount * roundCount)
-		p.LocalDivergence = cmp.Or(settings.LocalDivergence, max(defaultLocalDivergence, plannedLocalDivergence*min(1, memberCount/plannedDivergenceMemberCount)))
+		p.NoiseTokens = min(maximumNoiseTokens, noiseTokensPerParameter*float64(input.ParameterCount)/(memberCount*roundCount))
+		p.LocalDivergence = cmp.Or(settings.LocalDivergence, plannedLocalDivergence)
 		p.LearningRate = p.RoundChange // This is the size of one step of AdamW.
 	}
 	compression := estimateCompression(*p, input.ParameterCount) / defaultCompression
@@ -72,7 +75,7 @@ func compensateDecay(decay float64) float64 { return math.Sqrt(1 + decayCompensa
 // residual shrinks alike, or the last versions would move by what it took in many rounds earlier.
 func setAnnealing(p *Plan, settings Settings, input RoundInput) {
 	if p.Anneal = 1; 1-input.Progress < settings.AnnealFraction {
-		p.Anneal = max(1-input.Progress, 0.5/float64(input.TotalRoundCount)) / settings.AnnealFraction
+		p.Anneal = min(1, max(1-input.Progress, 0.5/float64(input.TotalRoundCount))/settings.AnnealFraction)
 		if remainingCount := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)); p.Decay < 1 {
 			p.Decay *= remainingCount / (remainingCount + roundsPerSave)
 		}

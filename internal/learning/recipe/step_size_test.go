@@ -19,11 +19,11 @@ func TestExplicitStepSizesAreNotSteered(t *testing.T) {
 }
 
 func TestTheWarmupMovesStepSizeFromTheMembersToTheGain(t *testing.T) {
-	input := createInput(100, 0.1)
+	input := createInput(gainMemberCount, 0.1)
 	first := PlanRound(GetDefaultSettings(), calibrated, input)
-	input.TrainedRoundCount = warmupRoundCount
+	input.TrainedRoundCount = maximumWarmupRoundCount
 	later := PlanRound(GetDefaultSettings(), calibrated, input)
-	require.InEpsilon(t, initialGainShare, first.Gain/later.Gain, 1e-9)
+	require.InEpsilon(t, initialGain/fullGain, first.Gain/later.Gain, 1e-9)
 	require.InEpsilon(t, first.Gain*first.RoundChange, later.Gain*later.RoundChange, 1e-9)
 }
 
@@ -60,4 +60,20 @@ func TestStepSizesIgnoreTheValuesOfVersion0(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, 1/math.Sqrt(6*768), CreateState(nil, lora, false).InitialRMS, 1e-12)
+}
+
+func TestAShortRunReachesTheFullGainAndBoundsItsNoiseTokens(t *testing.T) {
+	input := createInput(12, 0.1)
+	input.ParameterCount, input.TrainedRoundCount, input.TotalRoundCount = 40_000_000, 100, 1000
+	expectedGain := PlanRound(GetDefaultSettings(), calibrated, input).Gain
+	input.TrainedRoundCount, input.TotalRoundCount = 10, 40
+	plan := PlanRound(GetDefaultSettings(), calibrated, input)
+	require.InEpsilon(t, expectedGain, plan.Gain, 1e-9)
+	require.InDelta(t, maximumNoiseTokens, plan.NoiseTokens, 0)
+}
+
+func TestAnnealingOverLessThanARoundDoesNotRaiseTheStep(t *testing.T) {
+	settings, input := GetDefaultSettings(), createInput(12, 0.1)
+	settings.AnnealFraction, input.Progress, input.TotalRoundCount = 0.01, 0.995, 10
+	require.InDelta(t, 1, PlanRound(settings, calibrated, input).Anneal, 0)
 }

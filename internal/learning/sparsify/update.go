@@ -35,7 +35,7 @@ func BuildUpdateFromSelection(
 	partitioning *codec.Partitioning, indices []uint32, values []float32, plan recipe.Plan, weight uint32, random *rand.Rand,
 ) (Update, error) {
 	selected := selection{indices: indices, values: values}
-	medianKey, _ := newWholeRegion(selected.values).findThreshold((len(selected.values)+1)/2)
+	medianKey, _ := newWholeRegion(selected.values).findThreshold((len(selected.values) + 1) / 2)
 	update := Update{Norm: float32(min(computeNorm(selected.values, math.Inf(1)), math.MaxFloat32))}
 	if len(selected.values) > 0 {
 		update.Magnitude = math.Float32frombits(medianKey)

@@ -22,10 +22,11 @@ def count_whole_intervals(seconds: float, interval_seconds: float) -> int:
 
 @dataclasses.dataclass(frozen=True)
 class RelativeCosts:
-    """The work that baselines do not have, over one of their steps: the map's part of a step, and one probe pass."""
+    """The work that baselines do not have, over one of their steps: for each step, probe pass and delta."""
 
     map_multiplications: float = 0
     probe_pass: float = 0
+    shrinkage: float = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -53,10 +54,11 @@ class MemberClock:
     """Divides one member's training time into whole steps and probes, and carries the remainder to the next round."""
 
     def __init__(self, plain_step_seconds: float, costs: RelativeCosts) -> None:
-        self.map_multiplication_seconds = self.probe_seconds = 0.0
+        self.map_multiplication_seconds = self.probe_seconds = self.shrinkage_seconds = 0.0
         self._map_seconds = plain_step_seconds * costs.map_multiplications
         self.step_seconds = plain_step_seconds + self._map_seconds
         self._pass_seconds = plain_step_seconds * costs.probe_pass
+        self._delta_seconds = plain_step_seconds * costs.shrinkage
         self._remaining_seconds = 0.0
         self._has_pending_start = False
 
@@ -81,6 +83,11 @@ class MemberClock:
         """Spends the time of the probe passes that the member has made."""
         self.probe_seconds += pass_count * self._pass_seconds
         self._remaining_seconds -= pass_count * self._pass_seconds
+
+    def charge_shrinkage(self) -> None:
+        """Spends the time that shrinking the singular values of one delta takes."""
+        self.shrinkage_seconds += self._delta_seconds
+        self._remaining_seconds -= self._delta_seconds
 
 
 class RunClock:

@@ -17,6 +17,7 @@ from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
 from sparsemerge.training.delta_levels import measure_change, take_levels
+from sparsemerge.training.singular_values import shrink_singular_values
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
 
 
@@ -84,6 +85,10 @@ class FlatWeights:
 
     def scale_values(self, factor: float) -> None:
         self.adapter.lerp_(self.start, 1 - factor)
+
+    def shrink_singular_values(self) -> None:
+        parts = ([part for _, part in self.trainer.layout.split_values(item)] for item in (self.adapter, self.start))
+        shrink_singular_values(zip(*parts, strict=True))
 
     def rebase_change(self, start: torch.Tensor) -> None:
         self.adapter.sub_(self.start).add_(start)
@@ -174,7 +179,8 @@ class LocalTraining:
         schedule, tensors = job.schedule, self.tensors[job.member.index]
         delta, scale = torch.zeros(len(weights.start)), 0.0
         if schedule.step_count:
-            job.controller.finish_round(weights, schedule.step_count)
+            example_count = (job.controller.previous_step_count + schedule.step_count) * self.options.batch_size
+            job.controller.finish_round(weights, schedule.step_count, example_count / len(job.member.rows))
             delta, scale = weights.take_delta(job.has_int8_delta)
         if schedule.has_overlap:
             tensors.adapter.copy_(weights.adapter)

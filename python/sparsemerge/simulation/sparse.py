@@ -164,16 +164,14 @@ class _SparseRun:
 
     def _sum_over_members(self) -> dict[str, Any]:
         """Returns each member's steps, and the mean time that a member has spent on what baselines do not need."""
-        totals = torch.zeros(len(self.experiment.members), 3, dtype=torch.float64)
+        names = "probe_seconds", "map_multiplication_seconds", "shrinkage_seconds"
+        totals = torch.zeros(len(self.experiment.members), 1 + len(names), dtype=torch.float64)
         for trainer in self.trainers:
-            values = trainer.step_count, trainer.clock.probe_seconds, trainer.clock.map_multiplication_seconds
+            values = trainer.step_count, *(getattr(trainer.clock, name) for name in names)
             totals[trainer.agent.member.index] = totals.new_tensor(values)
-        step_counts, probe_seconds, map_seconds = self.experiment.machines.sum_tensor(totals).T
-        charges = {
-            "map_download_seconds": self.clock.map_download_seconds,
-            "probe_seconds": probe_seconds.mean().item(),
-            "map_multiplication_seconds": map_seconds.mean().item(),
-        }
+        step_counts, *seconds = self.experiment.machines.sum_tensor(totals).T
+        charges = {name: column.mean().item() for name, column in zip(names, seconds, strict=True)}
+        charges["map_download_seconds"] = self.clock.map_download_seconds
         return {"step_counts": step_counts.long().tolist(), "charges": charges}
 
     def _wait_for_version(self, version: int) -> dict[str, Any]:

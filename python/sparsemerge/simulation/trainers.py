@@ -71,6 +71,8 @@ class SimulatedTrainer:
         assert task is not None
         self._controller = result.controller
         self.clock.charge_probes(result.pass_count)
+        if job.schedule.step_count and job.sizes.round_change:
+            self.clock.charge_shrinkage()
         self.agent.client.submit_delta(
             task,
             job.schedule.step_count,

@@ -21,7 +21,7 @@ from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
-from sparsemerge.training.passage_order import iterate_passage_keys
+from sparsemerge.training.passage_order import estimate_passage_count, iterate_passage_keys
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
@@ -78,6 +78,7 @@ def train_on_corpus(
     if member.get_run().run_id != run.run_id:
         raise RunReplacedBeforeTrainingError
     record = RunRecord.resume_run(member.directory, run.run_id)
+    encoder.passage_count, epoch_length = record.passage_count, estimate_passage_count(corpus, objective)
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
         rounds = member.iterate_rounds(
             trainer.model, tokenizer, compute_held_out_loss if held_out else None, objective=objective, privacy=privacy
@@ -95,6 +96,8 @@ def train_on_corpus(
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
             run_on_main(check_contracts)
+            record.passage_count = encoder.passage_count
+            current_round.epoch_count = record.passage_count * count_processes() / epoch_length
             record.step_count += current_round.step_count
             record.training_seconds += current_round.training_seconds
             record.write_file(member.directory)

@@ -68,6 +68,7 @@ class ExampleEncoder:
         self._token_limit = sequence_length + 1
         self._text_limit = self._token_limit - len(self.prefix)
         self._eos = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
+        self.passage_count = 0.0  # The records that were encoded. A window counts as its share of a text.
         self._logged_problems: set[str] = set()
 
     def encode_record(self, record: Record, generator: random.Random) -> Example | None:
@@ -108,7 +109,7 @@ class ExampleEncoder:
                     yield self._create_text_example(tokens[:limit])
                     del tokens[:limit]
             elif example := self.encode_record(record, generator):
-                skip_count = 0
+                skip_count, self.passage_count = 0, self.passage_count + 1
                 yield example
             elif (skip_count := skip_count + 1) == MAXIMUM_CONSECUTIVE_SKIPS:
                 raise SparsemergeError(f"{skip_count} consecutive records have no usable response; see the warnings")
@@ -146,6 +147,7 @@ class ExampleEncoder:
         """Returns a random window of the text and its separator: EOS, or an empty line if the tokenizer has none."""
         tokens = self._encode_text(text) + (self._eos or self._encode_text("\n\n"))
         start = generator.randint(0, max(0, len(tokens) - token_limit))
+        self.passage_count += min(1, token_limit / len(tokens))
         return tokens[start : start + token_limit]
 
     def _create_text_example(self, tokens: list[int]) -> Example:

@@ -7,6 +7,7 @@ import torch
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.processes import run_on_main
+from sparsemerge.training.singular_values import shrink_singular_values
 
 PROBE_COUNT, PROBE_LENGTH = 8, 32
 # The limit on a round's divergence rarely binds, so one sequence in this many measures it well enough.
@@ -60,6 +61,10 @@ class ModelChange:
         """Implements LocalChange."""
         for tensor, part in self._layout.split_values(self._reference):
             tensor.lerp_(part.to(tensor), 1 - factor)
+
+    def shrink_singular_values(self) -> None:
+        """Implements LocalChange."""
+        shrink_singular_values(self._layout.split_values(self._reference))
 
     def _swap_values(self) -> None:
         """Swaps the model's values with the reference, which needs no third copy of the adapter."""

@@ -46,13 +46,14 @@ class Round:
         learning_rate: The AdamW learning rate for the next step. It can change within the round.
         step_count: The number of steps that iterate_steps has yielded.
         training_seconds: The time of the completed steps, without what iterate_steps does between them.
+        epoch_count: The loop body sets it to its passes over the data in this run. Above 1, it divides the change.
     """
 
     def __init__(self, number: int, learning_rate: float, finish_step: Callable[["Round"], bool]) -> None:
         self.number = number
         self.learning_rate = learning_rate
         self.step_count = 0
-        self.training_seconds = 0.0
+        self.training_seconds = self.epoch_count = 0.0
         self._finish_step = finish_step
 
     def iterate_steps(self) -> Iterator[int]:
@@ -223,7 +224,7 @@ class RoundLoop:
         if self._privacy:
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
-        self._controller.finish_round(self._change, step_count)
+        self._controller.finish_round(self._change, step_count, run_on_main(lambda: current_round.epoch_count))
         fields = {
             "step_count": step_count,
             "scale": self._write_delta(current_round, is_pipelined),

@@ -19,6 +19,7 @@ class RunRecord:
     version: int = 0
     step_count: int = 0
     training_seconds: float = 0
+    passage_count: float = 0
     epoch: int = 0
     batch_index: int = 0
     format_version: int = FORMAT_VERSION

@@ -20,6 +20,8 @@ DAMPING, MAXIMUM_CORRECTION = 0.4, 4.0
 MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
 # The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
 UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
+# A round counts as at most this many passes over the data, so that a member with very little of it still learns.
+MAXIMUM_EPOCHS_PER_ROUND = 0.25
 # Stands for NaN or infinity.
 LARGEST_DIVERGENCE = 100.0
 
@@ -36,22 +38,30 @@ class LocalChange(Protocol):
     def scale_values(self, factor: float) -> None:
         """Multiplies it by `factor`."""
 
+    def shrink_singular_values(self) -> None:
+        """Applies singular_values.shrink_singular_values to it."""
+
 
 @dataclasses.dataclass(frozen=True)
 class StepSizes:
-    """A round's values of the task's fields. With `local_divergence` 0, the rate is fixed."""
+    """A round's values of the task's fields.
+
+    With `local_divergence` 0, the rate is fixed and the change is submitted as trained. `round` is 0 for private steps
+    and baselines, whose change is only limited.
+    """
 
     learning_rate: float = 0
     local_divergence: float = 0
     round_change: float = 0
     noise_tokens: float = 0
+    round: int = 0
 
     @classmethod
     def from_task(cls, task: Task, private_learning_rate: float | None = None) -> "StepSizes":
         """A member that takes private steps passes their rate, which replaces the planned change."""
         if private_learning_rate is not None:
             return cls(private_learning_rate, task.local_divergence)
-        return cls(task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens)
+        return cls(task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens, task.round)
 
 
 @dataclasses.dataclass
@@ -80,11 +90,19 @@ class RateController:
         if self.sizes.local_divergence and self.previous_step_count + step_count >= self.next_measurement_step:
             self._limit_change(change, step_count, min(1.0, progress))
 
-    def finish_round(self, change: LocalChange, step_count: int) -> None:
-        """Limits the change that is about to be submitted, and chooses the next round's rate."""
+    def finish_round(self, change: LocalChange, step_count: int, epoch_count: float = 0) -> None:
+        """Limits the change that is about to be submitted, and chooses the next round's rate.
+
+        The change is divided by `epoch_count`, the member's passes over its data in this run, if that exceeds 1.
+        Otherwise the run would memorize the data of small members (journal/repeated-data.md).
+        """
         if self.sizes.local_divergence:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
+        if self.sizes.local_divergence and self.sizes.round:
+            change.shrink_singular_values()
+            if (divisor := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
+                change.scale_values(1 / divisor)
         self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
 
     def _limit_change(self, change: LocalChange, step_count: int, progress: float) -> float:
