@@ -60,3 +60,12 @@ The machine stalled for 93 s without free memory, and the duration was extended 
 The 11% of missing steps is about the time that the simulator needs for this difference in loss. The goal of 0.90 at 5 Mbit/s is missed.
 Rounds first lasted 13.3 s because of [unused reservations](reserved-slots.md#a-pipelined-trainer-with-long-steps). Of the remaining 5%, the agent's wait for a late delta is 3%.
 Round 1 took 26 s, because most members need a step and a probe before their first delta.
+
+## Rehearsals at full size
+
+SmolLM2-360M with rank 66, one run each, with the test loss on only four sequences. A member needed up to 2.4 GB beside the shared weights and map. `verify` passed in both.
+
+| Members | Test loss | Note |
+| --- | --- | --- |
+| 5 honest, with the map, 31 versions | 2.224 to 2.180, falling at each of three evaluations | Training share 0.80 to 0.85 in 5 minutes, with the first probes and evaluations |
+| 4 with one sign flipper, without a map, 21 versions | 2.224 to **2.650** | All members and one coordinator were killed and restarted. The run delivered version 4. The cause of the rise was not isolated |
