@@ -40,6 +40,19 @@ in CPU time, so such runs cannot show 5%. Here both versions stay loaded and tak
 
 ## Whole steps
 
+Tokens/s with the model, map and batches of `benchmarks/throughput.py`, on the loaded Zen 5 machine. Each figure is 2 to 10 steps, which the two versions took
+in turn on the same cores. One thread is timed in CPU time, and eight in wall time.
+
+| | 4deb158, 32 vectors | All changes, 256 factors | Ratio | Peak GiB |
+| --- | --- | --- | --- | --- |
+| SmolLM2-360M, bfloat16 | 86, 69, 74 | 90, 76, 82 | 1.04, 1.10, 1.11 | 3.1 to 4.6 |
+| SmolLM2-360M, float32 | 53, 53, 46 | 54, 55, 51 | 1.01, 1.04, 1.10 | 6.5 to 6.7 |
+| distilgpt2, bfloat16 | 457, 458, 534 | 490, 478, 591 | 1.07, 1.04, 1.11 | 1.4 to 1.7 |
+| distilgpt2, float32 | 225, 238, 269 | 237, 255, 272 | 1.05, 1.07, 1.01 | 2.3 to 2.3 |
+| distilgpt2, bfloat16, 8 threads | 751, 1,484, 1,275 | 707, 1,467, 1,585 | 0.94, 0.99, 1.24 | 2.2 to 2.1 |
+
+The goal is met on one thread. The last row is too noisy to decide, because other programs shared its cores.
+
 On an idle machine with only AVX2, in float32, three alternating runs gave 35.0, 37.4 and 36.3 tokens/s on SmolLM2-360M against 38.8, 39.4 and 37.9
 at 4deb158, and 181, 185 and 171 on distilgpt2 against 177, 184 and 186. **There the goal is still missed, by 6% and 2%**, because MKL is as fast as
 oneDNN and products take nearly all the time. The bfloat16 runs timed out: for the third time, the guess that a fresh machine had bfloat16 was wrong.
