@@ -1,0 +1,68 @@
+# The servers' CPU time per update
+
+**Problem.** Pipelined rounds took 0.063 to 0.068 CPU seconds per update on Zen 3, against a goal of 0.05. The changes below gain
+about 7%, so **the goal is still missed**.
+
+## Profile and roofline
+
+The profile covers four reference rounds of all seven servers. The machine was overloaded and the rounds took four times as long, which
+inflates polls, Raft and the scheduler. Those rows also include their system calls. The roofline is calculated for an ordinary round:
+1.3 MB and 2.2M entries per update, 60% of the updates saved, and a delta of 6.7 MB. Its rates are assumed, not measured.
+
+| Work | Share of the profile | Roofline per update | ms |
+| --- | --- | --- | --- |
+| Validating; merging | 19%; 13% | 1.6 decodings, with a dependency chain of 10 cycles per entry at 3 GHz | 12 |
+| System calls: sockets, files and fsync | 25% | 19.5 MB copied at 4 GB/s | 5 |
+| SHA-256 | 5% | 7.7 MB at 2 GB/s | 4 |
+| AES-GCM | 4% | 12.7 MB at 3 GB/s, half of it for the download | 4 |
+| Coding the sums and the delta | about 3% | 10M sums, encoded twice and decoded four times per round | 1 |
+| Signatures | 0.5% | One verified, three made | 0.2 |
+| Screening | 5% | | |
+| Allocation and garbage collection | 6% | | |
+| Heartbeats of polls; Raft; the scheduler | 4%; 5%; 6% | | |
+
+The roofline is about 26 ms. No single gap is as large as the distance to the goal.
+
+## The update decoder
+
+Nanoseconds per entry to validate / to merge on an idle Zen 3 core. The variants ran interleaved in one process, and each figure is the
+middle of three medians. `BenchmarkSegments` has nearly the first column's workload.
+
+| Variant, each on top of the one above | 22% density, 1.5% of levels above 1 (the default run) | 4%, 17% | 4%, 50% |
+| --- | --- | --- | --- |
+| Before: 90 instructions per entry | 7.42 / 6.14 | 7.67 / 7.03 | 8.24 / 7.44 |
+| Chunks of 256 entries in fixed arrays: 70 (`3602614`) | 7.46 / 6.30 | 7.58 / 6.95 | 7.93 / 7.49 |
+| **A branch for level 1, which also skips the norm: 57** (`c083e97`) | 6.42 / 5.71 | 8.77 / 8.50 | 8.16 / 8.24 |
+| A scaled history and no masks: two cycles less in the chain | 6.37 / 5.66 | 8.41 / 8.40 | 8.15 / 8.12 |
+
+- **A wrong guess, for the second time:** that instructions limit the loop. Chunks gain nothing here. They stay because the buffers
+  for whole segments were 20% of the servers' allocated bytes.
+- The branch gains 14% and 9% in the default run, and **costs up to 22% where it is unpredictable**. It stays because sparser updates,
+  as in a run without a map, have fewer entries in the same bytes. Such a run was not measured end to end.
+- The last variant gained 1% here and about 5% on a loaded Zen 5, and was dropped. A table of structs was no faster on either.
+
+## End to end
+
+`sparsemerge bench --server-cores 4 --links 5-50 --step-seconds 1 --rounds 3 --json`, alternately on an idle Zen 3 machine.
+The decoder was the last variant, with its index in a register.
+
+| Build | CPU ms per update | Acknowledgement, p99 (s) | Longest merge (s) |
+| --- | --- | --- | --- |
+| Before | 78.1 (first run on the machine), 59.5, 60.1 | 1.52, 1.14, 1.11 | 0.64, 0.53, 0.48 |
+| The decoder, and a large enough buffer in `DecodeUpdate` | 55.0, 54.7, 54.5 | 1.15, 1.25, 0.89 | 0.64, 0.40, 0.48 |
+| And validations on all cores but one (`fb8f62d`) | 57.9, 54.8, 55.6 | 0.85, 0.86, 1.01 | 0.35, 0.38, 0.33 |
+
+**Long merges.** Members time their uploads to end together, so each replica gets about 2 CPU seconds of validations within one second.
+Without a limit they all entered the run queue, and each step of the prefetch waited behind them. The merge then had to work off the
+backlog. The limit may cost 2% of the CPU time. The 1.6 s seen on separate machines was not reproduced on one; there the leader also
+sends about 300 MB per round to two aggregators through a tunnel.
+
+## Not built
+
+| Idea | Gain per update | Why not |
+| --- | --- | --- |
+| Socket writes of 128 KiB for downloads | 0.2 to 0.6 ms, measured with plain TCP and 57 slow readers | 90 lines below `crypto/tls` |
+| Nagle's algorithm; `TCP_NOTSENT_LOWAT` | none; 0.3 to 1.2 ms worse, in the same test | |
+| Not validating stale updates | about 5 ms, calculated | A late update above the bound would not be refused and logged |
+| `O_DIRECT` for updates | up to 5 ms, estimated | The merge and screening would read 600 MB per round from the disk, and not every file system has it |
+| Screening from the merge's read of an update; storing an upload without hashing it again | 0.8 and 0.5 ms, from the profile | Each couples two packages, and the second removes a check |
