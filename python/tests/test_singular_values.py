@@ -24,3 +24,15 @@ def test_vectors_whole_layers_and_matrices_without_a_change_keep_their_values():
     expected = [tensor.clone() for tensor in tensors]
     shrink_singular_values(zip(tensors, [0 * tensors[0], 0 * tensors[1], expected[2]], strict=True))
     assert all(map(torch.equal, tensors, expected))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16, torch.float16])
+@pytest.mark.parametrize("has_autocast", [False, True])
+def test_shrinkage_is_computed_in_float32_for_any_dtype_and_under_autocast(dtype, has_autocast):
+    start = torch.randn(8, 64)
+    tensor = (start + 1e-3 * torch.randn(8, 64)).to(dtype)
+    expected = tensor.to(torch.float32, copy=True)
+    shrink_singular_values([(expected, start)])
+    with torch.autocast("cpu", torch.bfloat16, enabled=has_autocast):
+        shrink_singular_values([(tensor, start)])
+    assert torch.equal(tensor, expected.to(dtype))

@@ -25,11 +25,12 @@ def shrink_singular_values(pairs: Iterable[tuple[torch.Tensor, torch.Tensor]]) -
     for (shape, device), group in groups.items():
         tensors, starts = map(list, zip(*group, strict=True))
         values = torch.stack(starts).to(device)
-        changes = torch.stack(tensors) - values
-        if shape[0] <= shape[1]:
-            values = torch.baddbmm(values, _compute_filters(changes), changes)
-        else:
-            values = torch.baddbmm(values, changes, _compute_filters(changes.mT))
+        with torch.autocast(device.type, enabled=False):  # A caller's autocast would round the weights to 16 bits.
+            changes = torch.stack(tensors).to(values) - values
+            if shape[0] <= shape[1]:
+                values = torch.baddbmm(values, _compute_filters(changes), changes)
+            else:
+                values = torch.baddbmm(values, changes, _compute_filters(changes.mT))
         torch._foreach_copy_(tensors, list(values))
 
 
