@@ -35,6 +35,8 @@ After each member's first nine submissions. Before: 40 members and 168 submissio
 
 **Roofline.** One copy of the 1.6 MB vector takes 0.14 ms, and a round needs about eight, so 1 ms. The rest is probably cache misses of code
 that runs once a round: a walk over the model's modules without their names still took 2 to 3 ms, so the checks now read a stored list of flags.
+That missed a trainable module that was added after round 1, so they also compare the stored submodules and parameters by identity. With 2,499 modules
+the flags take 0.2 ms, both 3.4 ms, and the full checks 27 ms.
 Each blocked thread also wakes for every stop and continuation, which cost an idle thread about 3 ms a round. That belongs to the emulation, and is not refunded.
 
 | Tried, in a loop on one thread | 393,216 parameters | 35.8M | Decision |

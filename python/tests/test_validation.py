@@ -217,6 +217,10 @@ def test_initial_adapter_pins_the_commit_that_was_loaded(commit, base_directory,
         (lambda model: model.get_input_embeddings().requires_grad_(), "not part of the run's adapter"),
         (lambda model: model.requires_grad_(False), "frozen"),
         (lambda model: model.merge_adapter(), "merged"),
+        (lambda model: model.add_module("head", torch.nn.Linear(4, 4)), "the first is head.weight"),
+        (lambda model: model.add_module("norm", torch.nn.BatchNorm1d(4, affine=False)), "norm.running_mean"),
+        (lambda model: model.set_input_embeddings(torch.nn.Embedding(4, 4)), "the first is .*wte.weight"),
+        (lambda model: setattr(model.transformer.ln_f, "bias", torch.nn.Parameter(torch.zeros(4))), "ln_f.bias"),
     ],
 )
 def test_change_of_the_model_between_rounds_is_refused(base_directory, change_model, message):

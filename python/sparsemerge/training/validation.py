@@ -1,7 +1,9 @@
 """Refuses a model that would not train the run's adapter, or whose logits would differ from the export's."""
 
+import itertools
 import json
-from collections.abc import Mapping
+import operator
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import torch
@@ -108,20 +110,28 @@ def check_running_statistics(model: PeftModel, layout: AdapterLayout) -> None:
 
 
 class ModelMonitor:
-    """Runs the two checks above whenever a flag that they read has changed. They are too slow for every short round."""
+    """Runs the two checks above whenever a module, parameter or flag has changed. They are too slow for every round."""
 
     def __init__(self, model: PeftModel, layout: AdapterLayout) -> None:
         self._model, self._layout = model, layout
         self._flags: list[tuple[object, str, bool]] = []
+        # Live views of each module's submodules and parameters, and their content at the last check.
+        self._views: list[Iterable[object]] = []
+        self._children: list[object] = []
 
     def check_model(self) -> None:
         """Raises SparsemergeError as check_trainable_tensors and check_running_statistics do."""
-        if self._flags and all(getattr(owner, name) == value for owner, name, value in self._flags):
+        pairs = itertools.zip_longest(itertools.chain(*self._views), self._children)
+        has_same_children = self._views and all(itertools.starmap(operator.is_, pairs))
+        if has_same_children and all(getattr(owner, name) == value for owner, name, value in self._flags):
             return
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model, self._layout)
         self._flags = [(item, "requires_grad", item.requires_grad) for item in self._model.parameters()]
-        for module in self._model.modules():
+        modules = list(self._model.modules())
+        self._views = [table.values() for module in modules for table in (module._modules, module._parameters)]
+        self._children = list(itertools.chain(*self._views))
+        for module in modules:
             if isinstance(module, BaseTunerLayer):
                 self._flags += [(module, name, getattr(module, name)) for name in ("merged", "disable_adapters")]
             if hasattr(module, "track_running_stats"):
