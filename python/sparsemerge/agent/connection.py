@@ -19,7 +19,8 @@ logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 
-FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS = 0.02, 30.0
+# The intervals between the starts of two attempts. The longest is the agent's long poll, which is repeated at once.
+FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS = 0.02, 20.0
 # Shorter interruptions, such as the agent's start, are not logged.
 REPORTED_RETRY_SECONDS = 1.0
 # Failures of these checks need a person at this machine. All others, such as an outage, can end by themselves.
@@ -68,15 +69,16 @@ class AgentConnection:
         """Calls `send_request` until the agent answers it, starting the agent whenever none runs."""
         delay_seconds = FIRST_RETRY_SECONDS
         while not self._is_closed:
+            retry_time = time.monotonic() + delay_seconds
             try:
                 return send_request()
             except AgentUnavailableError as error:
                 if delay_seconds >= REPORTED_RETRY_SECONDS:
-                    logger.warning("%s; retrying in %.0f s", error, delay_seconds)
+                    logger.warning("%s; retrying within %.0f s", error, delay_seconds)
             with self._process_lock:
                 if not self._is_closed:
                     self._ensure_agent()
-            time.sleep(delay_seconds)
+            time.sleep(max(0, retry_time - time.monotonic()))
             delay_seconds = min(1.5 * delay_seconds, LONGEST_RETRY_SECONDS)
         raise SparsemergeError(f"the member of {self.client.member_directory} is closed")
 

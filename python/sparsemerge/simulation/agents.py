@@ -35,9 +35,7 @@ class SimulatedAgent:
         """Sets `task` once the agent holds `version`, or to None if screening suspends the member first."""
         deadline = time.monotonic() + VERSION_TIMEOUT_SECONDS
         while self.task is None or self.task.version < version:
-            self.check_process()
-            if time.monotonic() > deadline:
-                raise self._create_error(f"has no task for version {version} after {VERSION_TIMEOUT_SECONDS} s")
+            self._check_progress(deadline, f"has no task for version {version}")
             try:
                 if (status := self.client.get_status())["member_state"] == "suspended" and status["round"] > version:
                     self.task = None
@@ -45,6 +43,21 @@ class SimulatedAgent:
                 self.task = self.client.get_task(self.task, "lockstep", timeout=TASK_TIMEOUT_SECONDS) or self.task
             except AgentUnavailableError:
                 time.sleep(POLL_INTERVAL_SECONDS)
+
+    def submit_delta(self, task: Task, step_count: int, **fields: float) -> None:
+        """Repeats AgentClient.submit_delta, which fails while the cluster is stalled."""
+        deadline = time.monotonic() + VERSION_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.client.submit_delta(task, step_count, **fields)
+            except AgentUnavailableError as error:
+                self._check_progress(deadline, f"has not accepted the delta of round {task.round} ({error})")
+                time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _check_progress(self, deadline: float, cause: str) -> None:
+        self.check_process()
+        if time.monotonic() > deadline:
+            raise self._create_error(f"{cause} after {VERSION_TIMEOUT_SECONDS} s")
 
     def _create_error(self, cause: str) -> SparsemergeError:
         return SparsemergeError(f"the agent of {self.member.name} {cause}:\n{self._log_path.read_text()[-2000:]}")

@@ -73,7 +73,7 @@ class SimulatedTrainer:
         self.clock.charge_probes(result.pass_count)
         if job.schedule.step_count and job.sizes.round_change:
             self.clock.charge_shrinkage()
-        self.agent.client.submit_delta(
+        self.agent.submit_delta(
             task,
             job.schedule.step_count,
             scale=result.scale,

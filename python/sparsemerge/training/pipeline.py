@@ -18,7 +18,7 @@ from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
 
-# A loop that is left waits this long for the agent to accept its last delta.
+# A loop that is left waits this long for the agent to accept its last delta, which needs the cluster.
 CLOSE_TIMEOUT_SECONDS = 30
 
 
@@ -46,11 +46,14 @@ class Pipeline:
         self._acceptance: Future[bool] | None = None
         self._next_task: Future[tuple[Task, float, bool]] = Future()
 
-    def close(self) -> None:
-        """Stops fetching, and completes a submission that is in progress."""
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        """Stops fetching, and completes a submission that is in progress unless the process was interrupted."""
         if self._prefetcher:
             self._prefetcher.stop_fetching()
-        if self._acceptance:
+        if self._acceptance and exception_type is not KeyboardInterrupt:
             concurrent.futures.wait([self._acceptance], CLOSE_TIMEOUT_SECONDS)
 
     def get_remaining_seconds(self) -> float:

@@ -118,7 +118,7 @@ class RoundLoop:
         with (
             tqdm(desc="rounds", unit="round", initial=self.task.version, disable=True if get_rank() else None) as bar,
             self._count_tokens(),
-            contextlib.closing(self._pipeline),
+            self._pipeline,
         ):
             while self.task.state == "train":
                 if self._privacy and self._privacy.skip_repeated_round(self.task):
