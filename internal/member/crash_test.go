@@ -81,6 +81,9 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 		m.submitDeltaOffline(unconfirmed)
 		m.agent.KillProcess()
 		proxy.isDisconnected.Store(false)
+		m.startAgent()
+		m.repeatDelta(unconfirmed)
+		m.agent.KillProcess()
 	}
 	trainUntilSaved()
 	m.checkConservation()

@@ -250,6 +250,16 @@ func (m *testMember) submitDelta(task *member.Task) {
 	require.NoError(m.t, m.trainer.SubmitDelta(m.t.Context(), task, 1))
 }
 
+// repeatDelta submits the file of task until an agent that has just started confirms it. A refusal must be retryable.
+func (m *testMember) repeatDelta(task *member.Task) {
+	m.t.Helper()
+	waitUntil(m.t, "the delta is accepted", func() bool {
+		err := m.trainer.SubmitDelta(m.t.Context(), task, 1)
+		require.Contains(m.t, []protocol.Code{"", protocol.CodeUnavailable}, protocol.GetCode(err), err)
+		return err == nil
+	})
+}
+
 // trainRounds delivers a delta in each of roundCount rounds, and waits until each is saved.
 func (m *testMember) trainRounds(roundCount int) {
 	m.t.Helper()

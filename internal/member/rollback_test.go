@@ -110,7 +110,7 @@ func TestDeltaIsAcceptedOnlyOnceARollbackOfTheMachineWouldBeReported(t *testing.
 	proxy.dropsUploads.Store(true)
 	proxy.isDisconnected.Store(false)
 	m.startAgent()
-	waitUntil(t, "the delta is accepted", func() bool { return m.trainer.SubmitDelta(t.Context(), task, 1) == nil })
+	m.repeatDelta(task)
 	m.restoreState(oldCopy)
 	proxy.dropsUploads.Store(false)
 	m.startAgent()
@@ -135,6 +135,33 @@ func TestEachLostResidualIsReported(t *testing.T) {
 	m.trainRounds(2)
 	require.Equal(t, 2, m.countEvents(member.EventLost))
 	require.Equal(t, 2, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
+}
+
+// Invariant 8 for a loss that is declared offline, while the cluster moves to another run.
+func TestLossIsReportedBeforeTheAgentEntersTheNextRun(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(1)
+	task := m.waitForTask()
+	proxy.dropConnections()
+	corruptFile(t, m.findFile("*-residual-*"))
+	m.writeDelta(task, 0)
+	m.submitDeltaOffline(task)
+	m.agent.KillProcess()
+	require.Equal(t, 1, m.countEvents(member.EventLost))
+
+	cluster.controlRun(protocol.ActionStop)
+	cluster.createRun(nil)
+	require.Zero(t, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
+	proxy.isDisconnected.Store(false)
+	m.startAgent()
+	clear(m.deltaSeeds)
+	m.trainRounds(1)
+	m.checkConservation()
+	require.Equal(t, 1, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
 }
 
 func (m *testMember) writePrivacyLedger(sequence int) {

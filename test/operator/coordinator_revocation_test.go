@@ -160,3 +160,25 @@ func TestRevokedCoordinatorGrantsAggregatorNoLease(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 }
+
+func TestLeaseOfAggregatorExpiresWithoutHeartbeatsAndIsRenewed(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 1)
+	aggregator, credentials := c.cluster.Aggregators[0], c.copyCredentials(c.cluster.Coordinators[0].Name)
+	merge := protocol.Route("POST " + shard.SumsPath + "?parameters=9&first=0&end=1&updates=0")
+	waitForLease := func() {
+		c.waitUntil(func(t *assert.CollectT) {
+			require.Equal(t, http.StatusOK, c.getStatusCode(credentials, aggregator, merge))
+		})
+	}
+	waitForLease()
+	for _, node := range c.cluster.Coordinators {
+		node.KillProcess()
+	}
+	time.Sleep(identity.LeaseDuration)
+	require.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(credentials, aggregator, merge))
+	for _, node := range c.cluster.Coordinators {
+		require.NoError(t, node.StartProcess())
+	}
+	waitForLease()
+}

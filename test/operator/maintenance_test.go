@@ -91,7 +91,7 @@ func TestAddAndRemoveAggregator(t *testing.T) {
 	c.runCommand("cluster", "remove-aggregator", "2")
 	require.NoError(t, process.StopProcess())
 	c.runCommand("cluster", "wait")
-	require.Zero(t, c.countMergedEntries(trainRound)[added.Address])
+	require.Zero(t, trainRound().LastPublication.EntryCounts[added.Address])
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Aggregators, 1) })
 	require.Empty(t, c.getReport().Warnings)
 }

@@ -90,7 +90,7 @@ func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	trainRound := func() protocol.RunStatus { return c.trainRound(firms...) }
 	require.Positive(t, c.countMergedEntries(trainRound)[removed.Address])
 	c.runCommand("cluster", "remove-aggregator", "1")
-	require.Zero(t, c.countMergedEntries(trainRound)[removed.Address])
+	require.Zero(t, trainRound().LastPublication.EntryCounts[removed.Address])
 	require.True(t, removed.IsRunning())
 
 	// A new aggregator may get the same name.

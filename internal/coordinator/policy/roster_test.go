@@ -40,6 +40,14 @@ func TestALimitedMinorityHasATenthOfTheWeightAndDoesNotCountTowardsTheMinimum(t 
 	}
 }
 
+func TestAMemberAboveTheSuspensionLimitHasAHundredthOfTheWeight(t *testing.T) {
+	c := newConsortium(t, 12)
+	c.limitWeights(0, 1, 2)
+	c.run.Screening.State.NoiseSums[1] = 100
+	roster := c.openRound().Roster
+	require.Equal(t, []uint32{10, 100, 1000}, []uint32{roster[1], roster[2], roster[3]})
+}
+
 func TestWeightLimitsLeaveEnoughMembersToSaveARound(t *testing.T) {
 	c := newConsortium(t, 6)
 	c.limitWeights(0, 1, 2, 3, 4, 5, 6)

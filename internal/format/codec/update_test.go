@@ -130,8 +130,9 @@ func checkUpdateDecoders(t require.TestingT, p *codec.Partitioning, payload []by
 
 const fuzzParameterCount = 5000
 
+// listSeedUpdates ends with an update whose segments span two of the decoder's chunks.
 func listSeedUpdates(t require.TestingT) (payloads [][]byte) {
-	for _, workload := range []codectest.Workload{{Density: 1e-9}, {Density: 0.01, MeanExcess: 1}, {Density: 0.002, MeanExcess: 30_000}, {Density: 0.1}} {
+	for _, workload := range []codectest.Workload{{Density: 1e-9}, {Density: 0.01, MeanExcess: 1}, {Density: 0.002, MeanExcess: 30_000}, {Density: 0.1}, {Density: 0.3}} {
 		workload.ParameterCount = fuzzParameterCount
 		payloads = append(payloads, encodeUpdate(t, newPartitioning(t, fuzzParameterCount), workload.GenerateEntries(1)))
 	}
