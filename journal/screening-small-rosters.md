@@ -18,7 +18,7 @@ An oracle runs `member suspend` after a given round. Each row is one run, and th
 | **Is suspended in round 5, and returns at a hundredth after its second suspension** | 0.77 | 0.73 |
 
 Its missing work costs 0.20, its returns 0.09, and the rounds before detection 0.06. The suspension itself changes little: the quorum stays 3, `scale` is 1 in
-every round, and a delta is 5% larger, so 161 rounds fit instead of 165. With two flippers of five in seed 1, their absence leaves about 0.87, and the first rules 0.70.
+every round, and a delta is 5% larger, so 161 rounds fit instead of 165. With two flippers of five in seed 1, their absence leaves 0.90 on the test split, and the first rules 0.72.
 
 **A wrong guess** was that detection mattered most. The flipper returned for 30 updates, because each suspension reset its evidence to 11 of 12.
 That reset is deleted, and evidence above 12 divides the weight by ten again.
@@ -32,6 +32,10 @@ That reset is deleted, and evidence above 12 divides the weight by ten again.
 Two changes shorten the detection. A member that is saved in every round was often the only one with a cosine, and so its own median; keeping the others' last
 cosines limits it in round 7 instead of suspending it in round 10. Adding the repetition to the opposition suspends it in round 5 or 6. Added linearly, its noise raised
 the synthetic false alarms from 0.8% to 1.3%, so it is squared. A repetition allowance that starts near 0 was as fast, but limited up to 8% of honest members in the replay below.
+
+[The final figures](../docs/screening.md#small-rosters) are of commit `4fdcad4`, with later step sizes. With the step sizes of this entry, the test split's means were 0.88 for
+one of five (ceiling 0.93) and 0.78 for two (0.87). Flippers are still suspended only in rounds 5 to 12 among five. The rows with `attack=absent` are the oracle's, which is not in the
+simulator: it runs `attack=empty`, and `member suspend` after the attackers' first submission.
 
 ## Which correlation is realistic
 
@@ -48,7 +52,7 @@ A limit that grows with the logarithm of the update count does not bound the ris
 
 | Members suspended or limited in 5,000 rounds | First rules | Now |
 | --- | --- | --- |
-| Each recorded member's scores after round 20, resampled in blocks of 15; worst recording, 400 trials | 0.2% | 0.2% |
+| Each recorded member's scores after round 20, resampled in blocks of 15; worst recording, 400 trials | 1 trial | 1 trial |
 | Synthetic, 2,000 members: mean 0 beside 3, autocorrelation 0.5 | 7.1% | 0.9% |
 | The same with -1.35 beside 1, autocorrelation 0.2 | 95% | 0.05% |
 
