@@ -11,8 +11,8 @@ import (
 	"sparsemerge/internal/member"
 )
 
-func (m *testMember) findFile(pattern string) string {
-	paths, err := filepath.Glob(filepath.Join(m.directory, "tensors", pattern))
+func (m *testMember) findResidualFile() string {
+	paths, err := filepath.Glob(filepath.Join(m.directory, "tensors", "*-residual-*"))
 	require.NoError(m.t, err)
 	require.Len(m.t, paths, 1)
 	return paths[0]
@@ -71,10 +71,10 @@ func TestStateLossIsReportedAndResendsNothing(t *testing.T) {
 			require.NoError(t, os.Remove(filepath.Join(m.directory, "state.db")))
 			require.NoError(t, os.RemoveAll(filepath.Join(m.directory, "tensors")))
 		}},
-		{"corrupt residual", "truncated or altered", func() { corruptFile(t, m.findFile("*-residual-*")) }},
+		{"corrupt residual", "truncated or altered", func() { corruptFile(t, m.findResidualFile()) }},
 		{"residual deleted during training", "no such file", func() {
 			m.waitForTask()
-			require.NoError(t, os.Remove(m.findFile("*-residual-*")))
+			require.NoError(t, os.Remove(m.findResidualFile()))
 		}},
 	} {
 		t.Log(scenario.name)

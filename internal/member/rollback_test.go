@@ -130,7 +130,7 @@ func TestEachLostResidualIsReported(t *testing.T) {
 	m.startAgent()
 	for range 2 {
 		m.submitLateDelta(m.waitForTask(), other)
-		corruptFile(t, m.findFile("*-residual-*"))
+		corruptFile(t, m.findResidualFile())
 	}
 	m.trainRounds(2)
 	require.Equal(t, 2, m.countEvents(member.EventLost))
@@ -147,7 +147,7 @@ func TestLossIsReportedBeforeTheAgentEntersTheNextRun(t *testing.T) {
 	m.trainRounds(1)
 	task := m.waitForTask()
 	proxy.dropConnections()
-	corruptFile(t, m.findFile("*-residual-*"))
+	corruptFile(t, m.findResidualFile())
 	m.writeDelta(task, 0)
 	m.submitDeltaOffline(task)
 	m.agent.KillProcess()
