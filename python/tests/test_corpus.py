@@ -10,7 +10,7 @@ import pytest
 from sparsemerge.documents.corpus import Corpus, CorpusSummary
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.passage_order import iterate_passage_keys
+from sparsemerge.training.passage_order import estimate_passage_count, iterate_passage_keys
 
 
 @pytest.fixture
@@ -85,6 +85,14 @@ def test_concurrent_and_restarted_readers_use_each_passage_once_per_cycle(tmp_pa
         keys = list(itertools.chain(*executor.map(draw_keys, [database_path] * 6, [50, 100, 150] * 2)))
     keys += draw_keys(database_path, 2 * len(expected) - len(keys))
     assert sorted(keys[: len(expected)]) == sorted(keys[len(expected) :]) == expected
+
+
+@pytest.mark.parametrize(("record_count", "tolerance"), [(300, 0), (5000, 0.1)])
+def test_passage_count_is_exact_or_estimated_from_the_first_keys(tmp_path, database_path, record_count, tolerance):
+    write_records(tmp_path / "all.jsonl", range(record_count))
+    corpus = scan_corpus(database_path)
+    expected = len(corpus.list_passages(is_held_out=False))
+    assert estimate_passage_count(corpus, "text") == pytest.approx(expected, rel=tolerance)
 
 
 def test_position_survives_a_removal_and_a_rebuild(tmp_path, database_path):

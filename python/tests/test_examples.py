@@ -62,6 +62,13 @@ def test_short_passages_are_separated_and_none_is_dropped(tokenizer):
     assert tokenizer.decode(tokens).split("<end>")[:50] == texts
 
 
+def test_a_window_counts_as_its_share_of_a_passage(tokenizer):
+    encoder, text = ExampleEncoder(tokenizer, 32), "The term. " * 200
+    list(encoder.iterate_examples([{"text": text}, {"text": "Clause."}], random.Random(0)))
+    token_count = len(tokenizer.encode(text, add_special_tokens=False)) + 1
+    assert encoder.passage_count == pytest.approx(1 + 32 / token_count)
+
+
 def test_completion_trains_the_response_and_eos(tokenizer):
     record = {"prompt": "Governing law:", "completion": " Texas"}
     assert decode_example(tokenizer, record) == ("<bos>Governing law: Texas<end>", " Texas<end>")
