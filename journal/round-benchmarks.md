@@ -21,7 +21,23 @@ Alternating runs on an idle machine with 32 Zen 3 vCPUs; the commands are in [th
   most likely from that signal: the messages were truncated, but another interrupted run gave the same one with "context canceled". One run of be9900b and two 4,000-member runs of 4deb158 exited with an error status after a clean report.
 - The time between versions of 4deb158 was not measured alternately. On a loaded machine, with `--training-seconds 60`, it was 69, 95, 71, 71, 72 and 70 s.
 
+After [the work on CPU time](server-cpu.md), on the same kind of machine and without a violation:
+
+| Lockstep | 4deb158 | f1ba3c8 |
+| --- | --- | --- |
+| Publication (s) | 0.48, 0.49, 0.34 | 0.46, 0.46, 0.28 |
+| CPU seconds per update | 0.061, 0.057, 0.057 | 0.053, 0.052, 0.053 |
+| Peak memory (MB) | 793, 885, 765 | 791, 878, 810 |
+| Acknowledgement, p99 (s) | 1.36, 1.45, 1.49 | 0.91, 1.11, 0.92 |
+| CPU ms per update at 4M parameters, 400 members | 14.2, 13.7, 13.5 | 14.2, 14.9, 15.6 |
+| The same, 4,000 members | 11.0, 11.2, 11.7 | 12.5, 11.5, 11.7 |
+
 ## Lost servers
+
+One run of 28 rounds, before [the changes to failover](lost-server-rounds.md), had 3 coordinators and 2 aggregators, each on a virtual machine
+with 4 Zen 5 vCPUs that also ran a network tunnel. Two more machines ran `sparsemerge bench --cluster cluster --generators 2 --links 5-50 --step-seconds 1 --rounds 28`.
+A server got SIGSTOP, and was killed and restarted 25 s later. The median round took 14.4 s. That round took 18.7 and 17.9 s for the leader,
+18.3 s for a follower and 17.7 s for an aggregator. Publication took 0.6 s, and the largest server 1,037 MB.
 
 The faults were triggered by the bytes that a server had read. That was meant to find the upload peak, but the counter includes file reads,
 so both faults of the leader came 0.2 s after a publication. The leader was replaced after 1.1 s. No unsynced write was dropped.
