@@ -23,7 +23,7 @@ const (
 	referenceChange, changeExponent = 0.024, 0.22
 	// noiseTokensPerParameter is the size of the run, over all members and rounds, that gets half the squared change.
 	// A delta from maximumNoiseTokens gets at least that, because the directions that matter do not grow with the adapter.
-	noiseTokensPerParameter, maximumNoiseTokens = 1.5, 4096.0
+	noiseTokensPerParameter, maximumNoiseTokens = 1.5, 1024.0
 	// The divergence sets the rate of a member without a planned change, and otherwise only guards against a poor map.
 	defaultLocalDivergence, plannedLocalDivergence = 0.09, 0.25
 
