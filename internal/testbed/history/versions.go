@@ -45,7 +45,7 @@ type savedUpdate struct {
 }
 
 // CheckVersion checks the next version, starting at 0, and releases the record of its round. Calls must not overlap.
-// An error means that version.ReadUpdate failed; violations are not errors.
+// An error means that version.ReadUpdate failed and nothing was recorded; violations are not errors.
 func (c *Checker) CheckVersion(version Version) error {
 	manifest := version.Manifest
 	if manifest.Version == 0 {
@@ -53,16 +53,17 @@ func (c *Checker) CheckVersion(version Version) error {
 		c.previousValues, c.sums = slices.Clone(version.Values), make([]float64, len(version.Values))
 		return nil
 	}
+	contents, err := c.readOpaqueUpdates(version)
+	if err != nil {
+		return err
+	}
 	updates := c.checkManifest(manifest, version.ManifestDigest)
 	if c.config.IsPartial {
 		return nil
 	}
 	for index := range updates {
 		if update := &updates[index]; update.member.IsOpaque {
-			var err error
-			if update.content, err = version.ReadUpdate(update.Update); err != nil {
-				return fmt.Errorf("read the update of member %d in version %d: %w", update.Member, manifest.Version, err)
-			}
+			update.content = contents[update.Update]
 		}
 	}
 	clear(c.sums)
@@ -77,6 +78,25 @@ func (c *Checker) CheckVersion(version Version) error {
 	c.checkScale(manifest)
 	copy(c.previousValues, version.Values)
 	return nil
+}
+
+// readOpaqueUpdates returns the bytes of the opaque members' updates in version. A partial check reads none.
+func (c *Checker) readOpaqueUpdates(version Version) (map[digest.Digest][]byte, error) {
+	contents := map[digest.Digest][]byte{}
+	for _, update := range version.Manifest.Updates {
+		c.mutex.Lock()
+		member := c.members[update.Member]
+		isOpaque := member != nil && member.IsOpaque
+		c.mutex.Unlock()
+		if !isOpaque || c.config.IsPartial {
+			continue
+		}
+		var err error
+		if contents[update.Update], err = version.ReadUpdate(update.Update); err != nil {
+			return nil, fmt.Errorf("read the update of member %d in version %d: %w", update.Member, version.Manifest.Version, err)
+		}
+	}
+	return contents, nil
 }
 
 // checkManifest compares the committed update list with the receipts, and returns the updates whose bytes are known.

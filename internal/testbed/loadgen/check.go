@@ -30,13 +30,13 @@ func (w *Workload) checkVersionsThrough(ctx context.Context, version uint32, isM
 }
 
 // checkVersion downloads and applies the delta of version, and passes the weights to the checker. Members verify their
-// weights against the manifest's digest, so they hold these same bits.
+// weights against the manifest's digest, so they hold these same bits. After a failed or canceled request, the call can be repeated.
 func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured bool) error {
 	manifest, manifestDigest, err := w.operator.Client.GetManifest(ctx, w.Run, version)
 	if err != nil {
 		return err
 	}
-	if len(manifest.Updates) > 0 {
+	if version > w.appliedVersion && len(manifest.Updates) > 0 {
 		delta, err := w.readDownload(ctx, version, func() (io.ReadCloser, error) { return w.operator.Client.OpenDelta(ctx, manifest) })
 		if err != nil {
 			return err
@@ -45,6 +45,7 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 			return err
 		}
 	}
+	w.appliedVersion = version
 	if actual := weights.ComputeDigest(w.partitioning, w.values); actual != manifest.Weights {
 		w.Checker.ReportViolation(history.WeightedSum, "weights of version %d have digest %s, but the manifest states %s", version, actual, manifest.Weights)
 	}

@@ -47,8 +47,9 @@ type Workload struct {
 	isShaped       atomic.Bool
 	generatorSlots chan struct{}
 
-	// values hold checkedVersion, as the checker downloaded it.
+	// values hold appliedVersion, which exceeds checkedVersion until its check is complete.
 	values         []float32
+	appliedVersion uint32
 	checkedVersion atomic.Uint32
 	// auditSequence is that of the last record that readWeightLimits has seen.
 	auditSequence uint64
