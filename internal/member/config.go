@@ -36,7 +36,7 @@ const (
 	tensorDirectoryName = "tensors"
 )
 
-// formatVersion is the version of the configuration file and the mark file.
+// formatVersion is the version of the configuration file.
 const formatVersion = 1
 
 // Config is the content of ConfigFileName.
