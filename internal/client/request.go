@@ -50,7 +50,8 @@ func (r *request) setContent(content []byte) {
 // replica has sent neither a heartbeat nor a body byte for stallTimeout.
 func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout time.Duration, message request) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer, onRead := &stallTimer{timeout: stallTimeout, cancel: cancel, getDownloadTime: c.downloadTime.Load}, func() {}
+	timer := &stallTimer{timeout: stallTimeout, cancel: cancel, getDownloadTime: func() *time.Time { return c.getDownloadTime(address) }}
+	onRead := func() {}
 	if message.isDownload {
 		timer.getDownloadTime, onRead = func() *time.Time { return nil }, func() { c.downloadTime.Store(new(time.Now())) }
 	}

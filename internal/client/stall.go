@@ -53,3 +53,12 @@ func (t *stallTimer) handleExpiry() {
 	}
 	t.cancel(errStalled)
 }
+
+// getDownloadTime returns nil once the client has left the replica at address. Otherwise the downloads of the versions that
+// it gets from another replica would keep an upload waiting on a lost one for maximumStallTimeout.
+func (c *Client) getDownloadTime(address string) *time.Time {
+	if address != c.getAddress() {
+		return nil
+	}
+	return c.downloadTime.Load()
+}
