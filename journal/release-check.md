@@ -1,4 +1,76 @@
-# The independent check of the release
+# The last independent check of 0.4.0
+
+**Problem.** The lease, uploads through an election, the agent's restarts, vectors and ledger, and the reservations changed after the
+[check on separate machines](independent-check.md). A model that wrote none of that repeated the check on one machine, last at `f3f2340`.
+No saved update was lost, doubled or wrongly summed, and no revoked certificate was obeyed. One fault of failover is fixed.
+
+## Method
+
+The clients, the checker and the list of promises are those of the earlier check. A run has 16 wire clients, 11 real agents, 131,200 parameters and default
+pipelined rounds of about 1.05 s. Each server has its own network namespace. The load average was 50 to 130 on 32 cores, so no run measures speed.
+
+- **Random faults** are kills, pauses, full and one-way partitions, old and empty disks, five revocations, and power losses (an ext4 shutdown without a flush).
+  A clock step is a restart of the test binary with an offset; the machine's clock was not changed.
+- **Members.** Three trainers have 20 s steps, and two of their agents are restarted repeatedly. Two agents are rolled back without waiting for a saved update in between.
+  Two clients spread each upload over 0.7 s, so that uploads are in progress when the leader fails.
+- **The directed sequence** runs under the same load:
+  1. The operator is revoked while a minority is partitioned. Another coordinator loses its log and `revocations.json`, and reaches only that minority.
+     The old `operator/` then tries `override-recovery` and `run stop`, with this binary and that of 0.3.0. All were refused.
+  2. A coordinator is revoked. Its old copy reaches only a restarted aggregator and one coordinator, which has missed the revocation (with five) and is then restored from an old copy.
+     Neither coordinator served a view, and the old certificate got no blob and no merge. With one of three partitioned, `cluster revoke` failed, as documented.
+  3. All coordinators restart and lose power, a recovery is overridden, and a coordinator is replaced. After each step, three versions followed within 11 s.
+
+## Runs
+
+| Commit | Seed | Faults | Coordinators | Server, member faults | Rounds | Merged updates | Residual checks | Requests with revoked keys | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `c36f3b5` | 94001 | Directed | 3 | the sequence, 83 | 71 | 1,176 | 842 | 5,375 | 33, see below |
+| `c36f3b5` | 94002 | Random | 5 | 22, 126 | 88 | 1,433 | 962 | 11,199 | 2, see below |
+| `c36f3b5` | 94001 | Directed | 3 | the sequence, 88 | 104 | 1,721 | 1,218 | 6,674 | 0 |
+| `c36f3b5` | 94003 | Directed | 5 | the sequence, 88 | 102 | 1,709 | 1,130 | 8,724 | 0 |
+| `b5aa8f2` | 94002 | Random | 5 | 33, 171 | 138 | 2,224 | 1,477 | 16,323 | 0 |
+| `b5aa8f2` | 94004 | Random | 3 | 42, 172 | 168 | 2,721 | 1,727 | 12,091 | 0 |
+| `4c133e8` | 94005 | Mostly lost leaders | 3 | 38, 130 | 142 | 2,299 | 1,501 | 11,717 | 0 |
+| `f3f2340` | 94006 | Directed | 3 | the sequence, 85 | 115 | 1,910 | 1,232 | 6,804 | 0 |
+| `f3f2340` | 94007 | Random | 5 | 42, 139 | 181 | 2,941 | 1,847 | 20,676 | 0 |
+| `f3f2340` | 94008 | Directed | 5 | the sequence, 89 | 119 | 2,008 | 1,341 | 10,637 | 0 |
+
+In the last eight runs no member missed more than 5 rounds in a row outside its own faults. The checker rejected each of 8 corrupted copies of a record.
+
+**The first two runs had two errors of the check.** No other model has reviewed their corrections.
+
+- The two slow uploaders missed up to 18 rounds. They shared a Python process with four other encoders, and in the two streaks that were inspected
+  their uploads ended after the reservations had expired at 1.15 s. Each now has its own process; the upload time and the limit are unchanged.
+- 31 blob requests with a revoked certificate got 421 because they lacked `from` and `to`, as did those with a valid one.
+  With both parameters, a valid certificate gets 404 and a revoked one 401 or 503.
+
+`bench --faults` ran with 40 members, of them 3 agents and 2 hostile, and 61 faults per run:
+
+| Commit | Seed | Coordinators | Rounds | Failover | Longest missed streak | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b5aa8f2` | 94011 | 3 | 132 | 2.5 s | 3 | 0 |
+| `b5aa8f2` | 94012 | 5 | 213 | 2.5 s | **55** | 0 |
+| `f3f2340` | 94012 | 5 | 151 | 1.9 s | 5 | 0 |
+| `f3f2340` | 94013 | 3 | 143 | 1.8 s | 3 | 0 |
+
+In 6,000 rounds without faults (`b5aa8f2`, seed 94010), 4,257 residual checks passed, and both agents' `state.db` stayed at 2 MiB from round 2,700 on.
+
+## Findings
+
+1. **Fixed: an upload to a partitioned replica waited for up to a minute.** One partition of seed 94012 lasted 50 s, and a member missed 55 rounds.
+   Any download postponed the stall timeout of the member's other requests, and a member that follows the run on another replica downloads a delta in each round.
+   The cause was found in the source and reproduced by `TestUploadLeavesASilentReplicaWhileDownloadsContinueOnAnother`. The timeout is now postponed only for the current replica.
+   Counting only a download that began before the expiry was rejected, because the overlapping downloads of a catch-up would cause false stalls.
+   So if only the upload's connection is silent, and not its replica, the wait can still last a minute.
+2. **Neither checker reported that fault.** That of `bench` counts a missed round only if the member began an upload in it or had no time to. Read `longest_missed_streak` too.
+3. **Fixed: the load generator reported false violations after a canceled version check.** It applied the delta twice, and could also record the manifest twice.
+4. After 2 of 5 replacements, `cluster wait` returned before the old coordinator was revoked; by 0.3 s in the one that was timed.
+   `docs/maintenance.md` now says to check `cluster revocations`, as the threat model already did.
+
+Not checked: separate machines, a clock step in a running process, slow links, 40M parameters, upgrades and balance. The 110% bound was not judged:
+on the overloaded machine, rounds without a server fault lasted up to 2.2 times their planned length.
+
+# The independent check of 0.1.0
 
 **Problem.** The tests and the history checker were written together with the system. This check of 0.1.0 was made by a model that
 wrote neither: list each promise, find the test that would catch a breach, try to defeat that test, and record clients
