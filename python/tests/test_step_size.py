@@ -3,7 +3,13 @@ import math
 import pytest
 
 from sparsemerge import SparsemergeError
-from sparsemerge.training.step_size import LIMIT_RATIO, MEASUREMENT_INTERVAL, RateController, StepSizes
+from sparsemerge.training.step_size import (
+    LIMIT_RATIO,
+    MEASUREMENT_INTERVAL,
+    SHRINKAGE_ROUND_COUNT,
+    RateController,
+    StepSizes,
+)
 
 INITIAL_RATE, DIVERGENCE_LIMIT, ROUND_CHANGE = 1e-3, 0.1, 2e-3
 UNPLANNED = StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT)
@@ -12,6 +18,8 @@ PLANNED = StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, ROUND_CHANGE)
 
 class RandomWalk:
     """A change whose divergence is `curvature` times its mean square."""
+
+    is_shrunk = False
 
     def __init__(self, curvature):
         self.curvature, self.rms, self.measurement_count = curvature, 0.0, 0
@@ -27,7 +35,7 @@ class RandomWalk:
         self.rms *= factor
 
     def shrink_singular_values(self):
-        """A random walk has no dominant direction."""
+        self.is_shrunk = True
 
 
 def train_round(controller, curvature, step_count, step_per_rate=0.5):
@@ -113,3 +121,9 @@ def test_a_change_is_divided_by_the_passes_over_the_data(round_change, round_num
     controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, round_change, round=round_number))
     controller.finish_round(change, 1, epoch_count)
     assert change.rms == pytest.approx(expected_share * INITIAL_RATE / 2)
+
+
+@pytest.mark.parametrize(("round_number", "is_expected"), [(0, False), (1, True), (SHRINKAGE_ROUND_COUNT + 1, False)])
+def test_only_the_early_changes_of_a_run_are_shrunk(round_number, is_expected):
+    controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, ROUND_CHANGE, round=round_number))
+    assert train_round(controller, 100, 1).is_shrunk == is_expected

@@ -20,6 +20,8 @@ DAMPING, MAXIMUM_CORRECTION = 0.4, 4.0
 MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
 # The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
 UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
+# Shrinkage is biased, and later costs more loss than its damping saves (journal/singular-value-shrinkage.md).
+SHRINKAGE_ROUND_COUNT = 256
 # A round counts as at most this many passes over the data, so that a member with very little of it still learns.
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
 # Stands for NaN or infinity.
@@ -100,7 +102,8 @@ class RateController:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
         if self.sizes.local_divergence and self.sizes.round:
-            change.shrink_singular_values()
+            if self.sizes.round <= SHRINKAGE_ROUND_COUNT:
+                change.shrink_singular_values()
             if (divisor := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
                 change.scale_values(1 / divisor)
         self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
