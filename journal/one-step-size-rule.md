@@ -60,10 +60,16 @@ regression pause and the delivery of the best version then limit the damage, but
 ## Short runs
 
 The constants were chosen on runs of 70 rounds or more, and shorter ones step too little. Twice the planned change gave 3.429 instead of 3.470 on `few`
-(at the limit of 0.25), and 1.235 instead of 1.270 on `labels`, but only 3.759 instead of 3.762 on `sensitive`. Half as much gain again then gave 3.626 on `few`. This came too late to measure on every workload, so it is not a default.
+(at the limit of 0.25), and 1.235 instead of 1.270 on `labels`, but only 3.759 instead of 3.762 on `sensitive`. Half as much gain again then gave 3.626 on `few`. [repeated-data.md](repeated-data.md) has what became the default.
 
 ## Where the rest is lost
 
 In the model on `quick`, the recipe reached 3.757. Dense averaging in the same coordinates, with the same tokens, no delay and twice the rounds, reached 3.718.
 Tuned DiLoCo's 3.727 at three times the time is therefore close to what no compression and no link would give. Of our time, the map's download takes 7%, its
 multiplications 9% and probes 2%; 10% of the time is worth about 0.011. The step that is in progress when a version arrives costs 0.007.
+
+## A slow cohort
+
+In `slow_cohort_test.go`, a quarter of 16 members alone trains a quarter of the parameters, finishes a delta in every fourth round, and is saved in every second.
+The defaults remove 1.01 times the loss that dense averaging with the same gain removes there, and 1.00 times with a 2.5 times weaker signal. With that signal, decay 1 gives 1.08,
+and no partition turns 0.99. Equal weights and the kept residual thus close the gap of 0.3.0, which reached 0.88 in a different synthetic task.
