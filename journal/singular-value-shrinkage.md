@@ -38,3 +38,22 @@ The gain therefore rises only slightly with the members, from 5.8 with 16 to 7.5
 
 Also without effect beyond 0.002 on legal text: decay 0.995, larger changes for faster members, training ahead along the versions' velocity, beta2 of 0.7 or 0.999,
 and annealing over 0.95 of the run or by a power of 0.6. Weight decay of 0.01 a round cost 0.027.
+
+## Through a real cluster: a cost that the model's short runs hid
+
+Mean validation losses of three seeds. *Before* is `94d8fc0`, so the gain, the rule for repeated data and the calibration's random text differ too.
+
+| Workload | Before | Shrinkage in every round |
+| --- | --- | --- |
+| `tokens` | 3.641 in 930 s | 3.641 in 888 s |
+| `wide`, 1,520 s | 2.997 | 2.996 |
+| `scale` | 3.632 in 2,600 s | 3.635 in 2,480 s |
+| `quick` | 3.727 in 1,570 s; 3.673 in 2,500 s | 3.725 in 1,610 s; 3.681 in 2,500 s |
+| `long` | 3.571 in 12,200 s | **3.602** in 11,900 s |
+| Source, seed 1 | 2.635 in 1,800 s | 2.634 in 1,650 s |
+
+On `long`, shrinkage led until about round 280 and then fell behind. The probable cause is bias: the filter depends on the batch, so it damps unusual text
+more than common text. That was not isolated. **Shrinkage now ends after round 256**, which gives 3.576 in 12,100 s there and changes no shorter run.
+After that round, a run has no more protection against oscillation than before; long runs on source code were not measured.
+
+An earlier end looks better still: after round 60, seed 1 of `quick` gave 3.731 instead of 3.735. That is one run, so it is not the default.

@@ -5,7 +5,7 @@ Only deleting mechanisms counts: not denser lines, fewer comments, moved files, 
 
     git ls-files cmd internal python/sparsemerge | grep -E '\.(go|py)$' | grep -v _test.go | xargs cat | wc -l
 
-**The goal is missed by 4,207 lines:** commit `5360cde` has 51,473.
+**The goal is missed by 5,028 lines:** commit `8db390a` has 52,294.
 
 ## Lines per feature
 
