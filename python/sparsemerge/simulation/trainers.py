@@ -10,7 +10,7 @@ from sparsemerge.simulation.dataset import Examples
 from sparsemerge.simulation.local_training import MemberTensors, TrainingJob, TrainingResult
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.privacy import PrivateMember
-from sparsemerge.training.step_size import SHRINKAGE_ROUND_COUNT, RateController, StepSizes
+from sparsemerge.training.step_size import RateController, StepSizes
 
 
 class SimulatedTrainer:
@@ -71,7 +71,7 @@ class SimulatedTrainer:
         assert task is not None
         self._controller = result.controller
         self.clock.charge_probes(result.pass_count)
-        if job.schedule.step_count and job.sizes.round_change and task.round <= SHRINKAGE_ROUND_COUNT:
+        if job.schedule.step_count and job.sizes.has_shrinkage:
             self.clock.charge_shrinkage()
         self.agent.submit_delta(
             task,

@@ -58,6 +58,11 @@ class StepSizes:
     noise_tokens: float = 0
     round: int = 0
 
+    @property
+    def has_shrinkage(self) -> bool:
+        """Whether the singular values of the round's change are shrunk."""
+        return self.local_divergence > 0 and 0 < self.round <= SHRINKAGE_ROUND_COUNT
+
     @classmethod
     def from_task(cls, task: Task, private_learning_rate: float | None = None) -> "StepSizes":
         """A member that takes private steps passes their rate, which replaces the planned change."""
@@ -101,8 +106,7 @@ class RateController:
         if self.sizes.local_divergence:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
-        if self.sizes.local_divergence and self.sizes.round:
-            if self.sizes.round <= SHRINKAGE_ROUND_COUNT:
+            if self.sizes.has_shrinkage:
                 change.shrink_singular_values()
             if (divisor := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
                 change.scale_values(1 / divisor)
