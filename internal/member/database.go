@@ -28,7 +28,7 @@ var (
 
 const (
 	// stateFormatVersion covers the database and the tensor files. Version 1 has no logs, and one update per delta.
-	stateFormatVersion  = "2"
+	stateFormatVersion  = "3"
 	databaseLockTimeout = 30 * time.Second
 )
 
@@ -104,7 +104,7 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 			return errors.New("the file is not a member's state database")
 		}
 		version := string(bucket.Get(formatKey))
-		if version != "1" && version != stateFormatVersion {
+		if !slices.Contains([]string{"1", "2", stateFormatVersion}, version) {
 			return fmt.Errorf("format_version is %q, but this release reads only 1 to %s", version, stateFormatVersion)
 		}
 		current := new(state)

@@ -17,8 +17,10 @@ const (
 	StateMarkFormatVersion = 3
 	// PolicyFormatVersion is that of release 0.4.0, whose log records the leader's decisions about each round.
 	PolicyFormatVersion = 4
+	// ResultFormatVersion is that of release 0.5.0.
+	ResultFormatVersion = 5
 	// FormatVersion is the newest that this release applies.
-	FormatVersion = PolicyFormatVersion
+	FormatVersion = ResultFormatVersion
 )
 
 // HasFormat reports whether every replica applies the commands, fields and rules of version. Name the version that
@@ -88,6 +90,8 @@ func (c *Command) GetRequiredFormat() int {
 		return ReservationFormatVersion
 	case *RecordStateMark:
 		return StateMarkFormatVersion
+	case *RecordConnection, *RecordResult:
+		return PolicyFormatVersion
 	default:
 		return FormatVersion
 	}
