@@ -1,6 +1,7 @@
 package round
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type Command struct {
 	// Time is the proposer's wall clock. It dates audit records and expires invitations, and never affects a round.
 	Time           time.Time `json:"time"`
 	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+	// MemberKey authenticated the member's request that caused the command, which has an effect only while that key is valid.
+	MemberKey ed25519.PublicKey `json:"member_key,omitempty"`
 
 	Invite         *Invite         `json:"invite,omitempty"`
 	Enrol          *Enrol          `json:"enrol,omitempty"`
@@ -132,6 +135,11 @@ func (s *State) decideCommand(command *Command) decision {
 	outcome, err := command.getOperation().computeDecision(s, command)
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
+	}
+	if outcome.effect != nil && command.MemberKey != nil {
+		if member := s.FindMemberByKey(command.MemberKey); member == nil || member.State == protocol.MemberRevoked {
+			return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnauthenticated, "the key was replaced or revoked during the request")}}
+		}
 	}
 	return outcome
 }

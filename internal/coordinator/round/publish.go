@@ -39,7 +39,7 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		run.addVersion(c)
 		s.observePublication(run, round, log)
-		run.retainRound(round)
+		run.retainRound(round, !s.HasFormat(ResultFormatVersion))
 		s.resetAuditLimits(run, log)
 		log(protocol.AuditRecord{
 			Event: protocol.EventPublished, Run: run.ID, Round: c.Round, TrainedSeconds: run.TrainedTime.Seconds(),

@@ -47,14 +47,24 @@ func (r *Run) listBlobs() []digest.Digest {
 	return blobs
 }
 
-func (r *Run) retainRound(round *Round) {
+// retainRound stores the updates of the newest version, and drops what the retention settings no longer keep.
+func (r *Run) retainRound(round *Round, countsEmptyRounds bool) {
 	version := r.GetVersion()
 	r.Retained.Payloads[version] = round.ListUpdates()
-	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool {
-		return version-number >= r.Settings.PayloadRetention
-	})
+	// findBase returns the version that precedes the newest by count rounds. Without countsEmptyRounds, it skips empty ones.
+	findBase := func(count uint32) uint32 {
+		base := version
+		for ; count > 0 && base > 0; base-- {
+			if delta, isRetained := r.Retained.Deltas[base]; countsEmptyRounds || !isRetained || !delta.Digest.IsZero() {
+				count--
+			}
+		}
+		return base
+	}
+	payloadBase := findBase(r.Settings.PayloadRetention)
+	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool { return number <= payloadBase })
 	// Only a version whose loss is final is pinned; the others are within VersionRetention.
-	r.Retained.pruneVersions(version-min(version, r.Settings.VersionRetention), r.findFallbackVersion(r.Losses.Trend))
+	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.findFallbackVersion(r.Losses.Trend))
 }
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.

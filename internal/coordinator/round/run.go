@@ -24,6 +24,8 @@ type Run struct {
 	Paused bool `json:"paused,omitempty"`
 	// Ending is empty, RunStopping, RunFinished or RunRestored.
 	Ending protocol.RunState `json:"ending,omitempty"`
+	// IsStopped is true once the operator has stopped the run, even if it was complete.
+	IsStopped bool `json:"is_stopped,omitzero"`
 	// Round is the open or closed round that follows the newest version, or nil.
 	Round *Round `json:"round,omitempty"`
 
@@ -45,6 +47,8 @@ type Run struct {
 	RecentRoundTimes []time.Duration `json:"recent_round_times,omitempty"`
 	// PlannedRoundCount is the total that the last descriptor announced, or 0 if none has since the duration was set.
 	PlannedRoundCount int `json:"planned_round_count,omitzero"`
+	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates updates arrived.
+	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
 }
 
 // Participant is what a run remembers about a member.
@@ -56,6 +60,8 @@ type Participant struct {
 	LongestMissedStreak int    `json:"longest_missed_streak,omitempty"`
 	// LastExpiredRound is the last round in which the member's reservation expired unused.
 	LastExpiredRound uint32 `json:"last_expired_round,omitzero"`
+	// LastReservedRound is the last round that opened with a reservation for the member, however that ended.
+	LastReservedRound uint32 `json:"last_reserved_round,omitzero"`
 	// ExpiredCount counts the reservations that expired since the member's last saved update.
 	ExpiredCount int `json:"expired_count,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
@@ -187,16 +193,18 @@ func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	case c.Action != protocol.ActionPause && c.Action != protocol.ActionResume && c.Action != protocol.ActionStop:
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown run action %q", c.Action)
-	case run.Ending != "" && c.Action == protocol.ActionStop:
+	case run.Ending != "" && c.Action == protocol.ActionStop && (run.IsStopped || !s.HasFormat(ResultFormatVersion)):
 		return decision{}, nil
-	case run.Ending != "":
+	case run.Ending != "" && c.Action != protocol.ActionStop:
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
 	}
 	return newEffect(func(log auditor) {
 		log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})
+		run.IsStopped = c.Action == protocol.ActionStop && s.HasFormat(ResultFormatVersion)
 		switch {
 		case c.Action != protocol.ActionStop:
 			run.Paused = c.Action == protocol.ActionPause
+		case run.Ending != "":
 		case run.Round == nil:
 			run.markFinished(log)
 		default:
