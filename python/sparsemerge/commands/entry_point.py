@@ -12,6 +12,7 @@ from tqdm.contrib.logging import logging_redirect_tqdm
 from sparsemerge.errors import SparsemergeError
 
 EXIT_INTERRUPTED = 130
+INTERRUPT_INTERVAL_SECONDS = 0.02
 
 
 def run_entry_point(function: Callable[[], None]) -> None:
@@ -21,7 +22,9 @@ def run_entry_point(function: Callable[[], None]) -> None:
     transformers.logging.set_verbosity_error()
     if not sys.stderr.isatty():
         transformers.logging.disable_progress_bar()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, _handle_stop_signal)
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:  # A shell's background job ignores it.
+        signal.signal(signal.SIGINT, _handle_stop_signal)
     try:
         with logging_redirect_tqdm():
             function()
@@ -36,6 +39,24 @@ def run_entry_point(function: Callable[[], None]) -> None:
         sys.exit(f"error: {error}\ndocs/sizing.md lists the flags that save memory, such as --gradient-checkpointing")
     except KeyboardInterrupt:
         sys.exit(EXIT_INTERRUPTED)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+def _handle_stop_signal(*_: object) -> None:
+    """Raises KeyboardInterrupt until it propagates. Python discards it in an at-fork hook or a finalizer."""
+    signal.signal(signal.SIGALRM, _repeat_discarded_interrupt)
+    signal.setitimer(signal.ITIMER_REAL, INTERRUPT_INTERVAL_SECONDS, INTERRUPT_INTERVAL_SECONDS)
+    raise KeyboardInterrupt
+
+
+def _repeat_discarded_interrupt(*_: object) -> None:
+    """Does not interrupt the cleanup code that a KeyboardInterrupt is running."""
+    error = sys.exception()
+    while error and not isinstance(error, KeyboardInterrupt):
+        error = error.__context__
+    if not error:
+        raise KeyboardInterrupt
 
 
 def parse_positive_integer(text: str) -> int:
