@@ -16,10 +16,11 @@ def count_cores() -> int:
 
 def create_process_pool(process_count: int, initialize: Callable[[], None] | None = None) -> ProcessPoolExecutor:
     """Returns a pool that forks all its processes at its first job. Each of them calls `initialize`."""
-    return ProcessPoolExecutor(process_count, multiprocessing.get_context("fork"), _initialize_process, (initialize,))
+    return ProcessPoolExecutor(process_count, multiprocessing.get_context("fork"), initialize_process, (initialize,))
 
 
-def _initialize_process(initialize: Callable[[], None] | None) -> None:
+def initialize_process(initialize: Callable[[], None] | None = None) -> None:
+    """Prepares a forked process, so that it exits with its parent, and then calls `initialize`."""
     gc.freeze()  # Collections would otherwise traverse, and so copy, every inherited object.
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C and shuts the pool down.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)

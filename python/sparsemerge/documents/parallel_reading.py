@@ -1,61 +1,154 @@
 """Reads files on all cores, in order, and reports the progress."""
 
 import collections
+import contextlib
+import dataclasses
+import functools
 import itertools
 import logging
+import multiprocessing
+import multiprocessing.connection
+import pickle
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future
-from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tqdm import tqdm
 
 from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import list_files
-from sparsemerge.process_pool import count_cores, create_process_pool
+from sparsemerge.process_pool import count_cores, initialize_process
 
 logger = logging.getLogger(__name__)
 
-FILES_PER_JOB = 8
-JOBS_PER_PROCESS = 4
+# These limit the results that wait for an earlier file.
+FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 32, 256 << 20
+FILE_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 1
 PROGRESS_INTERVAL_SECONDS = 10
 
 Result = TypeVar("Result")
-Batch = list[Path | Problem]
-Documents = dict[Path | Problem, list[Result | Problem]]
 Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
 
 
-def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Result]) -> Files[Result]:
-    """Yields each path with its problems and converted contracts. A file that crashes its parser is a Problem."""
-    process_count, iterator = count_cores(), iter(items)
-    batches = iter(lambda: list(itertools.islice(iterator, FILES_PER_JOB)), [])
-    while True:
-        pending, futures = collections.deque[Batch](), collections.deque[Future]()
-        executor = create_process_pool(process_count)
-        try:
+@dataclasses.dataclass
+class _Job:
+    """`result` is the pickled list of the file's results."""
+
+    path: Path
+    result: bytes | None = None
+    elapsed_seconds: float = 0
+    has_crashed: bool = False
+
+    def set_failure(self, detail: str) -> None:
+        self.result = pickle.dumps([Problem(str(self.path), "unreadable", detail)])
+
+
+class _Reader:
+    """A forked process that reads one file at a time. It has its own pipes, so its death blocks no other process."""
+
+    def __init__(self, read: Callable[[Path], Iterable[Any]]) -> None:
+        requests, self.requests = multiprocessing.Pipe(duplex=False)
+        self.results, results = multiprocessing.Pipe(duplex=False)
+
+        def serve_requests() -> None:
+            initialize_process()
             while True:
-                for batch in itertools.islice(batches, JOBS_PER_PROCESS * process_count - len(pending)):
-                    pending.append(batch)
-                    futures.append(executor.submit(_read_documents, batch, convert))
-                if not pending:
-                    return
-                documents = futures.popleft().result()
-                yield from _complete_batch(pending.popleft(), documents, convert)
-        except BrokenProcessPool:
-            logger.warning("a parser crashed; reading the current files one at a time")
-        finally:
-            executor.shutdown(cancel_futures=True)
-        for item in itertools.chain.from_iterable(pending):
-            try:
-                with create_process_pool(1) as executor:
-                    documents = executor.submit(_read_documents, [item], convert).result()
-            except BrokenProcessPool:
-                documents = {item: [Problem(str(item), "unreadable", "its parser crashed or ran out of memory")]}
-            yield from _complete_batch([item], documents, convert)
+                results.send_bytes(pickle.dumps(list(read(requests.recv()))))
+
+        with requests, results:
+            self._process = multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True)
+            self._process.start()
+
+    def kill_process(self) -> None:
+        self._process.kill()
+        self._process.join(POLL_INTERVAL_SECONDS)  # A process in a blocked file system call exits later.
+        self.requests.close()
+        self.results.close()
+
+
+class _ReaderPool:
+    """Forks readers on demand, and replaces those that crash or exceed FILE_TIMEOUT_SECONDS."""
+
+    def __init__(self, read: Callable[[Path], Iterable[Any]]) -> None:
+        self._read = read
+        self._idle_readers: list[_Reader] = []
+        self.running_jobs: dict[_Reader, _Job] = {}
+
+    def start_job(self, job: _Job) -> None:
+        reader = self._idle_readers.pop() if self._idle_readers else _Reader(self._read)
+        self.running_jobs[reader] = job
+        with contextlib.suppress(BrokenPipeError):  # collect_results detects the exit.
+            reader.requests.send(job.path)
+
+    def collect_results(self, timeout_seconds: float) -> int:
+        """Updates the jobs that end within `timeout_seconds`, and returns the size of their results in bytes."""
+        start_time, byte_count = time.monotonic(), 0
+        ready = multiprocessing.connection.wait([reader.results for reader in self.running_jobs], timeout_seconds)
+        # The time during which the whole scan is suspended does not count.
+        elapsed_seconds = min(time.monotonic() - start_time, timeout_seconds)
+        for reader, job in list(self.running_jobs.items()):
+            job.elapsed_seconds += elapsed_seconds
+            if reader.results in ready:
+                try:
+                    job.result = reader.results.recv_bytes()
+                    self._idle_readers.append(reader)
+                except (EOFError, OSError):
+                    reader.kill_process()
+                    if job.has_crashed:
+                        job.set_failure("its parser crashed or ran out of memory")
+                    job.has_crashed = True
+            elif job.elapsed_seconds > FILE_TIMEOUT_SECONDS:
+                reader.kill_process()
+                job.set_failure(f"reading it took more than {FILE_TIMEOUT_SECONDS} s; split it")
+            else:
+                continue
+            del self.running_jobs[reader]
+            byte_count += len(job.result or b"")
+        return byte_count
+
+    def close(self) -> None:
+        for reader in [*self.running_jobs, *self._idle_readers]:
+            reader.kill_process()
+
+
+def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Result]) -> Files[Result]:
+    """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem."""
+    process_count, iterator, buffered_bytes = count_cores(), iter(items), 0
+    pending = collections.deque[_Job | Path | Problem]()
+    with contextlib.closing(_ReaderPool(functools.partial(_convert_file, convert=convert))) as pool:
+        while True:
+            first = pending[0] if pending else None
+            is_waiting = isinstance(first, _Job) and first.result is None
+            if isinstance(first, _Job) and is_waiting and first.has_crashed:
+                if not pool.running_jobs:  # Another file may have exhausted the memory.
+                    logger.warning("a parser crashed; reading %r again, alone", str(first.path))
+                    pool.start_job(first)
+            elif buffered_bytes < MAXIMUM_BUFFERED_BYTES:
+                free_count = min(
+                    process_count - len(pool.running_jobs), FILES_PER_PROCESS * process_count - len(pending)
+                )
+                for item in itertools.islice(iterator, free_count):
+                    if isinstance(item, Problem) or is_json_lines(item):
+                        pending.append(item)
+                    else:
+                        pending.append(job := _Job(item))
+                        pool.start_job(job)
+            if not pending:
+                return
+            buffered_bytes += pool.collect_results(POLL_INTERVAL_SECONDS if is_waiting else 0)
+            match pending[0]:
+                case Problem() as problem:
+                    yield Path(problem.location), [problem]
+                case Path() as path:  # A JSON Lines file may exceed the memory, so this process streams it.
+                    yield path, tqdm(_convert_file(path, convert), unit=" records", disable=None, leave=False, delay=1)
+                case _Job(path, bytes(result)):
+                    buffered_bytes -= len(result)
+                    yield path, pickle.loads(result)
+                case _:
+                    continue
+            pending.popleft()
 
 
 def list_files_with_progress(root: Path, exclusions: Sequence[str], own_directory: Path) -> Iterator[Path | Problem]:
@@ -74,18 +167,3 @@ def list_files_with_progress(root: Path, exclusions: Sequence[str], own_director
 
 def _convert_file(path: Path, convert: Callable[[Contract], Result]) -> Iterator[Result | Problem]:
     return (item if isinstance(item, Problem) else convert(item) for item in read_file(path))
-
-
-def _read_documents(batch: Batch, convert: Callable[[Contract], Result]) -> Documents[Result]:
-    paths = (item for item in batch if isinstance(item, Path) and not is_json_lines(item))
-    return {path: list(_convert_file(path, convert)) for path in paths}
-
-
-def _complete_batch(batch: Batch, documents: Documents[Result], convert: Callable[[Contract], Result]) -> Files[Result]:
-    for item in batch:
-        if isinstance(item, Problem):
-            yield Path(item.location), [item]
-        elif item in documents:
-            yield item, documents[item]
-        else:  # A JSON Lines file may exceed the memory, so this process streams it.
-            yield item, tqdm(_convert_file(item, convert), unit=" records", disable=None, leave=False, delay=1)

@@ -1,0 +1,81 @@
+"""A stop signal always ends a command, and no reader process blocks a scan."""
+
+import multiprocessing.connection
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from consortium import TIMEOUT_SECONDS
+
+from sparsemerge.documents import parallel_reading
+from sparsemerge.documents.contracts import EXTRACTORS
+from sparsemerge.documents.extraction import Extraction
+
+STOPPED_COMMAND = """
+import os, signal, threading, time, weakref
+from sparsemerge.commands.entry_point import INTERRUPT_INTERVAL_SECONDS, run_entry_point
+
+def send_signal():
+    signal.raise_signal(signal.{signal_name})
+
+def run_command():
+    try:
+        {statement}
+        threading.Event().wait()
+    finally:
+        time.sleep(10 * INTERRUPT_INTERVAL_SECONDS)
+        print("cleanup is complete")
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+run_entry_point(run_command)
+"""
+
+
+@pytest.mark.parametrize(
+    ("signal_name", "statement"),
+    [
+        ("SIGTERM", "os.register_at_fork(after_in_parent=send_signal); os.fork() or os._exit(0)"),
+        ("SIGINT", "weakref.finalize(set(), send_signal)"),
+    ],
+)
+def test_discarded_stop_signal_is_repeated(signal_name, statement):
+    script = STOPPED_COMMAND.format(signal_name=signal_name, statement=statement)
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert (result.returncode, result.stdout) == (130, "cleanup is complete\n")
+
+
+def read_names(directory, names):
+    """Returns the text, or the detail of the problem, of each file."""
+    for name in names:
+        (directory / name).write_text(name)
+    files = parallel_reading.read_files([directory / name for name in names], lambda contract: contract.text)
+    return [getattr(result, "detail", result) for _, results in files for result in results]
+
+
+def test_reader_that_is_killed_during_its_reply_is_replaced(tmp_path, monkeypatch):
+    def send_partial_message(connection, content):
+        os.write(connection.fileno(), len(content).to_bytes(4) + content[:1])
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    def extract_text(content, path):
+        if not (marker := tmp_path / "killed").exists():
+            marker.touch()
+            multiprocessing.connection.Connection._send_bytes = send_partial_message
+        return Extraction(content.decode())
+
+    monkeypatch.setitem(EXTRACTORS, ".pdf", extract_text)
+    assert read_names(tmp_path, ["a.txt", "b.pdf", "c.txt"]) == ["a.txt", "b.pdf", "c.txt"]
+
+
+def test_blocked_reader_has_a_timeout(tmp_path, monkeypatch):
+    monkeypatch.setitem(EXTRACTORS, ".pdf", lambda content, path: os.kill(os.getpid(), signal.SIGSTOP))
+    monkeypatch.setattr(parallel_reading, "FILE_TIMEOUT_SECONDS", 1)
+    assert read_names(tmp_path, ["a.pdf"]) == ["reading it took more than 1 s; split it"]
+
+
+def test_results_keep_their_order_when_the_buffer_is_full(tmp_path, monkeypatch):
+    monkeypatch.setattr(parallel_reading, "MAXIMUM_BUFFERED_BYTES", 1)
+    names = [f"{index}.txt" for index in range(200)]
+    assert read_names(tmp_path, names) == names
