@@ -92,3 +92,36 @@ def test_rendered_page_has_screen_styles_counters_and_scrolled_text(tmp_path):
     markup = "<link rel=stylesheet href=main.css><h1>Lease</h1><div><p class=a>secret" + "<p>Rent" * 60
     expected = ["Lease", *(f"({number}) Rent" for number in range(1, 61))]
     assert extract_html_text(markup, tmp_path / "lease.html").text.splitlines() == expected
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "<link rel='preload stylesheet' href=styles/main.css>",
+        "<link rel=stylesheet href=URL>",
+        "<style>@import url(URL);</style>",
+        "<link rel=stylesheet href='Styles\\MAIN.css'>",
+        "<base href=styles/><link rel=stylesheet href=main.css>",
+        "<div hidden><style>.note{display:none}</style></div>",
+        "<svg><style>.note{display:none}</style></svg>",
+        "<noscript><style>.note{display:none}</style></noscript>",
+        "<style>.Note{display:none}</style>",
+        "<style>.note{mso-hide:all} p{clip-path:inset(0)}</style>",
+        "<style>.note{text-decoration:line-through dotted;font-size:40px} p{clip-path:inset(0)}</style>",
+    ],
+)
+def test_every_local_style_applies(tmp_path, head):
+    (path := tmp_path / "styles" / "main.css").parent.mkdir()
+    path.write_text(".note{display:none}")
+    markup = f"{head.replace('URL', path.as_uri())}<p class=note>secret<p>kept"
+    assert extract_html_text(markup, tmp_path / "lease.html").text == "kept"
+
+
+def test_column_markers_of_edgar_strike_nothing():
+    markup = "<TEXT><TABLE><CAPTION>\n<S>    <C>   <C>\nWire 410\n</TABLE>Pay <S>secret</S> now."
+    assert extract_html_text(markup).text.split() == ["Wire", "410", "Pay", "now."]
+
+
+@pytest.mark.parametrize("options", ["<option>kept<option>secret", "<option>secret<option selected>kept"])
+def test_only_the_displayed_option_is_read(options):
+    assert extract_html_text(f"<select>{options}</select>").text == "kept"

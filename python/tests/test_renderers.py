@@ -1,14 +1,18 @@
 """LibreOffice and Chromium are optional, and a document cannot make them load a URL or run its code."""
 
 import os
+import shutil
 import socketserver
 import subprocess
 import sys
 import threading
+import urllib.parse
 
 import psutil
 import pytest
+from consortium import TIMEOUT_SECONDS
 from document_files import create_open_document, create_word_file, format_paragraph
+from PIL import Image
 
 from sparsemerge.documents import renderers
 from sparsemerge.documents.contracts import read_file
@@ -106,3 +110,49 @@ def test_killed_scan_leaves_no_libreoffice_process_or_file(tmp_path):
         scan.kill()
     wait_until_exited(processes)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("fault", ["killed process", "deleted profile and killed process"])
+def test_replacement_of_libreoffice_loads_no_linked_content(server, monkeypatch, fault):
+    url, connections = server
+    monkeypatch.setattr(renderers, "_servers", {})
+    extract_office_text(rb"{\rtf1 Rent}")
+    processes = psutil.Process(renderers._servers[os.getpid()]._process.pid).children(recursive=True)
+    (office,) = (process for process in processes if process.name() == "soffice.bin")
+    if "profile" in fault:
+        (argument,) = (item for item in office.cmdline() if item.startswith("-env:UserInstallation"))
+        office.suspend()
+        shutil.rmtree(urllib.parse.unquote(argument.partition("file://")[2]))
+    office.kill()
+    psutil.wait_procs([psutil.Process(renderers._servers[os.getpid()]._process.pid)], timeout=TIMEOUT_SECONDS)
+    picture = f'<draw:frame {LINK_NAMESPACES}><draw:image xlink:href="{url}/a.png"/></draw:frame>'
+    assert extract_office_text(create_open_document(f"<text:p>{picture}Rent</text:p>")).text == "Rent"
+    assert connections == []
+    renderers._servers[os.getpid()].stop_process()
+
+
+def test_libreoffice_adds_no_text_of_a_linked_file(tmp_path):
+    (path := tmp_path / "excluded.odt").write_bytes(create_open_document("<text:p>secret</text:p>"))
+    source = f'<text:section-source {LINK_NAMESPACES} xlink:href="{path.as_uri()}"/>'
+    section = f'<text:section text:name="S">{source}<text:p>Rent</text:p></text:section>'
+    field = rb'{\rtf1{\field{\*\fldinst INCLUDETEXT "%s"}{\fldrslt Rent}}\par}' % path.as_uri().encode()
+    assert extract_office_text(create_open_document(section)).text == extract_office_text(field).text == "Rent"
+
+
+def test_chromium_adds_no_text_of_a_linked_file(tmp_path):
+    picture = '<svg xmlns="http://www.w3.org/2000/svg" width="200" height="50"><text y="30">secret</text></svg>'
+    (tmp_path / "chart.svg").write_text(picture)
+    (tmp_path / "main.css").write_text(f"""
+        :root{{--name:"secret"}} p::before{{content:var(--name)}} p::after{{content:"secret"}}
+        div{{height:60px;background:url(chart.svg)}}
+        nav{{height:60px;background:url('data:image/svg+xml,{picture}')}}""")
+    markup = """<link rel=stylesheet href=main.css><p>Rent</p><img src=chart.svg><img srcset=chart.svg><div></div>
+        <nav></nav><h1 style="height:60px;background:image-set('chart.svg' 1x)"></h1>"""
+    extraction = extract_html_text(markup, tmp_path / "lease.html")
+    assert (extraction.text, list(extraction.omissions)) == ("Rent", ["partly unsupported"])
+
+
+def test_linked_raster_image_covers_text(tmp_path):
+    Image.new("RGB", (300, 60)).save(tmp_path / "bar.gif")
+    markup = "<p>secret<img src=bar.gif style='position:absolute;left:0;top:0'><p style='margin-top:90px'>Rent"
+    assert extract_html_text(markup, tmp_path / "lease.html").text == "Rent"

@@ -65,7 +65,11 @@ class Contract:
     label: str | None = None
     objective: str = "text"
     group: str | None = None
-    has_linked_files: bool = False
+    linked_paths: tuple[Path, ...] = ()
+
+    @property
+    def has_linked_files(self) -> bool:
+        return bool(self.linked_paths)
 
     @property
     def training_record(self) -> dict[str, Any]:
@@ -101,7 +105,7 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
             yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
             if extraction.text or not extraction.omissions:
                 text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", "").replace(SYMBOL_BULLET, "•"))
-                contract = Contract(text, str(path), path.parent.name, has_linked_files=extraction.has_linked_files)
+                contract = Contract(text, str(path), path.parent.name, linked_paths=extraction.linked_paths)
                 yield _check_contract(str(path), contract)
     except UnicodeDecodeError as error:
         yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")

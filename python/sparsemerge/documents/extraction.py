@@ -1,6 +1,7 @@
 """What the readers of all formats share."""
 
 import dataclasses
+from pathlib import Path
 
 import chardet
 from tinycss2.color3 import RGBA, parse_color
@@ -35,7 +36,8 @@ class Extraction:
 
     text: str
     omissions: dict[str, str] = dataclasses.field(default_factory=dict)
-    has_linked_files: bool = False
+    # The local files on which the text depends, including missing ones.
+    linked_paths: tuple[Path, ...] = ()
 
 
 def describe_hidden_text(character_count: int) -> dict[str, str]:

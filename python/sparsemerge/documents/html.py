@@ -13,6 +13,7 @@ from lxml.html import HtmlElement, builder
 from turbohtml.etree import document_fromstring, to_lxml_html
 
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_number
+from sparsemerge.documents.html_resources import OMITTED_WORD, ResourceEmbedder
 from sparsemerge.documents.html_styles import Styles, compute_styles
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.renderers import print_with_chromium
@@ -20,10 +21,13 @@ from sparsemerge.documents.symbol_fonts import decode_symbols
 
 LIST_MARKERS = {"a": "lower_alpha", "A": "upper_alpha", "i": "lower_roman", "I": "upper_roman"}
 EMPTY_XML_ELEMENT = re.compile(r"<(?!br\b)([\w:]++)([^<>]*)/>")
+# In the plain-text tables of EDGAR, <S> and <C> mark the columns.
+COLUMN_MARKERS = re.compile(r"(?i)<s>([\s-]*<c>)+")
 DOCTYPE = re.compile(r"<!doctype[^<>]*>|$", re.IGNORECASE)
 HIDDEN_ELEMENTS = (
     "//del | //s | //strike | //template | //noscript | //noembed | //iframe | //canvas | //video | //audio | //object"
-    " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //option[not(@selected)] | //xml"
+    " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //xml"
+    " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
 )
 HIDING_DECLARATION = re.compile(
@@ -36,11 +40,12 @@ PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
 
 
 def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
-    """Returns one line per paragraph or table row. Of what `markup` refers to, only files beside `path` are loaded."""
+    """Returns one line per paragraph or table row. Links are relative to `path`, and add no text."""
     if markup.startswith("<?xml"):
         markup = EMPTY_XML_ELEMENT.sub(r"<\1\2></\1>", re.sub(r"<!\[CDATA\[|\]\]>", "", markup))
     # lxml's own parser ends an inline element such as <s> at a paragraph inside it, and a browser's does not.
-    root: Any = to_lxml_html(document_fromstring(markup))
+    root: Any = to_lxml_html(document_fromstring(COLUMN_MARKERS.sub("", markup)))
+    base_reference = root.xpath("string(//base/@href)")
     lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
     hidden_count = sum(map(_remove_element, root.xpath(HIDDEN_ELEMENTS)))
     if styles := compute_styles(root):
@@ -50,9 +55,13 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
         return Extraction(_convert_to_text(root, styles), describe_hidden_text(hidden_count))
     # Hidden and clipped text is not in the PDF, so the PDF reader cannot count it.
     character_count = _count_characters(root)
-    text = extract_pdf_text(_print_page(root, DOCTYPE.findall(markup)[0], path)).text
-    hidden_count += max(0, character_count - sum(map(len, text.split())))
-    return Extraction(text, describe_hidden_text(hidden_count), bool(re.search("(?i)stylesheet|@import", markup)))
+    (embedder := ResourceEmbedder(path)).embed_resources(root, base_reference)
+    text = extract_pdf_text(_print_page(root, DOCTYPE.findall(markup)[0])).text
+    own_text = text.replace(OMITTED_WORD, "")
+    omissions = describe_hidden_text(hidden_count + max(0, character_count - sum(map(len, own_text.split()))))
+    if own_text != text:
+        omissions["partly unsupported"] = "the words that a linked style sheet adds are skipped; save the page as PDF"
+    return Extraction(own_text, omissions, tuple(sorted(embedder.paths)))
 
 
 def _count_characters(element: HtmlElement) -> int:
@@ -62,19 +71,22 @@ def _count_characters(element: HtmlElement) -> int:
 def _remove_element(element: HtmlElement) -> int:
     """Returns the number of its characters, or 0 if an ancestor was removed before."""
     character_count = _count_characters(element)
+    sheets = element.xpath("(.//style | .//link)[not(ancestor::template)]")  # These apply wherever they are.
     element.clear(keep_tail=True)
     element.tag = "span"
+    for sheet in sheets:
+        sheet.tail = None
+        element.append(sheet)
     return character_count
 
 
-def _print_page(root: HtmlElement, doctype: str, path: Path | None) -> bytes:
-    """Returns the page as PDF. It may load local styles, fonts and images, and only print_layout.js runs."""
+def _print_page(root: HtmlElement, doctype: str) -> bytes:
+    """Returns the page as PDF. It may load only data URLs, and only print_layout.js runs."""
     lxml.etree.strip_attributes(root, "alt", "title", "placeholder")  # A blocked image would display the first two.
     nonce = secrets.token_hex()
-    policy = f"default-src file: data: 'unsafe-inline'; script-src 'nonce-{nonce}'; frame-src 'none'; object-src 'none'"
+    policy = f"default-src data: 'unsafe-inline'; script-src 'nonce-{nonce}'; frame-src 'none'; object-src 'none'"
     root[:0] = [
         builder.META({"http-equiv": "Content-Security-Policy"}, content=policy),
-        builder.BASE(href=path.absolute().as_uri() if path else "about:blank"),
         builder.STYLE(PRINT_STYLE),
         builder.SCRIPT(Path(__file__).with_name("print_layout.js").read_text(), nonce=nonce),
     ]

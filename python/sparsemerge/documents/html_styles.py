@@ -1,5 +1,6 @@
 """Applies the flat style sheets that word processors export, and recognizes the styles that need a browser."""
 
+import collections
 import functools
 import re
 from typing import Any
@@ -9,6 +10,7 @@ import tinycss2
 from lxml.html import HtmlElement
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST, parse_opaque_color
+from sparsemerge.documents.html_resources import list_style_links
 
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
@@ -27,9 +29,11 @@ LAYOUT_DECLARATION = re.compile(
 )
 # These may add words or numbers, or cover the text of other elements.
 OVERLAY_DECLARATION = re.compile(r"content:(?!none|normal).*[^\W_]|position:(absolute|fixed)")
-LAYOUT_ELEMENTS = "//details | //link[translate(@rel, 'STYLEH', 'styleh') = 'stylesheet'][not(contains(@href, '//'))]"
+SELECTOR_NAME = re.compile(r"[.#]([\w-]+)")
 # These do not change what an offline browser displays on a screen.
-IGNORED_RULE = re.compile(r"@(font-face|page|list|charset|namespace|media print$|import.*//)", re.IGNORECASE)
+IGNORED_RULE = re.compile(
+    r"@(font-face|page|list|charset|namespace|media print$|import.*(https?:|[\"'(])//)", re.IGNORECASE
+)
 
 # Maps an element to the values that it does not inherit, in lowercase.
 Styles = dict[HtmlElement, dict[str, str]]
@@ -37,8 +41,11 @@ Styles = dict[HtmlElement, dict[str, str]]
 
 def compute_styles(root: HtmlElement) -> Styles | None:
     """Returns None if only a browser can tell which text is visible."""
-    if root.xpath(LAYOUT_ELEMENTS):
+    if root.xpath("//details") or list_style_links(root):
         return None
+    spellings = collections.defaultdict(set)
+    for name in " ".join(root.xpath("//@class | //@id")).split():
+        spellings[name.lower()].add(name)
     matcher, styles = cssselect2.Matcher(), {}
     for sheet in root.iter("style"):
         for rule in tinycss2.parse_stylesheet(sheet.text or "", skip_comments=True, skip_whitespace=True):
@@ -47,6 +54,9 @@ def compute_styles(root: HtmlElement) -> Styles | None:
                 continue
             is_conditional = at_rule or sheet.get("media", "all") not in ("all", "screen")
             if is_conditional or "{" in (block := _serialize_tokens(rule.content)):
+                return None
+            # In quirks mode, classes and IDs match in any letter case.
+            if any(spellings[name.lower()] - {name} for name in SELECTOR_NAME.findall(_serialize_tokens(rule.prelude))):
                 return None
             try:
                 for selector in cssselect2.compile_selector_list(rule.prelude):

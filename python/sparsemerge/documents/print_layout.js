@@ -15,6 +15,9 @@ addEventListener("load", () => {
   const changes = [];
   for (const element of document.querySelectorAll("*")) {
     const style = getComputedStyle(element);
+    if (style.textDecorationLine.includes("line-through")) {
+      for (const item of [element, ...element.querySelectorAll("*")]) changes.push([item, { visibility: "hidden" }]);
+    }
     // A fixed element would be printed over the text of every page.
     if (style.position === "fixed") changes.push([element, { position: "relative" }]);
     if (/auto|scroll/.test(style.overflow) && element.clientHeight && element.scrollHeight > element.clientHeight) {
