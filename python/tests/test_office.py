@@ -282,3 +282,10 @@ def test_html_text_that_is_not_displayed_is_skipped():
         <ol type="a" start="2"><li><p>Rent <del>secret</del><span class="note">secret</span>is due.</p><li hidden>secret
         <li>Tax<b style="TEXT-DECORATION: line-through">secret</b></ol><table><tr><td>Fee</td><td>5</td></tr></table>"""
     assert extract_html_text(markup).text == "b. Rent is due.\nc. Tax\nFee 5"
+
+
+def test_number_that_is_alone_in_its_cell_is_read():
+    number = format_paragraph("", properties=format_number(1))
+    row = f"<w:tr><w:tc>{number}</w:tc><w:tc>{format_paragraph('Rent')}</w:tc></w:tr>"
+    content = create_word_file(f"<w:tbl>{row * 2}</w:tbl>", numbering=NUMBERING)
+    assert extract_office_text(content).text == "1.\tRent\n2.\tRent"

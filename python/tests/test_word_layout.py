@@ -95,3 +95,27 @@ def test_automatic_number_fields_of_rtf_are_counted():
     field = rb"\pard\outlinelevel%d{\field{\*\fldinst %s}{\fldrslt}} Rent\par"
     content = rb"{\rtf1 %s%s}" % (field % (0, b"AUTONUM"), field % (1, b"AUTONUMLGL"))
     assert extract_office_text(content).text == "1. Rent\n1.1. Rent"
+
+
+def test_overflow_of_a_frame_is_skipped():
+    frame = '<w:framePr w:w="3000" w:h="400" w:hRule="exact" w:hAnchor="page" w:vAnchor="page" w:x="900" w:y="5000"/>'
+    paragraph = format_paragraph("Rent", "<w:r><w:br/><w:br/><w:br/></w:r>", "secret", properties=frame)
+    assert read_body(paragraph + format_paragraph("Tax")).text == "Rent\nTax"
+
+
+def test_text_box_without_a_size_is_read():
+    box = f"<v:shape><v:textbox><w:txbxContent>{format_paragraph('Draft')}</w:txbxContent></v:textbox></v:shape>"
+    assert read_body(format_paragraph(f"<w:r><w:pict>{box}</w:pict></w:r>", "Rent")).text == "Draft\nRent"
+
+
+def test_drop_cap_is_part_of_its_word():
+    drop_cap = format_paragraph("W", properties='<w:framePr w:dropCap="drop" w:hRule="exact" w:h="900"/>')
+    assert read_body(drop_cap + format_paragraph("hereas")).text == "Whereas"
+
+
+def test_check_boxes_show_their_state():
+    first, second = (
+        format_field("FORMCHECKBOX", f'<w:checkBox><w:default w:val="0"/>{state}</w:checkBox>')
+        for state in ("", "<w:checked/>")
+    )
+    assert read_body(format_paragraph(first, " may ", second, " may not")).text == "☐ may ☒ may not"

@@ -7,45 +7,56 @@ from lxml import etree
 
 from sparsemerge.documents.extraction import Extraction, decode_text
 from sparsemerge.documents.html import extract_html_text
-from sparsemerge.documents.package import Package
+from sparsemerge.documents.open_document import remove_undisplayed_content
+from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, compile_xpath, remove_elements
 from sparsemerge.documents.renderers import convert_with_libreoffice
+from sparsemerge.documents.rtf import prepare_rtf
 from sparsemerge.documents.word import WordReader
+from sparsemerge.documents.word_properties import Properties, Styles, is_marked_hidden, is_tiny, lacks_contrast
 
 # Word 6 to 2003, Word 2, WordPerfect, RTF and Word 2003 XML. LibreOffice would import other bytes as plain text.
 LEGACY_SIGNATURE = re.compile(rb"(?s)\xd0\xcf\x11\xe0|\xdb\xa5|\xffWPC|.{0,8}(\{\\rt|<\?xml.{0,200}Word\.Document)")
 HTML_SIGNATURE = re.compile(rb"(?i)(\xef\xbb\xbf)?\s*(<[!?][^<>]*>\s*)*<html")
-# RTF stores each displayed number as a label. Without these control words it is text, and is not counted again.
-RTF_LIST_WORD = re.compile(rb"(?<!\\)\\(listtext|ls\d+)\b ?")
-# LibreOffice draws these shapes in front of the text, so their fill is removed, unless it is black (group 1).
-RTF_BACKGROUND_SHAPE = re.compile(rb"(?s)(fillColor\W+sv 0\}(?:(?!\\shpinst).)*+)|fBehindDocument\W+sv 1")
-# LibreOffice would export these to .docx as ordinary text.
-HIDDEN_OPEN_DOCUMENT_ELEMENTS = etree.XPath(
-    "//text:section[@text:display = 'none' or @text:is-hidden = 'true']"
-    " | //text:hidden-text[not(@text:is-hidden = 'false')]"
-    " | //text:hidden-paragraph[not(@text:is-hidden = 'false')]/ancestor::*[self::text:p or self::text:h][1]",
-    namespaces={"text": "urn:oasis:names:tc:opendocument:xmlns:text:1.0"},
-)
+RTF_SIGNATURE = re.compile(rb"(?s).{0,8}?(?=\{\\rt)")
+WORD_2003_NAMESPACE = b"http://schemas.microsoft.com/office/word/2003/wordml"
+WORD_2003_DELETIONS = compile_xpath("//*[@w:type = 'Word.Deletion'][.//w:r]")
 
 
 def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
     """Returns the visible body, followed by its notes. The format is that of `content`, as it is for Word."""
     hidden_count = 0
     if content.startswith(b"PK"):
-        package = Package(content)
-        if (root := package.parse_part("content.xml")) is None:
+        if (package := Package(content)).parse_part("content.xml") is None:
             return WordReader(package).extract_text()
-        for element in HIDDEN_OPEN_DOCUMENT_ELEMENTS(root):
-            hidden_count += sum(map(len, element.itertext()))
-            element.tag = "hidden"
-        etree.strip_elements(root, "hidden", with_tail=False)
-        content = package.replace_parts({"content.xml": etree.tostring(root)})
+        content, hidden_count = remove_undisplayed_content(content)
     elif HTML_SIGNATURE.match(content):  # Many web applications export HTML with the suffix .doc.
         return extract_html_text(decode_text(content), path)
     elif not LEGACY_SIGNATURE.match(content):
         raise ValueError("it is damaged, or is not a Word, OpenDocument, RTF or WordPerfect file")
-    elif content.startswith(b"{") and rb"\listtext" in content:
-        content = RTF_LIST_WORD.sub(b"{}", content)
-    if content.startswith(b"{"):  # LibreOffice keeps an unknown field, but turns each kind of AUTONUM into SEQ AutoNr.
-        content = re.sub(rb"AUTONUM(?=LGL|OUT)", b"_AUTONUM", content)
-        content = RTF_BACKGROUND_SHAPE.sub(lambda match: match[1] or match[0] + rb"}}{\sp{\sn fFilled}{\sv 0", content)
+    elif match := RTF_SIGNATURE.match(content):
+        content = prepare_rtf(content[match.end() :])
+    elif b"<?xml" in content[:16]:
+        content, hidden_count = _prepare_word_2003_xml(content)
+    else:  # Only LibreOffice's own format keeps all the deletions that it imports.
+        content, hidden_count = remove_undisplayed_content(convert_with_libreoffice(content, "odt", "read it"), content)
     return WordReader(Package(convert_with_libreoffice(content, "docx", "read it")), hidden_count).extract_text(content)
+
+
+def _prepare_word_2003_xml(content: bytes) -> tuple[bytes, int]:
+    """Returns the file without deleted and hidden runs, whose formatting LibreOffice can lose, and their length."""
+    if WORD_2003_NAMESPACE not in content:
+        return content, 0
+    markup = content[content.index(b"<") :].replace(WORD_2003_NAMESPACE, WORD_NAMESPACE.encode())
+    root = etree.fromstring(markup, etree.XMLParser(resolve_entities=False, remove_comments=True, huge_tree=True))
+    remove_elements(root, WORD_2003_DELETIONS(root))
+    styles, hidden_runs = Styles(root), []
+    for run in root.iter(f"{W}r"):
+        properties: Properties = {}
+        for element in [*reversed(list(run.iterancestors(f"{W}tbl", f"{W}tc", f"{W}p"))), run]:
+            properties = styles.resolve_properties(element, properties)
+        if is_marked_hidden(properties) or is_tiny(properties) or lacks_contrast(properties):
+            hidden_runs.append(run)
+    hidden_count = sum(len(text) for run in hidden_runs for text in run.itertext(f"{W}t"))
+    remove_elements(root, hidden_runs)
+    markup = etree.tostring(root.getroottree(), encoding="UTF-8", xml_declaration=True, standalone=True)
+    return markup.replace(WORD_NAMESPACE.encode(), WORD_2003_NAMESPACE), hidden_count

@@ -4,6 +4,7 @@ import functools
 import io
 import posixpath
 import zipfile
+from collections.abc import Iterable
 
 from lxml import etree
 
@@ -19,6 +20,13 @@ def get_value(element: etree._Element, path: str, default: str = "") -> str:
     """Returns the w:val attribute at `path`, such as "w:pPr/w:pStyle"."""
     child = element.find(path, {"w": WORD_NAMESPACE})
     return default if child is None else child.get(f"{W}val", default)
+
+
+def remove_elements(root: etree._Element, elements: Iterable[etree._Element]) -> None:
+    """Removes descendants of `root`, and keeps the text that follows each."""
+    for element in elements:
+        element.tag = "removed"
+    etree.strip_elements(root, "removed", with_tail=False)
 
 
 class Package:

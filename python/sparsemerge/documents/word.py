@@ -6,31 +6,32 @@ from collections.abc import Iterable
 
 from lxml import etree
 
-from sparsemerge.documents.extraction import (
-    MAXIMUM_TINY_POINTS,
-    MINIMUM_CONTRAST,
-    Extraction,
-    describe_hidden_text,
-    parse_opaque_color,
-)
-from sparsemerge.documents.package import Package, W, compile_xpath, get_value
+from sparsemerge.documents.extraction import Extraction, describe_hidden_text, parse_opaque_color
+from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
 from sparsemerge.documents.word_layout import CONTAINERS, Layout
 from sparsemerge.documents.word_numbering import Numbering
+from sparsemerge.documents.word_properties import (
+    FALSE_VALUES,
+    PROPERTY_TAGS,
+    Properties,
+    Styles,
+    is_marked_hidden,
+    is_tiny,
+    lacks_contrast,
+)
 
-MAXIMUM_STYLE_DEPTH = 32
-POINTS_PER_UNIT = {"pt": 1, "mm": 2.83, "cm": 28.3, "in": 72, "pc": 12, "pi": 12}
-FALSE_VALUES = ("0", "false", "off")
-PROPERTY_TAGS = (f"{W}tblPr", f"{W}tcPr", f"{W}pPr", f"{W}rPr")
 SKIPPED_TAGS = {*PROPERTY_TAGS, f"{W}del", f"{W}moveFrom", f"{W}sdtPr", f"{W}rt"}
 CHARACTERS = {"tab": "\t", "ptab": "\t", "br": "\n", "cr": "\n", "noBreakHyphen": "-"}
 EQUATION_OPERATORS = {"den": "/", "sup": "^", "sub": "_"}
 # NUL encloses a computed field or an equation's operand. It becomes a space where words would run together.
 WORD_BOUNDARY = re.compile(r"(?<=[^\W_]|[.:)])\0+(?=\w)")
-# DrawingML and VML objects in front of the text, except straight lines. Text in a table may not wrap around them.
-FRONT_DRAWING = compile_xpath(
-    "*[@behindDoc = '0' or @behindDoc = 'false'][not(*/*/*/*/*[@prst = 'line' or @prst = 'straightConnector1'])]"
-    " | v:*[contains(@style, 'absolute')][not(contains(@style, 'z-index:-') or self::v:line)]"
+# DrawingML and VML objects that can cover text, strike it through, or give it a background of its own color.
+IS_FLOATING = compile_xpath("boolean(*[@behindDoc] | v:*[contains(@style, 'absolute')])")
+# The drawings, and the members of groups, that are hidden in Word's selection pane. LibreOffice draws them.
+HIDDEN_DRAWINGS = compile_xpath(
+    "(//w:drawing/* | //w:drawing//*[local-name() = 'wsp' or local-name() = 'grpSp'])[*/@hidden[. = '1' or . = 'true']]"
+    " | //v:*[contains(translate(@style, ' ', ''), 'visibility:hidden')][not(v:imagedata)]"
 )
 HAS_FLOATING_DRAWING = compile_xpath("boolean(//w:drawing/*[@behindDoc] | //w:pict/*[contains(@style, 'absolute')])")
 # Embedded objects, and pictures and charts that are at least $width_points wide.
@@ -39,11 +40,12 @@ FIGURES = compile_xpath(
     " | //w:pict/*[v:imagedata][not(substring-before(substring-after(@style, 'width:'), 'pt') < $width_points)]"
 )
 HAS_DELETED_MARK = compile_xpath("boolean(w:pPr/w:rPr[w:del or w:moveFrom])")
+IS_DROP_CAP = compile_xpath("boolean(w:pPr/w:framePr/@w:dropCap[. != 'none'])")
+IS_NUMBER_CELL = compile_xpath(
+    "boolean(parent::w:tc[count(w:p) = 1][not(.//w:t[normalize-space()] | .//w:delText | .//w:vanish)])"
+)
 ENDS_EMPTY_FIELD = compile_xpath("(. | ../following-sibling::*[w:t or w:fldChar][1]/*)/@w:fldCharType = 'end'")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
-
-# Maps the name of a property element, such as "color", to its value.
-Properties = dict[str, str]
 
 
 class WordReader:
@@ -56,22 +58,22 @@ class WordReader:
         if [root.tag for root in documents.values()] != [f"{W}document"]:
             raise ValueError("it is a ZIP archive without a Word or OpenDocument text")
         ((self._name, self._root),) = documents.items()
+        drawings = HIDDEN_DRAWINGS(self._root)
+        self._hidden_count += sum(len(text) for drawing in drawings for text in drawing.itertext(f"{W}t"))
+        remove_elements(self._root, drawings)
         self._container_indices = {element: index for index, element in enumerate(CONTAINERS(self._root))}
         self._render_layout = functools.cache(functools.partial(Layout, package, self._name, self._root))
-        self._numbering, styles = Numbering(package, self._name), self._parse_part("styles")
-        self._styles = {style.get(f"{W}styleId"): style for style in styles.iter(f"{W}style")}
-        self._styles[""] = styles.find(f"{W}style[@{W}type='paragraph'][@{W}default='1']")
-        self._defaults = next(map(_read_properties, styles.iter(f"{W}rPrDefault")), {})
+        self._numbering, self._styles = Numbering(package, self._name), Styles(self._parse_part("styles"))
+        self._defaults = self._styles.defaults
         for background in self._root.iterfind(f"{W}background"):
             self._defaults["shading"] = background.get(f"{W}color", "")
         headers = package.parse_related_parts(self._name, "header")
         self._has_floating_drawings = any(map(HAS_FLOATING_DRAWING, [self._root, *headers.values()]))
-        self._get_style = functools.cache(self._resolve_style)
         self._note_references: set[tuple[str, str]] = set()
         # The instruction of each open field whose displayed result has not begun.
         self._instructions: list[str] = []
         self._selected_entry = ""
-        # The text before a deleted paragraph mark, which belongs to the next paragraph.
+        # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
 
     def extract_text(self, original: bytes | None = None) -> Extraction:
@@ -89,22 +91,15 @@ class WordReader:
     def _parse_part(self, kind: str) -> etree._Element:
         return next(iter(self._package.parse_related_parts(self._name, kind).values()), etree.Element(kind))
 
-    def _resolve_style(self, style_id: str | None, depth: int = 0) -> Properties:
-        if style_id is None or (style := self._styles.get(style_id)) is None or depth > MAXIMUM_STYLE_DEPTH:
-            return {}
-        inherited = self._resolve_style(get_value(style, "w:basedOn") or None, depth + 1)
-        return inherited | _read_properties(style)
-
-    def _resolve_properties(self, element: etree._Element, inherited: Properties) -> Properties:
-        own = _read_properties(element)
-        style_id = own.get("pStyle", "") if element.tag == f"{W}p" else own.get("rStyle") or own.get("tblStyle")
-        return inherited | self._get_style(style_id) | own
-
     def _read_elements(self, elements: Iterable[etree._Element], properties: Properties) -> str:
         return "".join([self._read_element(item, properties) for item in elements if item.tag not in SKIPPED_TAGS])
 
     def _read_container(self, element: etree._Element, properties: Properties) -> str:
-        visible_text = text = self._read_elements(element, self._resolve_properties(element, properties))
+        text = self._read_elements(element, self._styles.resolve_properties(element, properties))
+        return self._remove_overflow(element, text)
+
+    def _remove_overflow(self, element: etree._Element, text: str) -> str:
+        visible_text = text
         if element in self._container_indices and text.strip():
             self._needs_layout = True
             visible_text = self._render_layout(None).remove_overflow(text, self._container_indices[element])
@@ -118,7 +113,8 @@ class WordReader:
             case "t":
                 return self._filter_text(decode_symbols(properties.get("rFonts", ""), element.text or ""), properties)
             case "p":
-                return self._read_paragraph(element, self._resolve_properties(element, properties))
+                text = self._read_paragraph(element, self._styles.resolve_properties(element, properties))
+                return self._remove_overflow(element, text)
             case "tr":
                 if element.find(f"{W}trPr/{W}del") is not None:
                     return ""
@@ -144,7 +140,7 @@ class WordReader:
                 return self._read_elements(alternatives[:1], properties)
             case "altChunk":
                 raise ValueError("it embeds another document; open it in Word and save it again")
-            case _ if element.getparent().tag == f"{W}r" and _is_marked_hidden(properties):
+            case _ if element.getparent().tag == f"{W}r" and is_marked_hidden(properties):
                 self._hidden_count += sum(map(len, element.itertext(f"{W}t")))
                 return ""
             case "footnoteReference" | "endnoteReference":
@@ -153,16 +149,19 @@ class WordReader:
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
                 return self._read_elements((item for root in parts.values() for item in root.iter("{*}p")), properties)
             case "drawing" | "pict" | "object":
-                self._needs_layout |= bool(FRONT_DRAWING(element))
+                self._needs_layout |= IS_FLOATING(element)
                 return self._read_elements(element, self._defaults | {"drawing": name})
         return CHARACTERS.get(name) or self._read_elements(element, properties)
 
     def _read_field(self, element: etree._Element, properties: Properties) -> str:
-        """Returns the displayed text of the fields that store no result: drop-down lists and numbers."""
+        """Returns the displayed text of the fields that store no result: drop-down lists, check boxes and numbers."""
         if (kind := element.get(f"{W}fldCharType")) == "begin":
             self._instructions.append("")
             index = int(get_value(element, "w:ffData/w:ddList/w:result", "0"))
             self._selected_entry = get_value(element, f"w:ffData/w:ddList/w:listEntry[{index + 1}]")
+            if (box := element.find(f"{W}ffData/{W}checkBox")) is not None:
+                states = [item.get(f"{W}val", "1") for name in ("checked", "default") for item in box.iter(W + name)]
+                self._selected_entry = "☐" if [*states, "0"][0] in FALSE_VALUES else "☒"
             return ""
         if not self._instructions or not kind:
             return self._numbering.count_field(element.get(f"{W}instr", ""), properties)
@@ -176,59 +175,22 @@ class WordReader:
         text, self._pending_text = self._pending_text, ""
         text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
         self._instructions = []  # Some writers omit the end of a field.
-        if is_deleted and next(paragraph.itersiblings(f"{W}p"), None) is not None:
+        if (is_deleted or IS_DROP_CAP(paragraph)) and next(paragraph.itersiblings(f"{W}p"), None) is not None:
             text, self._pending_text = "", text
-        return f"\n{label} {text.strip()}\n" if text.strip() else ""
+        return f"\n{label} {text.strip()}\n" if text.strip() or (label.strip("-") and IS_NUMBER_CELL(paragraph)) else ""
 
     def _filter_text(self, text: str, properties: Properties) -> str:
         """Returns "" if the markup shows that a reader cannot see `text`."""
         if self._instructions:
             return ""
-        is_hidden = _is_marked_hidden(properties)
+        is_hidden = is_marked_hidden(properties)
         if not is_hidden and text.strip():
-            is_hidden = _is_tiny(properties.get("sz", "24"), properties.get("w", "100"))
-            if _lacks_contrast(*map(properties.get, ("color", "highlight", "character_shading", "shading"))):
-                # A table style or a drawing can paint another background.
+            is_hidden = is_tiny(properties)
+            if lacks_contrast(properties):
+                # A table style or a drawing can paint another background, but not over that of the run itself.
                 is_decided = properties.keys().isdisjoint(("tblStyle", "drawing")) and not self._has_floating_drawings
+                is_decided |= any(parse_opaque_color(properties.get(key)) for key in ("highlight", "character_shading"))
                 is_hidden |= is_decided
                 self._needs_layout |= not is_hidden
         self._hidden_count += len(text) * is_hidden
         return "" if is_hidden else text
-
-
-def _read_properties(owner: etree._Element) -> Properties:
-    """Returns what a table, cell, paragraph, run or style sets. A paragraph's w:rPr applies only to its mark."""
-    result: Properties = {}
-    for group in owner.iterchildren(*PROPERTY_TAGS):
-        for item in group:
-            name, value = item.tag.rpartition("}")[2], item.get(f"{W}val")
-            if name == "numPr":
-                result |= {key: number for key in ("numId", "ilvl") if (number := get_value(item, f"w:{key}"))}
-            elif name == "shd":
-                fill = item.get(f"{W}color" if value == "solid" else f"{W}fill", "auto")
-                if value != "nil" and fill != "auto":
-                    result["character_shading" if group.tag == f"{W}rPr" else "shading"] = fill
-            elif value := item.get(f"{W}ascii") if name == "rFonts" else value or "1" * (name != "lang"):
-                result[name] = value
-    return result
-
-
-def _is_marked_hidden(properties: Properties) -> bool:
-    return any(properties.get(name, "0") not in FALSE_VALUES for name in ("vanish", "strike", "dstrike"))
-
-
-@functools.lru_cache(maxsize=1024)
-def _is_tiny(size: str, width_percent: str) -> bool:
-    """`size` is in half-points, unless it has a unit."""
-    number, unit = re.findall(r"([\d.]*)(\D*)$", size)[0]
-    size_points = float(number or 24) * POINTS_PER_UNIT.get(unit, 0.5)
-    return size_points * (float(width_percent.rstrip("%")) / 100 or 1) <= MAXIMUM_TINY_POINTS
-
-
-@functools.lru_cache(maxsize=1024)
-def _lacks_contrast(*colors: str | None) -> bool:
-    """The automatic text color is white in a dark paragraph or cell, but stays black under a highlight."""
-    text, highlight, character_shading, shading = map(parse_opaque_color, colors)
-    background = highlight or character_shading or (text and shading) or (255, 255, 255)
-    contrast = max(abs(first - second) for first, second in zip(text or (0, 0, 0), background, strict=True))
-    return contrast < MINIMUM_CONTRAST

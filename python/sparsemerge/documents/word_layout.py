@@ -9,19 +9,29 @@ import numpy
 from lxml import etree
 from numpy.lib.stride_tricks import sliding_window_view
 
-from sparsemerge.documents.package import WORD_NAMESPACE, Package, compile_xpath
+from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, compile_xpath, remove_elements
 from sparsemerge.documents.pdf import iterate_words
 from sparsemerge.documents.renderers import convert_with_libreoffice
 
-# The PDF omits the lines that overflow a text box or a row of fixed height, and a text box outside the page.
-CONTAINERS = compile_xpath("(//w:txbxContent | //w:tr[w:trPr/w:trHeight/@w:hRule = 'exact']//w:tc)[.//w:p//w:t]")
-LAST_PARAGRAPH = compile_xpath("(.//w:p[.//w:t[normalize-space()]])[last()]")
+# The PDF omits the lines that overflow a text box, or a row or frame of fixed height, and a text box outside the page.
+# LibreOffice also omits a box that states no size, which limits nothing.
+CONTAINERS = compile_xpath(
+    "(//w:txbxContent[not(parent::v:textbox/parent::v:shape[not(@style)])]"
+    " | //w:tr[w:trPr/w:trHeight/@w:hRule = 'exact']//w:tc"
+    " | //w:p[w:pPr/w:framePr[@w:hRule = 'exact'][not(@w:dropCap != 'none')]])[.//w:t]"
+)
+LAST_PARAGRAPH = compile_xpath("(descendant-or-self::w:p[.//w:t[normalize-space()]])[last()]")
+DELETED_ELEMENTS = compile_xpath("//w:tr[w:trPr/w:del] | //w:del | //w:moveFrom | //w:rPr/w:ins | //w:rPr/w:moveTo")
+JOINED_PARAGRAPHS = compile_xpath("//w:p[w:pPr/w:rPr[w:del or w:moveFrom]][following-sibling::*[1]/self::w:p]")
 # A tiny marker ends each container. It proves that all text fits, also in a script whose glyphs PDFium cannot decode.
 MARKER_RUN = '<r xmlns="{0}" xmlns:w="{0}"><rPr><sz w:val="2"/></rPr><t xml:space="preserve"> .Q{1}Q</t></r>'
 # Each character of Thai, Chinese and Japanese is a word, because a line can end after any of them.
 UNSPACED_SCRIPTS = "\u0e00-\u0eff\u2e80-\ud7ff"
 WORD = re.compile(rf"\d+|[{UNSPACED_SCRIPTS}]|[^\W\d_{UNSPACED_SCRIPTS}]+")
 CONTEXT_WORD_COUNT = 16
+# It replaces each sequence of words that only the markup or only the PDF has. Two of these can be the same text if
+# MINIMUM_GAP_SIMILARITY words of their contexts agree.
+GAP_HASH, MINIMUM_GAP_SIMILARITY = 1, 6
 
 
 class Layout:
@@ -31,6 +41,7 @@ class Layout:
         for index, container in enumerate(CONTAINERS(root := copy.deepcopy(root))):
             for paragraph in LAST_PARAGRAPH(container):
                 paragraph.append(etree.XML(MARKER_RUN.format(WORD_NAMESPACE, index)))
+        _accept_changes(root)
         content = original or package.replace_parts({part_name: etree.tostring(root)})
         words = list(iterate_words(convert_with_libreoffice(content, "pdf", "lay it out"), rf"Q\d+Q|{WORD.pattern}"))
         self._markers = {word for word, _ in words if not WORD.fullmatch(word)}
@@ -50,28 +61,59 @@ class Layout:
         """Returns `text` without the words that fail the PDF visibility check.
 
         The PDF adds headers and orders text boxes and notes differently. The counterpart of a word is therefore the
-        occurrence in the PDF with the most similar context.
+        occurrence in the PDF with the most similar context. A word that the PDF spells differently, because it wraps
+        or because its script has ligatures, is found by its context alone.
         """
-        rendered_contexts, contexts = _list_contexts(self._words), iter(_list_contexts(WORD.findall(text)))
-        rendered_hashes = rendered_contexts[:, CONTEXT_WORD_COUNT]
-        hidden_hashes = set(rendered_hashes[self._is_hidden])
+        text = text.replace("\N{SOFT HYPHEN}", "")
+        hashes, rendered_hashes = _compute_hashes(WORD.findall(text)), _compute_hashes(self._words)
+        contexts, positions = _list_contexts(hashes, rendered_hashes)
+        rendered_contexts, rendered_positions = _list_contexts(rendered_hashes, hashes)
+        is_rendered_hidden = numpy.zeros(len(rendered_contexts), bool)
+        is_rendered_hidden[rendered_positions[self._is_hidden]] = True
+        rendered_hashes, is_hidden = rendered_contexts[:, CONTEXT_WORD_COUNT], numpy.zeros(len(contexts), bool)
+        for position in numpy.isin(contexts[:, CONTEXT_WORD_COUNT], rendered_hashes[is_rendered_hidden]).nonzero()[0]:
+            word_hash = contexts[position, CONTEXT_WORD_COUNT]
+            (indices,) = (rendered_hashes == word_hash).nonzero()
+            similarities = (rendered_contexts[indices] == contexts[position]).sum(axis=1)
+            if word_hash != GAP_HASH or similarities.max() >= MINIMUM_GAP_SIMILARITY:
+                is_hidden[position] = is_rendered_hidden[indices[similarities == similarities.max()]].any()
+        decisions = iter(is_hidden[positions])
 
         def filter_word(match: re.Match[str]) -> str:
-            context = next(contexts)
-            if context[CONTEXT_WORD_COUNT] not in hidden_hashes:
-                return match[0]
-            (indices,) = (rendered_hashes == context[CONTEXT_WORD_COUNT]).nonzero()
-            similarities = (rendered_contexts[indices] == context).sum(axis=1)
-            return "" if self._is_hidden[indices[similarities == similarities.max()]].any() else match[0]
+            """Also removes the combining marks among the characters that follow the word."""
+            is_removed = next(decisions)
+            return (
+                "".join(item for item in match[1] if unicodedata.category(item)[0] != "M") if is_removed else match[0]
+            )
 
-        return WORD.sub(filter_word, text)
+        return re.sub(rf"(?:{WORD.pattern})([^\w\s]*)", filter_word, text)
+
+
+def _accept_changes(root: etree._Element) -> None:
+    """LibreOffice would draw insertions in their author's color, and move the text that follows a deletion."""
+    for paragraph in JOINED_PARAGRAPHS(root):
+        following = paragraph.getnext()
+        index = int(following.find(f"{W}pPr") is not None)
+        following[index:index] = [child for child in paragraph if child.tag != f"{W}pPr"]
+        paragraph.getparent().remove(paragraph)
+    remove_elements(root, DELETED_ELEMENTS(root))
+    etree.strip_tags(root, f"{W}ins", f"{W}moveTo")
+    etree.strip_elements(
+        root, f"{W}rPrChange", *(f"{W}move{side}Range{end}" for side in ("From", "To") for end in ("Start", "End"))
+    )
 
 
 def _normalize_text(text: str) -> str:
     return unicodedata.normalize("NFKC", "".join(WORD.findall(text))).casefold()
 
 
-def _list_contexts(words: list[str]) -> numpy.ndarray:
-    """Returns one row of hashes for each word, with CONTEXT_WORD_COUNT neighbors on each side."""
-    hashes = numpy.array([hash(_normalize_text(word)) for word in words], numpy.int64)
-    return sliding_window_view(numpy.pad(hashes, CONTEXT_WORD_COUNT + 1), 2 * CONTEXT_WORD_COUNT + 1)[1:-1]
+def _compute_hashes(words: list[str]) -> numpy.ndarray:
+    return numpy.array([hash(_normalize_text(word)) for word in words], numpy.int64)
+
+
+def _list_contexts(hashes: numpy.ndarray, other_hashes: numpy.ndarray) -> tuple[numpy.ndarray, numpy.ndarray]:
+    """Returns rows with a word or gap between CONTEXT_WORD_COUNT neighbors on each side, and each word's row."""
+    is_shared = numpy.isin(hashes, other_hashes)
+    is_start = is_shared | numpy.append(True, is_shared)[:-1]
+    padded_hashes = numpy.pad(numpy.where(is_shared, hashes, GAP_HASH)[is_start], CONTEXT_WORD_COUNT + 1)
+    return sliding_window_view(padded_hashes, 2 * CONTEXT_WORD_COUNT + 1)[1:-1], is_start.cumsum() - 1

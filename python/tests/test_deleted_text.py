@@ -1,0 +1,165 @@
+"""Text that is deleted, blacked out or hidden in a word-processor file is not read, and its neighbors are."""
+
+import pytest
+from document_files import OPEN_XML, create_open_document, create_word_file, format_paragraph
+
+from sparsemerge.documents.office import extract_office_text
+from sparsemerge.documents.renderers import convert_with_libreoffice
+
+DRAW = 'xmlns:draw="urn:oasis:names:tc:opendocument:xmlns:drawing:1.0"'
+SVG = 'xmlns:svg="urn:oasis:names:tc:opendocument:xmlns:svg-compatible:1.0"'
+WORD_2010 = 'xmlns:w14="http://schemas.microsoft.com/office/word/2010/wordml"'
+HIDDEN_STYLE = (
+    '<style:style style:name="H" style:family="text"><style:text-properties text:display="none"/></style:style>'
+)
+INSERTION = '<w:ins w:id="1" w:author="A">{}</w:ins>'
+BLACK_BAR = '<v:rect fillcolor="black" style="position:absolute;width:6in;height:14pt;z-index:{}"/>'
+
+
+def read_words(content):
+    return extract_office_text(content).text.split()
+
+
+def format_run(text, properties=""):
+    return f'<w:r><w:rPr>{properties}</w:rPr><w:t xml:space="preserve">{text}</w:t></w:r>'
+
+
+def format_picture(shape):
+    return f"<w:r><w:pict>{shape}</w:pict></w:r>"
+
+
+def format_styled_table(content):
+    grid = '<w:tblPr><w:tblStyle w:val="T"/></w:tblPr><w:tblGrid><w:gridCol w:w="9000"/></w:tblGrid>'
+    return f"<w:tbl>{grid}<w:tr><w:tc>{content}</w:tc></w:tr></w:tbl><w:p/>"
+
+
+@pytest.mark.parametrize(
+    "deletion",
+    [
+        rb"{\field{\*\fldinst{\deleted DOCPROPERTY Client}}{\fldrslt{\deleted secret}}}",
+        rb"{\revised\revauth1\deleted\revauthdel1 secret}",
+        rb"{\mvf\mvauth1 s\'e9cr\u233?t\par secret}",
+        rb"{\deleted {\footnote\pard\plain secret}{\pict\bin2 }{}}",
+        rb"\deleted secret\deleted0 ",
+    ],
+)
+def test_rtf_deletion_is_accepted(deletion):
+    content = rb"{\rtf1{\*\revtbl{Unknown;}{A;}}Pay %s{\revised\mvt now}.\par}" % deletion
+    assert extract_office_text(content).text == "Pay now."
+
+
+def test_paragraph_after_a_deleted_cell_mark_is_read():
+    content = rb"{\rtf1\trowd\cellx900\pard\intbl Rent{\deleted secret\cell}\row\pard Tax\par}"
+    assert read_words(content) == ["Rent", "Tax"]
+
+
+def test_deleted_field_of_a_binary_word_file_is_skipped():
+    field = '<w:fldSimple w:instr="MERGEFIELD Client">{}</w:fldSimple>'.format
+    deleted_run = "<w:r><w:delText>secret</w:delText></w:r>"
+    deletion = f'<w:del w:id="1" w:author="A">{deleted_run}{field(deleted_run)}{deleted_run}</w:del>'
+    content = create_word_file(format_paragraph("Pay ", deletion, field(format_run("Acme"))))
+    assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "Acme"]
+
+
+@pytest.mark.parametrize(
+    "deleted_content",
+    [
+        f'<draw:frame {DRAW} {SVG} text:anchor-type="as-char" svg:width="8cm" svg:height="2cm"><draw:text-box>'
+        "<text:p>secret</text:p></draw:text-box></draw:frame>",
+        "<text:text-input>secret</text:text-input>",
+    ],
+)
+def test_open_document_deletion_is_accepted(deleted_content):
+    region = f'<text:changed-region text:id="c"><text:deletion><office:change-info/><text:p>Old {deleted_content} text'
+    body = f"<text:tracked-changes>{region}</text:p></text:deletion></text:changed-region></text:tracked-changes>"
+    body += '<text:p>Pay <text:change text:change-id="c"/>now.</text:p>'
+    assert read_words(create_open_document(body)) == ["Pay", "now."]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        f'<draw:rect {DRAW} {SVG} text:anchor-type="paragraph" svg:y="4cm" svg:width="9cm" svg:height="2cm">'
+        '<text:p>Rent<text:span text:style-name="H">secret</text:span></text:p></draw:rect>',
+        'Rent<text:span text:style-name="H"><text:placeholder text:placeholder-type="text">secret</text:placeholder>'
+        '<text:drop-down text:name="D"><text:label text:value="secret"/>secret</text:drop-down></text:span>',
+    ],
+)
+def test_hidden_text_of_open_document_shapes_and_fields_is_skipped(template):
+    assert read_words(create_open_document(f"<text:p>{template}</text:p>", HIDDEN_STYLE)) == ["Rent"]
+
+
+def test_condition_of_a_section_is_evaluated():
+    body = "".join(
+        f'<text:section xmlns:ooow="http://openoffice.org/2004/writer" text:name="{text}" text:display="condition" '
+        f'text:condition="ooow:{condition}"><text:p>{text}</text:p></text:section>'
+        for condition, text in enumerate(["Rent", "secret"])
+    )
+    assert read_words(create_open_document(f"{body}<text:p>Tax</text:p>")) == ["Rent", "Tax"]
+
+
+def test_word_2003_xml_has_the_displayed_text():
+    deletion = (
+        f'<aml:annotation w:type="Word.Deletion"><aml:content>{format_run("secret")}</aml:content></aml:annotation>'
+    )
+    body = format_paragraph("Rent", ("secret", "<w:vanish/>"), ("secret", '<w:rStyle w:val="S"/>'), deletion)
+    content = f"""<?xml version="1.0"?><?mso-application progid="Word.Document"?><w:wordDocument
+        xmlns:w="http://schemas.microsoft.com/office/word/2003/wordml" xmlns:aml="http://schemas.microsoft.com/aml/2001/core">
+        <w:styles><w:style w:type="character" w:styleId="S"><w:rPr><w:strike/></w:rPr></w:style></w:styles>
+        <w:body>{body}</w:body></w:wordDocument>"""
+    assert read_words(content.encode()) == ["Rent"]
+
+
+@pytest.mark.parametrize("properties", ['<w:highlight w:val="black"/>', '<w:color w:val="FFFFFF"/>'])
+@pytest.mark.parametrize("secret", ["secret", "4929" * 30, "se\xadcret", "السلام", "सरकारी"])
+def test_illegible_insertion_in_a_styled_table_is_skipped(properties, secret):
+    paragraph = format_paragraph("Our client ", INSERTION.format(format_run(secret, properties)), " pays the rent")
+    text = extract_office_text(create_word_file(format_styled_table(paragraph))).text
+    assert text.split() == ["Our", "client", "pays", "the", "rent"]
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        BLACK_BAR.format(-1),
+        '<v:line style="position:absolute;z-index:1" from="-9pt,7pt" to="400pt,7pt" strokeweight="16pt"/>',
+    ],
+)
+def test_text_on_a_black_shape_or_under_a_thick_line_is_skipped(shape):
+    body = format_paragraph(format_picture(shape), "secret") + "<w:p/>" + format_paragraph("Rent")
+    assert read_words(create_word_file(body)) == ["Rent"]
+
+
+def test_deletion_does_not_move_text_from_under_a_shape():
+    deletion = f'<w:del w:id="1" w:author="A"><w:r><w:delText>{"old " * 90}</w:delText></w:r></w:del>'
+    body = format_paragraph(format_picture(BLACK_BAR.format(1)), deletion, "secret") + "<w:p/>"
+    assert read_words(create_word_file(body + format_paragraph("Rent"))) == ["Rent"]
+
+
+@pytest.mark.parametrize("pattern", ["solid", "pct95"])
+def test_shading_pattern_is_black_by_default(pattern):
+    shading = f'<w:shd w:val="{pattern}" w:color="auto" w:fill="auto"/>'
+    runs = ("secret", shading), ("Rent", f'{shading}<w:color w:val="FFFFFF"/>'), ("s", '<w:shd w:val="pct20"/>')
+    assert read_words(create_word_file(format_paragraph(*runs))) == ["Rents"]
+
+
+@pytest.mark.parametrize(
+    "run",
+    [
+        format_picture(
+            '<v:rect style="position:absolute;margin-top:90pt;width:3in;height:1in;visibility:hidden"><v:textbox>'
+            f"<w:txbxContent>{format_paragraph('secret')}</w:txbxContent></v:textbox></v:rect>"
+        ),
+        f'<w:r><w:drawing><inline xmlns="{OPEN_XML}/drawingml/2006/wordprocessingDrawing"><docPr hidden="1"/>'
+        f"{format_paragraph('secret')}</inline></w:drawing></w:r>",
+        format_run("secret", f"<w14:textFill {WORD_2010}><w14:noFill/></w14:textFill>"),
+        format_run(
+            "secret",
+            f'<w14:textFill {WORD_2010}><w14:solidFill><w14:srgbClr w14:val="000000"><w14:alpha w14:val="100000"/>'
+            "</w14:srgbClr></w14:solidFill></w14:textFill>",
+        ),
+    ],
+)
+def test_hidden_drawing_and_transparent_text_are_skipped(run):
+    extraction = extract_office_text(create_word_file(format_paragraph(run, "Rent")))
+    assert (extraction.text, list(extraction.omissions)) == ("Rent", ["partly hidden"])
