@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// stagedCommitTimeout allows for a checkpoint of any supported size.
 	stagedCommitTimeout = time.Hour
 )
+
+// memberKeyContextKey identifies, in the context of a member's request, the key that authenticated it.
+type memberKeyContextKey struct{}
 
 // waitForBarrier returns once the local state includes every command that was committed before the call.
 func (c *coordinator) waitForBarrier(ctx context.Context) error {
@@ -49,6 +53,10 @@ func (c *coordinator) executeCommand(ctx context.Context, command *round.Command
 	var changesState bool
 	c.machine.readState(func(state *round.State) {
 		command.FormatVersion, command.Time = state.FormatVersion, identity.GetWallTime().UTC()
+		// A refusal is logged whatever has become of the key.
+		if state.HasFormat(round.ResultFormatVersion) && command.LogRefusal == nil {
+			command.MemberKey, _ = ctx.Value(memberKeyContextKey{}).(ed25519.PublicKey)
+		}
 		result, changesState = state.PreviewCommand(command)
 	})
 	if changesState {

@@ -10,6 +10,19 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
+// refuseRestoredRun refuses a member's request whose path names a restored run. The backup may predate versions and
+// receipts that the member has seen.
+func (c *coordinator) refuseRestoredRun(call *apiCall) (refusal error) {
+	if id, err := call.parseRun(); err == nil { // The route's handler refuses a malformed or unknown id.
+		c.machine.readState(func(state *round.State) {
+			if run, err := state.FindRun(id); err == nil && run.Ending == protocol.RunRestored {
+				refusal = protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
+			}
+		})
+	}
+	return refusal
+}
+
 // readRequestedVersion passes the run and the published version in the path to visit.
 func (c *coordinator) readRequestedVersion(call *apiCall, visit func(run *round.Run, version uint32) error) error {
 	id, err := call.parseRun()
@@ -23,9 +36,6 @@ func (c *coordinator) readRequestedVersion(call *apiCall, visit func(run *round.
 		}
 	}
 	return c.machine.readRun(id, func(run *round.Run) error {
-		if run.Ending == protocol.RunRestored && call.peer.Role == identity.RoleMember {
-			return protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
-		}
 		if err := run.CheckPublished(version); err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) r
 	if !state.HasFormat(round.ReservationFormatVersion) {
 		return round.Opening{}
 	}
-	return round.Opening{Next: policy.PlanRound(state, run, sinceClose, recipe.PlanRound), SettingsRevision: run.SettingsRevision}
+	return round.NewOpening(state, run, policy.PlanRound(state, run, sinceClose, recipe.PlanRound))
 }
 
 // addNextRound makes command open the round that follows its version.
@@ -43,6 +43,9 @@ func (c *coordinator) addNextRound(command *round.Publish) {
 			command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
 		} else {
 			command.LegacyRecipe = run.Recipe
+		}
+		if state.HasFormat(round.ResultFormatVersion) {
+			command.CoarseRoundCount = policy.CountCoarseRounds(run)
 		}
 		command.Opening, command.SinceClose = planOpening(state, run.PreviewVersion(command), sinceClose), sinceClose
 		if command.Next != nil && !hasPolicyFormat {

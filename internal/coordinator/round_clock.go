@@ -7,6 +7,15 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// outageTimeout is the longest interval between two ticks of a cluster that has a quorum, with an election between them.
+const outageTimeout = 5 * time.Second
+
+// isOutage reports whether the cluster had no quorum from the last tick of current until the elapsed time. No member was
+// then in contact, and nothing could record that.
+func isOutage(current *round.Round, elapsed time.Duration) bool {
+	return elapsed-current.Elapsed > outageTimeout
+}
+
 // roundClock counts the monotonic time of the current round on every replica, so that a new leader continues it.
 // A replica applies a tick only after the leader measured it, so the clock never runs ahead and never shortens a round.
 type roundClock struct {
@@ -40,7 +49,7 @@ func (c *roundClock) observeRound(run *round.Run, now time.Time) {
 	if !phase.isClosed {
 		start = now.Add(-run.Round.Elapsed)
 	} else if phase != c.phase {
-		if c.closeTime = run.Round.Elapsed; c.phase == (roundPhase{run: phase.run, round: phase.round}) {
+		if c.closeTime = run.Round.Elapsed; c.phase == (roundPhase{run: phase.run, round: phase.round}) && !isOutage(run.Round, now.Sub(c.start)) {
 			c.closeTime = max(c.closeTime, now.Sub(c.start))
 		}
 	}

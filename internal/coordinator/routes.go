@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -147,11 +148,15 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 		if err := c.authenticateMember(call); err != nil {
 			return nil, err
 		}
+		if err := c.refuseRestoredRun(call); err != nil {
+			return nil, err
+		}
 		release, err := c.members.beginRequest(call.member)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
+		call.request = call.request.WithContext(context.WithValue(ctx, memberKeyContextKey{}, call.peer.MemberKey))
 	}
 	return serve(call)
 }

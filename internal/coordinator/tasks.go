@@ -109,6 +109,7 @@ func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil && !run.Round.Closed {
 			tick = policy.PlanTick(run, elapsed)
+			tick.IsIdle = tick.IsIdle || isOutage(run.Round, elapsed)
 			delay = min(run.Round.Elapsed+tickInterval, policy.GetNextEvent(state, run)) - elapsed
 		}
 	})

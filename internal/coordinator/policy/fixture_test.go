@@ -29,6 +29,8 @@ type consortium struct {
 	run   *round.Run
 	// input is what the recipe was given for the newest round.
 	input recipe.RoundInput
+	// recipe replaces testPlan.
+	recipe policy.Recipe
 }
 
 // newConsortium has a run with the default settings. Member i has 1,000 times i contracts.
@@ -36,19 +38,25 @@ func newConsortium(t *testing.T, memberCount int) *consortium {
 	state := round.NewState()
 	state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
 	for index := range uint32(memberCount) {
-		state.Members = append(state.Members, &round.Member{ID: index + 1, State: protocol.MemberActive, ContractCount: 1000 * (index + 1)})
+		name := fmt.Sprint(index + 1)
+		invitation := protocol.InvitationRequest{Name: name, ContractCount: 1000 * (index + 1), TokenDigest: digest.ComputeSHA256([]byte(name))}
+		state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{invitation}}})
+		state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: invitation.TokenDigest, PublicKey: []byte(name)}})
 	}
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DurationSeconds = 60, 0
-	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
+	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}, ParameterCount: 1 << 20}})
 	return &consortium{t: t, state: state, run: state.GetLastRun()}
 }
 
 func (c *consortium) planRound(run *round.Run) round.Opening {
-	return round.Opening{SettingsRevision: run.SettingsRevision, Next: policy.PlanRound(c.state, run, 0, func(_ recipe.Settings, _ recipe.State, input recipe.RoundInput) protocol.Plan {
+	return round.NewOpening(c.state, run, policy.PlanRound(c.state, run, 0, func(settings recipe.Settings, state recipe.State, input recipe.RoundInput) protocol.Plan {
 		c.input = input
+		if c.recipe != nil {
+			return c.recipe(settings, state, input)
+		}
 		return testPlan
-	})}
+	}))
 }
 
 func (c *consortium) openRound() *round.Round {
@@ -73,9 +81,9 @@ func (c *consortium) commitTick(elapsed time.Duration) {
 
 func (c *consortium) preparePublication(closeTime time.Duration) *round.Command {
 	require.True(c.t, c.run.Round.Closed)
-	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime)}
+	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime), CoarseRoundCount: policy.CountCoarseRounds(c.run)}
 	if len(c.run.Round.Saved) > 0 {
-		command.Delta.Size = deltaSize
+		command.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(fmt.Append(nil, command.Round)), Size: deltaSize}
 	}
 	command.Opening = c.planRound(c.run.PreviewVersion(command))
 	return &round.Command{Publish: command}

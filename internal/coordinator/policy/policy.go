@@ -23,7 +23,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 		return nil
 	}
 	version, settings := run.GetVersion(), run.Settings
-	quorumCount, minimumUpdates := computeQuorum(settings, len(members))
+	quorumCount, minimumUpdates := settings.ComputeQuorum(len(members))
 	next := &round.Round{
 		Descriptor: protocol.Descriptor{
 			Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.Manifests[version],
@@ -40,7 +40,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 
 	// The round count depends on the round length, and that on the plan's byte limit.
 	descriptor, input := &next.Descriptor, buildRecipeInput(run, next.Roster)
-	limitStatistics(input.Members, run, next, minimumUpdates)
+	input.Limit = computeLimit(run, next, minimumUpdates)
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
 	descriptor.TrainingSeconds, descriptor.RoundSeconds = computeRoundLength(run, next)
 	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)
@@ -51,7 +51,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 	}
 
 	if minimumUpdates > 1 {
-		descriptor.MinimumUpdates, descriptor.MinimumEntries = minimumUpdates, computeMinimumEntries(descriptor.Plan)
+		descriptor.MinimumUpdates, descriptor.MinimumEntries = minimumUpdates, computeMinimumEntries(descriptor.Plan, run.ParameterCount)
 	}
 	scheduleRound(run, next)
 	return next
@@ -60,13 +60,10 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 func buildRecipeInput(run *round.Run, roster map[uint32]uint32) recipe.RoundInput {
 	input := recipe.RoundInput{
 		ParameterCount: run.ParameterCount, TrainedRoundCount: run.TrainedRoundCount, TotalRoundCount: max(1, run.GetTotalRoundCount()),
-		Progress: run.GetProgress(), IsPrivate: run.Settings.Privacy.IsRequired(),
+		Progress: run.GetProgress(), IsPrivate: run.Settings.Privacy.IsRequired(), CoarseRoundCount: run.CoarseRoundCount,
 	}
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		participant := run.Participants[member]
-		if input.TrainedRoundCount == 1 && participant.LastSavedRound == run.GetVersion() {
-			input.FollowsFirstQuorum = true
-		}
 		input.Members = append(input.Members, recipe.Statistics{
 			Weight: roster[member], Reported: participant.SavedCount > 0 || participant.Statistics != round.Statistics{},
 			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),

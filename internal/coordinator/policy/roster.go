@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
@@ -9,48 +10,57 @@ import (
 	"sparsemerge/internal/learning/statistics"
 )
 
-const (
-	// largestDerivedMinimum is where further updates no longer lower the exposure much; see journal/minimum-updates.md.
-	largestDerivedMinimum = 20
-	// nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
-	nearlyEmptyDivisor = 20
-)
+// nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
+const nearlyEmptyDivisor = 20
 
-// listRoster returns the members of the next round, or nil if they are too few.
+// listRoster returns the members of the next round, or nil if they are too few. An automatic suspension ends only while
+// rounds continue, so it ends early if the round needs the member.
 func listRoster(state *round.State, run *round.Run) (members []*round.Member) {
-	suspendedCount := 0
+	var suspended []*round.Member
 	for _, member := range state.Members {
-		switch {
-		case run.AdmitsMember(member):
+		if run.AdmitsMember(member) {
 			members = append(members, member)
-		case member.State == protocol.MemberSuspended && !run.Participants[member.ID].IsWithdrawn && run.GetVersion() > 0:
-			suspendedCount++ // It counts, because a suspension ends only while rounds continue.
+		} else if run.CanRecallMember(member) {
+			suspended = append(suspended, member)
 		}
 	}
-	if len(members)+suspendedCount < run.Settings.CountRequiredMembers(run.GetVersion() == 0) {
+	missingCount := max(0, run.Settings.CountRequiredMembers(run.GetVersion() == 0)-len(members))
+	if missingCount > len(suspended) {
 		return nil
 	}
-	return members
-}
-
-// computeQuorum returns the number of saved updates that close a round, and the fewest that it saves.
-func computeQuorum(settings protocol.RunSettings, rosterCount int) (quorumCount, minimumUpdates int) {
-	quorumCount, minimumUpdates = (rosterCount*settings.QuorumPercent+99)/100, settings.GetLeastUpdateCount()
-	if settings.MinimumUpdates == 0 {
-		minimumUpdates = min(max(minimumUpdates, (quorumCount+1)/2), largestDerivedMinimum)
+	if !state.HasFormat(round.ResultFormatVersion) { // A replica of an earlier release would not open the round.
+		return members
 	}
-	return max(quorumCount, min(minimumUpdates, rosterCount)), minimumUpdates
+	slices.SortStableFunc(suspended, func(a, b *round.Member) int { return cmp.Compare(a.SuspensionEnd, b.SuspensionEnd) })
+	return append(members, suspended[:missingCount]...)
 }
 
 // computeMinimumEntries also considers ByteLimit, which admits about one entry per byte.
-func computeMinimumEntries(plan protocol.Plan) int {
-	return max(1, min(plan.EntryLimit, plan.ByteLimit)/nearlyEmptyDivisor)
+func computeMinimumEntries(plan protocol.Plan, parameterCount int) int {
+	return max(1, min(plan.CountSelectedEntries(parameterCount), plan.ByteLimit)/nearlyEmptyDivisor)
 }
 
-// assignWeights returns each member's weight, and the smallest weight that counts towards minimumUpdates. That many
-// members always keep their full weight, or no round could save an update and no limit could end.
+// listLimitedMembers returns the members that have a limited weight. minimumUpdates of the members in contact, or of all
+// if those are too few, keep their full weight: otherwise no round could save an update, and no limit could end.
+func listLimitedMembers(run *round.Run, members []*round.Member, minimumUpdates int) (limited []uint32) {
+	available := slices.DeleteFunc(slices.Clone(members), func(member *round.Member) bool { return run.Participants[member.ID].IsAbsent })
+	if len(available) < minimumUpdates {
+		available = slices.Clone(members)
+	}
+	evidence := run.Screening.State
+	slices.SortStableFunc(available, func(a, b *round.Member) int { return cmp.Compare(evidence.NoiseSums[a.ID], evidence.NoiseSums[b.ID]) })
+	for _, member := range members {
+		if evidence.IsWeightLimited(member.ID) && !slices.Contains(available[:min(minimumUpdates, len(available))], member) {
+			limited = append(limited, member.ID)
+		}
+	}
+	return limited
+}
+
+// assignWeights returns each member's weight, and the smallest weight that counts towards minimumUpdates.
 func assignWeights(run *round.Run, members []*round.Member, minimumUpdates int) (roster map[uint32]uint32, minimumWeight uint32) {
-	var weights, fullWeights, limitedMembers []uint32
+	var weights, fullWeights []uint32
+	limitedMembers := listLimitedMembers(run, members, minimumUpdates)
 	for _, member := range members {
 		weights = append(weights, min(member.ContractCount, run.Settings.WeightCap))
 	}
@@ -59,9 +69,7 @@ func assignWeights(run *round.Run, members []*round.Member, minimumUpdates int) 
 		weights = slices.Repeat([]uint32{minimumWeight}, len(members))
 	}
 	for index, member := range members {
-		if run.Screening.State.IsWeightLimited(member.ID) && len(members)-len(limitedMembers) > minimumUpdates {
-			limitedMembers = append(limitedMembers, member.ID)
-		} else {
+		if !slices.Contains(limitedMembers, member.ID) {
 			fullWeights = append(fullWeights, weights[index])
 		}
 	}

@@ -1,6 +1,9 @@
 package policy_test
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,4 +115,148 @@ func TestASuspensionThatIsCommittedAfterItsEndBlocksNoRound(t *testing.T) {
 	c.limitWeights(1, 1)
 	c.run.Paused = false
 	require.Len(t, c.openRound().Roster, 6)
+}
+
+func (c *consortium) changeMember(member uint32, change protocol.MemberChange) {
+	c.t.Helper()
+	change.Name = fmt.Sprint(member)
+	require.Nil(c.t, c.state.ApplyCommand(&round.Command{ChangeMember: new(round.ChangeMember(change))}).Refusal)
+}
+
+func (c *consortium) updateSettings(change func(*protocol.RunSettings)) *protocol.Refusal {
+	update := protocol.RunUpdate{Previous: c.run.Settings, Settings: c.run.Settings}
+	change(&update.Settings)
+	return c.state.ApplyCommand(&round.Command{UpdateRun: &round.UpdateRun{Update: update}}).Refusal
+}
+
+func TestALimitedMemberThatTheMinimumNeedsHasItsFullWeight(t *testing.T) {
+	c := newConsortium(t, 7)
+	c.limitWeights(0, 1, 2)
+	c.run.Screening.State.NoiseSums[1] = 100
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{6, 7}}})
+	current := c.openRound()
+	require.Equal(t, []uint32{10, 1000}, []uint32{current.Roster[1], current.Roster[2]}, "the member with less evidence is chosen")
+	c.submitUpdates([]uint32{2, 3, 4, 5}, 0)
+	require.Len(t, current.Saved, 4)
+}
+
+func TestNoRoundOpensAfterTheOperatorHasSuspendedTooManyMembers(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.openRound()
+	for member := range uint32(3) {
+		c.changeMember(member+1, protocol.MemberChange{Action: protocol.ActionSuspend})
+	}
+	c.trainRound(0)
+	require.Nil(t, c.openRound())
+	c.changeMember(1, protocol.MemberChange{Action: protocol.ActionReinstate})
+	require.Len(t, c.openRound().Roster, 4)
+}
+
+func TestAnAutomaticSuspensionEndsIfTheRoundNeedsTheMember(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.openRound()
+	c.limitWeights(8, 1, 2, 3)
+	c.trainRound(0)
+	require.Equal(t, []uint32{1, 4, 5, 6}, c.listRoster())
+	require.Equal(t, []protocol.MemberState{protocol.MemberActive, protocol.MemberSuspended}, []protocol.MemberState{c.state.Members[0].State, c.state.Members[1].State})
+	c.trainRound(0)
+	require.Equal(t, 2, c.run.TrainedRoundCount)
+}
+
+func TestTurningScreeningOffEndsItsLimitsAndSuspensions(t *testing.T) {
+	c := newConsortium(t, 7)
+	c.openRound()
+	c.limitWeights(8, 1)
+	c.changeMember(2, protocol.MemberChange{Action: protocol.ActionSuspend})
+	require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.Screening = false }))
+	c.trainRound(0)
+	require.Equal(t, map[uint32]uint32{1: 1000, 3: 1000, 4: 1000, 5: 1000, 6: 1000, 7: 1000}, c.run.Round.Roster)
+}
+
+func TestAMemberChangeDuringAPublicationAppliesToTheNextRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		change                 func(*consortium)
+		member, expectedWeight uint32
+	}{
+		"weight": {func(c *consortium) {
+			c.changeMember(2, protocol.MemberChange{Action: protocol.ActionSetWeight, ContractCount: 77})
+		}, 2, 77},
+		"reinstatement": {func(c *consortium) { c.changeMember(1, protocol.MemberChange{Action: protocol.ActionReinstate}) }, 1, 1000},
+		"weight limit":  {func(c *consortium) { c.limitWeights(0, 2) }, 2, 500},
+	} {
+		c := newConsortium(t, 7)
+		c.run.Settings.WeightCapRatio = 0
+		c.changeMember(1, protocol.MemberChange{Action: protocol.ActionSuspend})
+		c.openRound()
+		c.submitUpdates(c.listRoster(), 0)
+		publication := c.preparePublication(0)
+		test.change(c)
+		c.state.ApplyCommand(publication)
+		require.Equal(t, test.expectedWeight, c.openRound().Roster[test.member], name)
+	}
+}
+
+func TestNoUpdateLowersTheDerivedMinimumOrRaisesItAboveTheRoster(t *testing.T) {
+	c := newConsortium(t, 20)
+	require.Equal(t, 6, c.openRound().Descriptor.MinimumUpdates)
+	c.trainRound(0)
+	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.MinimumUpdates = 4 }), "cannot fall from 6 to 4")
+	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.QuorumPercent = 1 }), "cannot fall from 6 to 4")
+	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.MinimumUpdates = 21 }), "at most the 20 members")
+	require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.MinimumUpdates, settings.QuorumPercent = 6, 1 }))
+}
+
+func TestAStoppedRunCannotBeExtended(t *testing.T) {
+	for _, isStoppedInLastRound := range []bool{true, false} {
+		c := newConsortium(t, 6)
+		c.run.Settings.Rounds = 1
+		c.openRound()
+		c.submitUpdates(c.listRoster(), 0)
+		commands := []*round.Command{c.preparePublication(0), {ControlRun: &round.ControlRun{Action: protocol.ActionStop}}}
+		if isStoppedInLastRound {
+			slices.Reverse(commands)
+		}
+		for _, command := range commands {
+			require.Nil(t, c.state.ApplyCommand(command).Refusal)
+		}
+		require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.Rounds = 5 }), "was stopped")
+		require.Equal(t, protocol.RunFinished, c.run.GetState())
+	}
+}
+
+func TestEmptyRoundsEvictNoTrainedVersion(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.run.Settings.VersionRetention, c.run.Settings.PayloadRetention = 3, 2
+	addCheckpoint := func() {
+		c.state.ApplyCommand(&round.Command{AddCheckpoint: &round.AddCheckpoint{Version: c.run.GetVersion()}})
+	}
+	c.openRound()
+	for range 4 {
+		c.trainRound(0)
+		addCheckpoint()
+	}
+	for range 30 {
+		c.publishAtDeadline()
+		addCheckpoint()
+	}
+	c.trainRound(0)
+	_, err := c.run.PlanDownload(2, nil)
+	require.NoError(t, err)
+	_, err = c.run.PlanDownload(1, nil)
+	require.Equal(t, protocol.CodeGone, protocol.GetCode(err))
+	require.Equal(t, uint32(4), slices.Min(slices.Collect(maps.Keys(c.run.Retained.Payloads))))
+}
+
+// Four members lose contact in each round before their reservations expire, and two are slower than the other four.
+func TestMembersThatLeaveInEachRoundDoNotKeepTheReservations(t *testing.T) {
+	c := newConsortium(t, 10)
+	c.run.Settings.QuorumPercent = 40
+	c.openRound()
+	for range 12 {
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{1, 2, 3, 4}}})
+		c.submitUpdates([]uint32{7, 8, 9, 10, 5, 6}, 0)
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{1, 2, 3, 4}}})
+		c.publishAtDeadline()
+	}
+	require.Less(t, max(c.run.Participants[5].LongestMissedStreak, c.run.Participants[6].LongestMissedStreak), 10)
 }

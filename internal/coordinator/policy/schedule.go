@@ -42,9 +42,10 @@ func scheduleRound(run *round.Run, next *round.Round) {
 			candidates = append(candidates, member)
 		}
 	}
-	// An expired reservation counts like a save. Otherwise members that never upload would keep the first positions.
+	// An unused reservation counts like a save. Otherwise members that never upload would keep the first positions.
 	getLastTurn := func(member uint32) uint32 {
-		return max(run.Participants[member].LastSavedRound, run.Participants[member].LastExpiredRound)
+		participant := run.Participants[member]
+		return max(participant.LastSavedRound, participant.LastExpiredRound, participant.LastReservedRound)
 	}
 	slices.SortFunc(candidates, func(a, b uint32) int {
 		return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(run.Participants[a].LastSavedRound, run.Participants[b].LastSavedRound), cmp.Compare(a, b))

@@ -2,31 +2,60 @@ package policy
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/learning/recipe"
 )
 
-// limitStatistics makes the step that follows an empty round fine enough for minimumUpdates of the members in contact.
-// The median's step would leave a much smaller update nearly empty in every round; see journal/minimum-updates.md.
-func limitStatistics(members []recipe.Statistics, run *round.Run, next *round.Round, minimumUpdates int) {
-	if run.LastPublication == nil || run.LastPublication.SavedCount > 0 {
-		return
-	}
-	var reports []round.Statistics
+// computeLimit returns the weight that minimumUpdates of the members in contact reach and, after an empty round, their
+// magnitude and norm. The medians' step would leave much smaller updates nearly empty in every round; see
+// journal/bug-plans-that-cannot-save.md. A missing report limits nothing, or the first to report would set the limit.
+func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit recipe.Statistics) {
+	var weights []uint32
+	var magnitudes, norms []float64
 	for member, weight := range next.Roster {
-		if participant := run.Participants[member]; !participant.IsAbsent && weight >= next.MinimumWeight && participant.Statistics.Magnitude > 0 {
-			reports = append(reports, participant.Statistics)
+		participant := run.Participants[member]
+		if participant.IsAbsent || weight < next.MinimumWeight {
+			continue
+		}
+		magnitude, norm := float64(participant.Statistics.Magnitude), float64(participant.Statistics.Norm)
+		if participant.Statistics == (round.Statistics{}) {
+			magnitude, norm = math.Inf(1), math.Inf(1)
+		}
+		weights, magnitudes, norms = append(weights, weight), append(magnitudes, magnitude), append(norms, norm)
+	}
+	if len(weights) < minimumUpdates {
+		return limit
+	}
+	limit.Weight = findLargest(weights, minimumUpdates)
+	if run.LastPublication != nil && run.LastPublication.SavedCount == 0 {
+		limit.Magnitude, limit.Norm = findLargest(magnitudes, minimumUpdates), findLargest(norms, minimumUpdates)
+	}
+	return limit
+}
+
+// findLargest sorts values, and returns the one that has the given rank. The largest has rank 1.
+func findLargest[Value cmp.Ordered](values []Value, rank int) Value {
+	slices.Sort(values)
+	return values[len(values)-rank]
+}
+
+// CountCoarseRounds returns Run.CoarseRoundCount after the closed round of run. Only a finer step helps a round that is
+// empty although minimum_updates members of full weight have sent an update from a residual that is not zero.
+func CountCoarseRounds(run *round.Run) int {
+	if len(run.Round.Saved) > 0 {
+		return 0
+	}
+	arrivedCount := 0
+	for member := range run.Round.Pending {
+		if run.Round.Roster[member] >= run.Round.MinimumWeight && run.Participants[member].Statistics.Magnitude > 0 {
+			arrivedCount++
 		}
 	}
-	if len(reports) < minimumUpdates {
-		return
+	if arrivedCount < max(1, run.Round.Descriptor.MinimumUpdates) {
+		return run.CoarseRoundCount
 	}
-	slices.SortFunc(reports, func(a, b round.Statistics) int { return cmp.Compare(b.Magnitude, a.Magnitude) })
-	limit := reports[minimumUpdates-1]
-	for index := range members {
-		member := &members[index]
-		member.Magnitude, member.Norm = min(member.Magnitude, float64(limit.Magnitude)), min(member.Norm, float64(limit.Norm))
-	}
+	return run.CoarseRoundCount + 1
 }

@@ -57,15 +57,16 @@ func newSimulationWithSettings(seed uint64, settings protocol.RunSettings, minim
 		s.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: computeDigest(name), PublicKey: createKey(name)}})
 	}
 	settings.Rounds, settings.DurationSeconds, settings.QuorumPercent = 1000, 0, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
-	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
-	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.Opening{Next: planRound(s.state, s.state.GetLastRun(), 0)}}})
+	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}, ParameterCount: 1 << 20}})
+	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.NewOpening(s.state, s.state.GetLastRun(), planRound(s.state, s.state.GetLastRun(), 0))}})
 	s.run = s.state.GetLastRun()
 	return s
 }
 
 func (s *simulation) publishRound() {
 	command := &round.Publish{Round: s.run.Round.Descriptor.Round}
-	command.Next = planRound(s.state, s.run.PreviewVersion(command), 0)
+	preview := s.run.PreviewVersion(command)
+	command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, 0))
 	s.state.ApplyCommand(&round.Command{Publish: command})
 }
 

@@ -23,6 +23,8 @@ type Member struct {
 	ContractCount uint32               `json:"contract_count"`
 	PublicKey     ed25519.PublicKey    `json:"public_key,omitempty"`
 
+	// EnrolsSuspended holds the suspension of a member in the state MemberInvited.
+	EnrolsSuspended bool `json:"enrols_suspended,omitzero"`
 	// SuspensionEnd is the version whose publication ends an automatic suspension, or 0.
 	SuspensionEnd uint32 `json:"probation_end,omitzero"`
 
@@ -35,6 +37,18 @@ type Member struct {
 
 	// Logged counts the audit records that the member has caused since the last publication.
 	Logged LoggedCounts `json:"logged,omitzero"`
+}
+
+// setSuspended changes the suspension of a member that is not revoked.
+func (m *Member) setSuspended(isSuspended bool) {
+	switch {
+	case m.State == protocol.MemberInvited:
+		m.EnrolsSuspended = isSuspended
+	case isSuspended:
+		m.State = protocol.MemberSuspended
+	default:
+		m.State = protocol.MemberActive
+	}
 }
 
 // LoggedCounts are the quantities behind a member's audit limits.
@@ -105,7 +119,11 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 			}
 			s.setKey(member, nil)
 			s.excludeMember(member.ID)
-			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberInvited, "", 0
+			isSuspended := s.HasFormat(ResultFormatVersion) && (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
+			if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
+				member.StateReason, member.SuspensionEnd = "", 0
+			}
+			s.cancelWithdrawal(member.ID)
 			member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
 			if invitation.ContractCount > 0 {
 				member.ContractCount = invitation.ContractCount
@@ -164,6 +182,8 @@ func (c *Enrol) computeDecision(s *State, command *Command) (decision, error) {
 	return decision{result: result, effect: func(log auditor) {
 		s.setKey(member, c.PublicKey)
 		member.State = protocol.MemberActive
+		member.setSuspended(member.EnrolsSuspended)
+		member.EnrolsSuspended = false
 		log(protocol.AuditRecord{Event: protocol.EventEnrolled, Member: member.ID, Detail: fmt.Sprintf("key %x", c.PublicKey)})
 	}}, nil
 }
@@ -206,12 +226,11 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 	case protocol.ActionRevoke:
 		changed.State = protocol.MemberRevoked
 	case protocol.ActionSuspend, protocol.ActionReinstate:
-		if member.State != protocol.MemberActive && member.State != protocol.MemberSuspended {
+		if member.State == protocol.MemberRevoked || (member.State == protocol.MemberInvited && !s.HasFormat(ResultFormatVersion)) {
 			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
 		}
-		changed.State = protocol.MemberSuspended
-		if c.Action == protocol.ActionReinstate {
-			changed.State, changed.StateReason = protocol.MemberActive, ""
+		if changed.setSuspended(c.Action == protocol.ActionSuspend); c.Action == protocol.ActionReinstate {
+			changed.StateReason = ""
 		}
 	case protocol.ActionSetWeight:
 		if c.ContractCount == 0 {

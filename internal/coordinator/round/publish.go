@@ -24,6 +24,8 @@ type Publish struct {
 	// TrainedTime is what the round adds to Run.TrainedTime if it has saved an update.
 	TrainedTime time.Duration `json:"trained_time,omitzero"`
 	SinceClose  time.Duration `json:"since_close"`
+	// CoarseRoundCount replaces Run.CoarseRoundCount.
+	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
 	Opening
 	// LegacyPlan takes the place of Next below PolicyFormatVersion.
 	LegacyPlan *protocol.Plan `json:"next_plan,omitempty"`
@@ -49,7 +51,7 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 			run.markFinished(log)
 		}
 		if s.HasFormat(PolicyFormatVersion) {
-			s.openRound(run, c.Opening)
+			s.openRound(run, c.Opening, log)
 		} else if c.LegacyPlan != nil && c.matchesRun(run) {
 			s.openLegacyRound(run, *c.LegacyPlan, min(c.SinceClose, run.GetDeadline()/10), false)
 		}
@@ -74,7 +76,7 @@ func (r *Run) addVersion(command *Publish) {
 		}
 	}
 	r.Manifests, r.Retained.Deltas[command.Round] = append(r.Manifests, command.Manifest), command.Delta
-	r.Round, r.LastPublication = nil, &command.Publication
+	r.Round, r.LastPublication, r.CoarseRoundCount = nil, &command.Publication, command.CoarseRoundCount
 }
 
 func (r *Run) countParticipation(round *Round) {

@@ -123,7 +123,11 @@ func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error)
 			}
 		}
 		for _, member := range c.Absent {
-			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = true })
+			run.changeParticipant(member, func(participant *Participant) {
+				if participant.IsAbsent = true; s.HasFormat(ResultFormatVersion) && run.Round != nil && run.Round.Reservations.Awaited[member] {
+					participant.LastReservedRound = run.Round.Descriptor.Round
+				}
+			})
 			run.releaseReservation(member)
 		}
 	}), nil

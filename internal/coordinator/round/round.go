@@ -2,6 +2,8 @@ package round
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,6 +80,13 @@ type Opening struct {
 	Next *Round `json:"next,omitempty"`
 	// SettingsRevision is the revision from which the round was planned.
 	SettingsRevision uint32 `json:"settings_revision,omitzero"`
+	// MemberDigest is the result of computeMemberDigest from which the round was planned.
+	MemberDigest digest.Digest `json:"member_digest,omitzero"`
+}
+
+// NewOpening returns the decision to open next, which was planned from run and the members of state.
+func NewOpening(state *State, run *Run, next *Round) Opening {
+	return Opening{Next: next, SettingsRevision: run.SettingsRevision, MemberDigest: state.computeMemberDigest(run)}
 }
 
 func (o Opening) matchesRun(run *Run) bool {
@@ -86,21 +95,44 @@ func (o Opening) matchesRun(run *Run) bool {
 
 // AdmitsMember reports whether member may be in the roster of the round that follows the newest version.
 func (r *Run) AdmitsMember(member *Member) bool {
-	return (member.State == protocol.MemberActive || member.hasSuspensionEnded(r.GetVersion())) && !r.Participants[member.ID].IsWithdrawn
+	isActive := member.State == protocol.MemberActive || (member.State == protocol.MemberSuspended && member.hasSuspensionEnded(r.GetVersion()))
+	return isActive && !r.Participants[member.ID].IsWithdrawn
+}
+
+// CanRecallMember reports whether only an automatic suspension keeps member out of the roster.
+func (r *Run) CanRecallMember(member *Member) bool {
+	return member.State == protocol.MemberSuspended && member.SuspensionEnd > r.GetVersion() && !r.Participants[member.ID].IsWithdrawn
+}
+
+// computeMemberDigest covers each decision about a member that determines the next roster of run and its weights.
+// It is zero below ResultFormatVersion.
+func (s *State) computeMemberDigest(run *Run) digest.Digest {
+	if !s.HasFormat(ResultFormatVersion) {
+		return digest.Digest{}
+	}
+	var content []byte
+	for _, member := range s.Members {
+		if isAdmitted := run.AdmitsMember(member); isAdmitted || run.CanRecallMember(member) {
+			content = fmt.Appendln(content, member.ID, isAdmitted, member.ContractCount, run.Screening.State.IsWeightLimited(member.ID))
+		}
+	}
+	return digest.ComputeSHA256(content)
 }
 
 // openRound does nothing if an entry since the leader's decision has made it invalid. The leader then decides again.
-func (s *State) openRound(run *Run, opening Opening) {
+func (s *State) openRound(run *Run, opening Opening, log auditor) {
 	next := opening.Next
-	if next == nil || !opening.matchesRun(run) {
+	if next == nil || !opening.matchesRun(run) || opening.MemberDigest != s.computeMemberDigest(run) {
 		return
 	}
-	for member := range next.Roster {
-		if !run.AdmitsMember(s.GetMember(member)) {
+	for _, id := range slices.Sorted(maps.Keys(next.Roster)) {
+		if member := s.GetMember(id); s.HasFormat(ResultFormatVersion) && run.CanRecallMember(member) {
+			member.endSuspension(log)
+		} else if !run.AdmitsMember(member) {
 			return
 		}
-		if run.Participants[member].IsAbsent {
-			delete(next.Reservations.Awaited, member)
+		if run.Participants[id].IsAbsent {
+			delete(next.Reservations.Awaited, id)
 		}
 	}
 	next.Saved = map[uint32]SavedUpdate{}
@@ -122,9 +154,9 @@ func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
 	if err != nil || run.Round != nil || c.Round != run.GetVersion()+1 || !c.matchesRun(run) {
 		return decision{}, err
 	}
-	return newEffect(func(auditor) {
+	return newEffect(func(log auditor) {
 		if s.HasFormat(PolicyFormatVersion) {
-			s.openRound(run, c.Opening)
+			s.openRound(run, c.Opening, log)
 		} else {
 			s.openLegacyRound(run, c.LegacyPlan, 0, c.LegacyAwaitsTrainers)
 		}

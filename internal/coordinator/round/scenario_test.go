@@ -223,7 +223,8 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 	revision := s.getNumber("settings-revision", run.SettingsRevision)
 	switch s.step.Cmd {
 	case "open":
-		opening := round.Opening{Next: planRound(s.state, run, 0), SettingsRevision: revision}
+		opening := round.NewOpening(s.state, run, planRound(s.state, run, 0))
+		opening.SettingsRevision = revision
 		if opening.Next == nil {
 			return "no round is planned"
 		}
@@ -251,7 +252,9 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 			command.Delta = protocol.BlobReference{Digest: computeDigest("delta", number), Size: 10}
 		}
 		if run.Round != nil {
-			command.Opening = round.Opening{Next: planRound(s.state, run.PreviewVersion(command), command.SinceClose), SettingsRevision: revision}
+			preview := run.PreviewVersion(command)
+			command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, command.SinceClose))
+			command.SettingsRevision = revision
 		}
 		return s.applyCommand(round.Command{Publish: command})
 	case "checkpoint":

@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"math"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
@@ -108,8 +109,20 @@ func (m *Member) hasSuspensionEnded(version uint32) bool {
 func (s *State) endSuspensions(log auditor, version uint32) {
 	for _, member := range s.Members {
 		if member.hasSuspensionEnded(version) {
-			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberActive, "", 0
-			log(protocol.AuditRecord{Event: protocol.EventSuspensionEnded, Member: member.ID})
+			member.endSuspension(log)
 		}
 	}
+}
+
+func (m *Member) endSuspension(log auditor) {
+	m.setSuspended(false)
+	m.StateReason, m.SuspensionEnd = "", 0
+	log(protocol.AuditRecord{Event: protocol.EventSuspensionEnded, Member: m.ID})
+}
+
+// endScreening ends every weight limit and automatic suspension, and discards a screening that is in progress.
+func (s *State) endScreening(run *Run, log auditor) {
+	(&Screen{Version: run.GetVersion()}).logWeightLimits(s, run, log)
+	run.Screening = Screening{Version: run.GetVersion(), Revision: run.Screening.Revision + 1}
+	s.endSuspensions(log, math.MaxUint32)
 }

@@ -9,6 +9,8 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+const alternative = "export the adapter and create a new run from it"
+
 // UpdateRun replaces the settings of a run from the next round on. It reopens a run that has reached its rounds or its duration.
 type UpdateRun struct {
 	Run    protocol.RunID     `json:"run"`
@@ -26,6 +28,9 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if err := run.checkUpdate(c.Update); err != nil {
 		return decision{}, err
 	}
+	if err := s.checkMinimum(run, c.Update.Settings); err != nil {
+		return decision{}, err
+	}
 	return newEffect(func(log auditor) {
 		firstRound := run.GetVersion() + 1
 		if run.Round != nil {
@@ -33,6 +38,9 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 		for _, change := range listChanges("", reflect.ValueOf(run.Settings), reflect.ValueOf(c.Update.Settings)) {
 			log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
+		}
+		if !c.Update.Settings.Screening && s.HasFormat(ResultFormatVersion) {
+			s.endScreening(run, log)
 		}
 		if c.Update.Settings.Learning != run.Settings.Learning {
 			run.LastGain = 0
@@ -46,31 +54,59 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 }
 
 func (r *Run) checkUpdate(update protocol.RunUpdate) error {
-	const alternative = "export the adapter and create a new run from it"
 	settings := update.Settings
 	isComplete := r.Ending == protocol.RunFinished && r.IsComplete()
 	trainedSeconds := r.TrainedTime.Seconds()
 	if isComplete { // The last round may have ended shortly before the duration.
 		trainedSeconds = max(trainedSeconds, r.Settings.DurationSeconds)
 	}
-	hasSavedUpdates := r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 	switch {
-	case r.Ending != "" && !isComplete:
+	case r.IsStopped || (r.Ending != "" && !isComplete):
 		return protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, which was stopped or restored from a backup; %s", r.Name, alternative)
 	case update.Previous != r.Settings:
 		return protocol.NewRefusal(protocol.CodeConflict, "the settings of run %q have changed since they were read; repeat the command", r.Name)
 	case settings.Privacy != r.Settings.Privacy:
 		// A stricter value would claim a guarantee that the earlier rounds did not give.
 		return protocol.NewRefusal(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
-	case settings.GetLeastUpdateCount() < r.Settings.GetLeastUpdateCount() && hasSavedUpdates:
-		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
-			r.Settings.GetLeastUpdateCount(), settings.GetLeastUpdateCount(), alternative)
+	case settings.GetLeastUpdateCount() < r.Settings.GetLeastUpdateCount() && r.hasSavedUpdates():
+		return refuseLowerMinimum(r.Settings.GetLeastUpdateCount(), settings.GetLeastUpdateCount())
 	case settings.DurationSeconds > 0 && settings.DurationSeconds <= trainedSeconds:
 		return protocol.NewRefusal(protocol.CodeConflict, "duration_seconds is %g, expected more than the %g that run %q has trained", settings.DurationSeconds, math.Ceil(trainedSeconds), r.Name)
 	case settings.DurationSeconds == 0 && settings.Rounds <= r.TrainedRoundCount:
 		return protocol.NewRefusal(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
 	}
 	return nil
+}
+
+func (r *Run) hasSavedUpdates() bool {
+	return r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
+}
+
+// checkMinimum compares the minimum_updates that settings give for the run's members with the present one.
+func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
+	if !s.HasFormat(ResultFormatVersion) || !run.hasSavedUpdates() {
+		return nil
+	}
+	memberCount := 0
+	for _, member := range s.Members {
+		if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
+			memberCount++
+		}
+	}
+	_, previous := run.Settings.ComputeQuorum(memberCount)
+	switch _, next := settings.ComputeQuorum(memberCount); {
+	case next < previous:
+		return refuseLowerMinimum(previous, next)
+	case next > max(previous, memberCount):
+		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members of run %q, because it cannot be lowered again",
+			next, memberCount, run.Name)
+	}
+	return nil
+}
+
+func refuseLowerMinimum(previous, next int) error {
+	return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
+		previous, next, alternative)
 }
 
 // listChanges describes each setting that differs between two structs of one type, by its TOML key.

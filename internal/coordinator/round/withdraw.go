@@ -21,3 +21,10 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
 	}), nil
 }
+
+// cancelWithdrawal follows a new invitation, because a thief may have withdrawn the member with its earlier key.
+func (s *State) cancelWithdrawal(member uint32) {
+	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn && s.HasFormat(ResultFormatVersion) {
+		run.changeParticipant(member, func(participant *Participant) { participant.IsWithdrawn, participant.WithdrawalReason = false, "" })
+	}
+}

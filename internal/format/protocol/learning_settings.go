@@ -82,5 +82,11 @@ func (s LearningSettings) ValidateFields() error {
 			return fmt.Errorf("%s is %g, expected %g to %g", check.name, check.value, check.minimum, check.maximum)
 		}
 	}
+	// Beyond this limit, the median member's clipped selection rounds to fewer entries than an update needs to count.
+	boundRatio := min(1, s.NormBoundRatio, s.EntryBoundRatio)
+	if limit := 4 * boundRatio * max(1, 2*boundRatio); s.StepRatio > limit {
+		return fmt.Errorf("step_ratio is %g, expected at most %.3g with norm_bound_ratio %g and entry_bound_ratio %g, or the updates would be nearly empty",
+			s.StepRatio, limit, s.NormBoundRatio, s.EntryBoundRatio)
+	}
 	return nil
 }

@@ -53,6 +53,11 @@ func (p Plan) AdmitsPartition(partition int) bool {
 	return p.PartitionPeriod <= 1 || partition%p.PartitionPeriod == p.PartitionPhase
 }
 
+// CountSelectedEntries returns about how many entries a member selects: EntryLimit, unless the round admits fewer indices.
+func (p Plan) CountSelectedEntries(parameterCount int) int {
+	return max(1, min(p.EntryLimit, parameterCount/max(1, p.PartitionPeriod)))
+}
+
 // GetNormBound returns the largest L2 norm of the saved update, level * Step / weight, of a member.
 //
 // Below ReferenceWeight one level exceeds a member's entries, so it sends fewer and larger ones with the same mean. That

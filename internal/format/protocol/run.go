@@ -83,8 +83,8 @@ type RunSettings struct {
 	WeightCapRatio float64 `json:"weight_cap_ratio,omitzero" toml:"weight_cap_ratio"`
 
 	CheckpointInterval uint32 `json:"checkpoint_interval" toml:"checkpoint_interval"`
-	VersionRetention   uint32 `json:"version_retention"   toml:"version_retention"` // in rounds
-	PayloadRetention   uint32 `json:"payload_retention"   toml:"payload_retention"` // in rounds
+	VersionRetention   uint32 `json:"version_retention"   toml:"version_retention"` // in trained rounds
+	PayloadRetention   uint32 `json:"payload_retention"   toml:"payload_retention"` // in trained rounds
 
 	// Screening suspends members whose updates persistently oppose the others', and limits those that repeat.
 	Screening bool             `json:"screening" toml:"screening"`
@@ -109,6 +109,8 @@ const (
 	// LeastDerivedRoster is the smallest roster whose default quorum, and every majority, has LeastDerivedMinimum members.
 	LeastDerivedRoster = 6
 
+	// largestDerivedMinimum is where further updates no longer lower the exposure much; see journal/minimum-updates.md.
+	largestDerivedMinimum  = 20
 	maximumDurationSeconds = 365 * 24 * 3600
 	maximumDeadlineSeconds = 30 * 24 * 3600
 	minimumWeightCapRatio  = 0.01
@@ -120,6 +122,15 @@ func (s RunSettings) HasEqualWeights() bool { return s.WeightCapRatio > 0 && s.W
 
 // GetLeastUpdateCount returns the fewest updates that a round saves with any roster.
 func (s RunSettings) GetLeastUpdateCount() int { return cmp.Or(s.MinimumUpdates, LeastDerivedMinimum) }
+
+// ComputeQuorum returns the number of saved updates that close a round, and the fewest that it saves.
+func (s RunSettings) ComputeQuorum(rosterCount int) (quorumCount, minimumUpdates int) {
+	quorumCount, minimumUpdates = (rosterCount*s.QuorumPercent+99)/100, s.GetLeastUpdateCount()
+	if s.MinimumUpdates == 0 {
+		minimumUpdates = min(max(minimumUpdates, (quorumCount+1)/2), largestDerivedMinimum)
+	}
+	return max(quorumCount, min(minimumUpdates, rosterCount)), minimumUpdates
+}
 
 // CountRequiredMembers returns the number of members that a round needs. The first needs more, so that a later
 // revocation or suspension does not halt the run.

@@ -8,7 +8,7 @@ import (
 
 func TestAMinorityThatIsMostOfTheFirstQuorumDoesNotSetTheBounds(t *testing.T) {
 	input := createInput(20, 0.044)
-	input.TrainedRoundCount, input.FollowsFirstQuorum = 1, true
+	input.TrainedRoundCount = 1
 	expected := PlanRound(GetDefaultSettings(), calibrated, input)
 	copy(input.Members[12:], createInput(8, 0).Members)
 	require.InEpsilon(t, expected.Step, PlanRound(GetDefaultSettings(), calibrated, input).Step, 1e-12)

@@ -28,8 +28,13 @@ const (
 	initialStepCount, initialMargin = 2, 4
 	// calibratedMargin replaces initialMargin where the estimate is close, because no screening precedes round 1.
 	calibratedMargin = 1.5
-	// firstQuorumMargin is the largest ratio between the median of the first saved updates and that of the whole roster.
-	firstQuorumMargin = 2
+	// rosterMargin is the largest ratio between the median of the reports and that of the whole roster.
+	rosterMargin = 2
+	// leastNormPerMagnitude keeps false norms from setting a bound that admits too few entries. Half of a selection
+	// reaches its median, so its true value is at least 0.7.
+	leastNormPerMagnitude = 0.4
+	// Each coarse round after the first divides the step by refinementFactor, up to maximumRefinementCount times.
+	refinementFactor, maximumRefinementCount = 16, 12
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
@@ -58,16 +63,19 @@ type RoundInput struct {
 	Members  []Statistics
 	// IsPrivate is true if the run requires differential privacy.
 	IsPrivate bool
-	// FollowsFirstQuorum is true if the last round was the first that saved an update.
-	FollowsFirstQuorum bool
+	// Limit has upper limits of the median weight, magnitude and norm. A field that is 0 limits nothing.
+	Limit Statistics
+	// CoarseRoundCount counts the rounds since the last trained one that were empty although enough updates arrived.
+	CoarseRoundCount int
 }
 
 func (i RoundInput) hasEnoughReports(reportCount int) bool {
 	return reportCount > len(i.Members)/minimumReportingDivisor
 }
 
-// PlanRound returns the plan of the next round. settings must be valid. The step and the bounds depend only on the
-// members' latest statistics, which do not depend on the previous step or bounds, so a poor plan lasts one round.
+// PlanRound returns the plan of the next round. settings must be valid. The step and the bounds derive from the members'
+// latest statistics, which do not depend on the previous step or bounds. False statistics can still make the step too
+// coarse for the honest members in contact, so repeated coarse rounds refine it whatever is reported.
 func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan := Plan{DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead}
 	period := choosePartitionPeriod(settings, state, input)
@@ -80,8 +88,8 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	setAnnealing(&plan, settings, input)
 	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
-	rootEntryCount := math.Sqrt(float64(plan.EntryLimit))
-	magnitude := plan.Gain * cmp.Or(plan.RoundChange, plan.LearningRate*initialStepCount)
+	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))
+	magnitude := plan.Gain * plan.Anneal * cmp.Or(plan.RoundChange, plan.LearningRate*initialStepCount)
 	norm := magnitude * normPerMagnitude * rootEntryCount
 	var weights, magnitudes, norms []float64
 	for _, member := range input.Members {
@@ -90,32 +98,34 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 			magnitudes, norms = append(magnitudes, member.Magnitude), append(norms, member.Norm)
 		}
 	}
+	if input.hasEnoughReports(len(magnitudes)) {
+		magnitude, norm = input.combineReports(magnitudes, magnitude), input.combineReports(norms, norm)
+	}
 	margin := 1.0
 	switch {
-	case input.hasEnoughReports(len(magnitudes)):
-		magnitude, norm = input.combineReports(magnitudes, magnitude), input.combineReports(norms, norm)
+	case 2*len(magnitudes) > len(input.Members):
 	case state.IsCalibrated && !input.IsPrivate:
 		margin = calibratedMargin
 	default:
 		margin = initialMargin
 	}
-	magnitude = clampValue(magnitude, settings.MinimumMagnitude, settings.MaximumMagnitude)
-	norm = clampValue(norm, magnitude, settings.MaximumMagnitude*rootEntryCount)
-	medianWeight := max(1, statistics.ComputeMedian(weights))
-	plan.Step = settings.StepRatio * magnitude * medianWeight
+	magnitude = clampValue(applyLimit(magnitude, input.Limit.Magnitude), settings.MinimumMagnitude, settings.MaximumMagnitude)
+	norm = clampValue(applyLimit(norm, input.Limit.Norm), magnitude*max(1, leastNormPerMagnitude*rootEntryCount), settings.MaximumMagnitude*rootEntryCount)
+	medianWeight := max(1, applyLimit(statistics.ComputeMedian(weights), float64(input.Limit.Weight)))
+	refinementCount := min(max(0, input.CoarseRoundCount-1), maximumRefinementCount)
+	plan.Step = settings.StepRatio * magnitude * medianWeight / math.Pow(refinementFactor, float64(refinementCount))
 	plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
 	plan.NormBound = settings.NormBoundRatio * margin * norm
 	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
 	return plan
 }
 
-// combineReports returns the median of reports. A minority can be most of the first quorum, so that quorum's median is
-// kept near the median of the whole roster, in which each missing report counts as estimate.
+func applyLimit(value, limit float64) float64 { return min(value, cmp.Or(limit, value)) }
+
+// combineReports returns the median of reports. A minority can be most of the members that have reported, so that median
+// is kept near the median of the whole roster, in which each missing report counts as estimate.
 func (i RoundInput) combineReports(reports []float64, estimate float64) float64 {
 	median := statistics.ComputeMedian(reports)
-	if !i.FollowsFirstQuorum {
-		return median
-	}
 	rosterMedian := statistics.ComputeMedian(append(slices.Repeat([]float64{estimate}, len(i.Members)-len(reports)), reports...))
-	return clampValue(median, rosterMedian/firstQuorumMargin, rosterMedian*firstQuorumMargin)
+	return clampValue(median, rosterMedian/rosterMargin, rosterMedian*rosterMargin)
 }

@@ -1,0 +1,34 @@
+package coordinator_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestAnOutageOfMostCoordinatorsIsNotTrainingTime(t *testing.T) {
+	const outage = 10 * time.Second
+	start := time.Now()
+	f := startRun(t, 1, func(*protocol.RunSettings) {})
+	member := f.members[0]
+	// The clock of round 1 may not have started yet.
+	f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, 1), 10, 1), protocol.OutcomeSaved)
+	update := f.signUpdate(member.key, f.createHeader(member, 2), 10, 1)
+	sendSignal := func(signal syscall.Signal) {
+		for _, node := range f.cluster.Coordinators[1:] {
+			require.NoError(t, node.SendSignal(signal))
+		}
+	}
+	sendSignal(syscall.SIGSTOP)
+	time.Sleep(outage)
+	sendSignal(syscall.SIGCONT)
+	f.submitUpdate(member.Client, update, protocol.OutcomeSaved)
+	f.waitForRound(member, 3)
+	status, err := f.cluster.Operator.Client.GetStatus(f.getContext())
+	require.NoError(t, err)
+	require.Less(t, status.Runs[0].TrainedSeconds, (time.Since(start) - outage).Seconds())
+}

@@ -1,0 +1,43 @@
+package coordinator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+)
+
+func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 1, func(*protocol.RunSettings) {})
+	ctx, member, backupDirectory := f.getContext(), f.members[0], filepath.Join(t.TempDir(), "backup")
+	update := f.signUpdate(member.key, f.createHeader(member, 1), 100, 1)
+	_, err := f.cluster.Operator.CreateBackup(ctx, backupDirectory)
+	require.NoError(t, err)
+	for _, node := range f.cluster.Coordinators {
+		node.KillProcess()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
+	}
+	clustertest.StartNodes(t, f.cluster)
+	_, err = f.cluster.Operator.RestoreBackup(ctx, backupDirectory)
+	require.NoError(t, err)
+
+	_, resultError := member.WaitForResult(ctx, f.run)
+	_, _, specificationError := member.GetSpecification(ctx, f.run)
+	_, _, updateError := member.SubmitUpdate(ctx, f.run, update)
+	for route, err := range map[string]error{
+		"result": resultError, "specification": specificationError, "update": updateError,
+		"evaluation": member.ReportEvaluation(ctx, f.run, protocol.Evaluation{Loss: 3, BaseLoss: 3}),
+		"state loss": member.ReportStateLoss(ctx, f.run, protocol.StateLoss{}),
+		"withdrawal": member.WithdrawFromRun(ctx, f.run, protocol.Withdrawal{}),
+	} {
+		require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err), route)
+	}
+	_, err = f.cluster.Operator.Client.WaitForResult(ctx, f.run)
+	require.NoError(t, err)
+}
