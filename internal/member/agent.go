@@ -13,10 +13,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/time/rate"
 
 	"sparsemerge/internal/client"
@@ -64,6 +62,13 @@ type agent struct {
 	// updateTimer announces a change when an update is due.
 	updateTimer *time.Timer
 
+	holdProbeMutex sync.Mutex
+	// discardCount counts the discards of this process.
+	discardCount atomic.Int64
+
+	// finishedTask is the last task of a finished run that this process has issued.
+	finishedTask atomic.Pointer[Task]
+
 	view atomic.Pointer[timedView]
 	// storedRevocations are those in ConfigFileName. Only watchView uses them.
 	storedRevocations protocol.Revocations
@@ -90,7 +95,7 @@ type agent struct {
 	bytesSent, bytesReceived atomic.Int64
 	// unfinishedCount is the number of followCluster loops whose last attempt is in progress or has failed.
 	unfinishedCount atomic.Int32
-	lastError       atomic.Pointer[string]
+	lastError       atomic.Pointer[reportedError]
 	warningLimiter  rate.Sometimes
 	// collectionTimer returns the heap's garbage to the system after the last commit of a burst. An idle agent allocates
 	// too little to start a collection, and hundreds of agents may share one machine.
@@ -195,11 +200,12 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 	}
 	previous := a.state.Load()
 	next.Trainer, next.BytesSent, next.BytesReceived = a.trainer.getProfile(), a.bytesSent.Load(), a.bytesReceived.Load()
+	if update := previous.Run.Update; update != nil && update.IsSaved && next.Run.Update != update && next.Run.ID == previous.Run.ID {
+		next.Run.SavedUpdate = update
+	}
 	a.onStep(step + ".before_commit")
 	if err := writeState(a.directory, previous, &next, records); err != nil {
-		// A full disk or a lock timeout fails a transaction before its commit point. After any other failure the
-		// outcome is unknown, and only a restart reads it.
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, bolterrors.ErrTimeout) {
+		if !isCommitAbsent(a.directory, &next, err) { // Only a restart reads the outcome, and makes it durable.
 			a.fatalCommitError = err
 			a.stop(err)
 		}
@@ -235,9 +241,21 @@ func (a *agent) getPath(run *runState, kind fileKind, number uint64) string {
 	return filepath.Join(a.tensorDirectory, run.getFileName(kind, number))
 }
 
+type reportedError struct {
+	message    string
+	reportTime time.Time
+}
+
+// clearError forgets a failure that precedes view. Steps that succeed with an older view prove nothing about the cluster.
+func (a *agent) clearError(view *timedView) {
+	if last := a.lastError.Load(); last != nil && last.reportTime.Before(view.receiveTime) {
+		a.lastError.CompareAndSwap(last, nil)
+	}
+}
+
 // reportError shows a failure that the agent retries in the status and, at a limited rate, in the log.
 func (a *agent) reportError(err error) {
 	message := explainError(err).Error()
-	a.lastError.Store(&message)
+	a.lastError.Store(&reportedError{message: message, reportTime: time.Now()})
 	a.warningLimiter.Do(func() { a.logger.Warn("retrying after a failure", "error", message) })
 }

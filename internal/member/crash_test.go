@@ -1,8 +1,10 @@
 package member_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -93,7 +95,11 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	require.NoError(t, m.agent.StopProcess())
 	entries, err := os.ReadDir(filepath.Join(m.directory, "tensors"))
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(entries), 5, "expected at most a specification, a residual, two versions and a start: %v", entries)
+	status, err := member.GetStatus(t.Context(), m.directory)
+	require.NoError(t, err)
+	deltaName := fmt.Sprintf("%s-delta-%d.f32", m.cluster.run, status.AcceptedSequence)
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == deltaName })
+	require.LessOrEqual(t, len(entries), 5, "expected, besides the last delta, at most a specification, a residual, two versions and a start: %v", entries)
 }
 
 // A pipelined agent stores its residual and its version as logs. Round 3 appends to both; a checkpoint replaces the
@@ -181,14 +187,15 @@ func TestTrainerInterruptedAtEveryStepDeliversOneDelta(t *testing.T) {
 		m.submitDelta(repeated)
 	}
 
-	// The response was lost: the repeated request changes nothing, even with another file and after later deltas.
+	// The response was lost: the repeated request changes nothing, even after later deltas. Another file is refused.
 	task := m.waitForTask()
 	m.submitDelta(task)
 	for range 2 {
-		m.writeDelta(task, 1)
 		require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 1))
-		require.NoFileExists(t, task.ResultPath)
+		m.writeDelta(task, 1)
+		require.Equal(t, protocol.CodeConflict, protocol.GetCode(m.trainer.SubmitDelta(t.Context(), task, 1)))
 		m.trainRounds(1)
+		require.NoFileExists(t, task.ResultPath)
 	}
 	m.checkConservation()
 	require.Equal(t, 7, m.countEvents(member.EventAccepted))

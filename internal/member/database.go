@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -10,9 +11,11 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"sparsemerge/internal/platform/durable"
 )
@@ -22,8 +25,11 @@ var (
 	stateBucket  = []byte("state")
 	updateBucket = []byte("update") // separate, so that a commit that keeps the update does not rewrite its pages
 	ledgerBucket = []byte("ledger")
-	currentKey   = []byte("current")
-	formatKey    = []byte("format_version")
+	// receiptBucket holds the expired records whose receipts could not be compared. trimLedger creates it.
+	receiptBucket = []byte("unverified_receipts")
+	currentKey    = []byte("current")
+	savedKey      = []byte("saved")
+	formatKey     = []byte("format_version")
 )
 
 const (
@@ -117,6 +123,9 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 				update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, update.IsSaved
 			}
 		}
+		if update := current.Run.SavedUpdate; update != nil {
+			update.content = slices.Clone(transaction.Bucket(updateBucket).Get(savedKey))
+		}
 		return read(current, transaction)
 	})
 }
@@ -132,12 +141,31 @@ func readState(directory string) (result *state, err error) {
 // writeState atomically and durably replaces previous with next and appends records to the ledger.
 func writeState(directory string, previous, next *state, records []LedgerRecord) error {
 	return runTransaction(filepath.Join(directory, databaseFileName), true, func(transaction *bbolt.Tx) error {
-		err := putState(transaction, next)
-		if update := next.Run.Update; update != nil && (previous.Run.Update == nil || previous.Run.Update.Digest != update.Digest) {
-			err = errors.Join(err, transaction.Bucket(updateBucket).Put(currentKey, update.content))
-		}
-		return errors.Join(err, appendRecords(transaction.Bucket(ledgerBucket), records))
+		return errors.Join(putState(transaction, next), putUpdate(transaction, currentKey, previous.Run.Update, next.Run.Update),
+			putUpdate(transaction, savedKey, previous.Run.SavedUpdate, next.Run.SavedUpdate), appendRecords(transaction.Bucket(ledgerBucket), records))
 	})
+}
+
+func putUpdate(transaction *bbolt.Tx, key []byte, previous, next *createdUpdate) error {
+	if next == nil || (previous != nil && previous.Digest == next.Digest) {
+		return nil
+	}
+	return transaction.Bucket(updateBucket).Put(key, next.content)
+}
+
+// isCommitAbsent reports whether writeState certainly did not store next when it failed with cause. A lock timeout
+// precedes the transaction. A full disk can also fail its last fsync, after which the file already holds next.
+func isCommitAbsent(directory string, next *state, cause error) bool {
+	if !errors.Is(cause, syscall.ENOSPC) {
+		return errors.Is(cause, bolterrors.ErrTimeout)
+	}
+	isStored := false
+	err := readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
+		content, err := json.Marshal(next)
+		isStored = bytes.Equal(content, transaction.Bucket(stateBucket).Get(currentKey))
+		return err
+	})
+	return err == nil && !isStored
 }
 
 func appendRecords(ledger *bbolt.Bucket, records []LedgerRecord) (err error) {

@@ -1,8 +1,12 @@
 package member
 
 import (
+	"context"
 	"errors"
+	"hash/crc32"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"time"
 
@@ -30,6 +34,65 @@ type DeltaResponse struct {
 	AcceptedSequence uint64 `json:"accepted_sequence"`
 }
 
+// deltaIdentity tells a repeated request from another delta with the same sequence. A restarted trainer gets the same
+// task as its predecessor, whose request may still be waiting.
+type deltaIdentity struct {
+	Round     uint32  `json:"round"`
+	StepCount int     `json:"step_count"`
+	Scale     float32 `json:"scale"`
+	Checksum  uint32  `json:"checksum"` // the CRC-32C of the file
+}
+
+func computeFileChecksum(file *os.File) (uint32, error) {
+	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	_, err := io.Copy(hash, io.NewSectionReader(file, 0, math.MaxInt64))
+	return hash.Sum32(), err
+}
+
+// checkRepeatedDelta refuses a request for an accepted sequence, unless it names the delta that was applied.
+func (a *agent) checkRepeatedDelta(run *runState, request DeltaRequest) error {
+	accepted := run.AcceptedDelta
+	if accepted == nil {
+		return nil
+	}
+	repeated := deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: accepted.Checksum}
+	path := a.getPath(run, kindDelta, request.Sequence)
+	file, err := os.Open(path)
+	if err == nil {
+		repeated.Checksum, err = computeFileChecksum(file)
+		_ = file.Close()
+	} else if errors.Is(err, fs.ErrNotExist) { // A later task has deleted it.
+		if err = nil; request.Sequence < run.AcceptedSequence {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if run.Task == nil || run.Task.Sequence != request.Sequence {
+		removeFile(path) // The state does not refer to it.
+	}
+	if repeated != *accepted || request.Sequence < run.AcceptedSequence {
+		return protocol.NewRefusal(protocol.CodeConflict, "another delta was accepted with sequence %d; get a new task", request.Sequence)
+	}
+	return nil
+}
+
+// confirmDelta returns nil once the delta of request is in the residual, and a rollback of the state would be revealed.
+func (a *agent) confirmDelta(ctx context.Context, request DeltaRequest) error {
+	if err := a.acceptDelta(request); err != nil {
+		return err
+	}
+	if err := a.waitForRecordedMark(ctx); err != nil {
+		return err
+	}
+	// The first view of a restored directory reveals a loss that includes the deltas accepted before that view.
+	if run := &a.state.Load().Run; run.ID == request.Run && run.Residual == nil {
+		return protocol.NewRefusal(protocol.CodeConflict, "the residual with the delta of sequence %d was discarded or lost; get a new task", request.Sequence)
+	}
+	return nil
+}
+
 // acceptDelta adds a delta to the residual exactly once. Unless its round has closed or has an update already, the same
 // commit fills the outbox.
 func (a *agent) acceptDelta(request DeltaRequest) error {
@@ -42,8 +105,10 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	defer a.transitionMutex.Unlock()
 	run := &a.state.Load().Run
 	if request.Run == run.ID && request.Sequence >= 1 && request.Sequence <= run.AcceptedSequence {
-		removeFile(a.getPath(run, kindDelta, request.Sequence)) // A restarted trainer may have written it again.
-		return nil
+		return a.checkRepeatedDelta(run, request)
+	}
+	if err := a.convertAbandonedScan(); err != nil {
+		return err
 	}
 	if err := a.applyRestrictions(); err != nil {
 		return err
@@ -61,15 +126,20 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if err != nil {
 		return err
 	}
-	defer func() { go func() { _ = delta.Close() }() }() // Closing the deleted file frees its pages, which takes time.
+	defer func() { _ = delta.Close() }()
 
 	startTime := time.Now()
+	checksum, err := computeFileChecksum(delta)
+	if err != nil {
+		return err
+	}
 	residual, err := a.recoverResidual()
 	if err != nil {
 		return err
 	}
 	next, plan := *a.state.Load(), task.Descriptor.Plan
 	next.Run.AcceptedSequence, a.stepSeconds = task.Sequence, request.StepSeconds
+	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
@@ -88,6 +158,11 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		return protocol.NewRefusal(protocol.CodeMalformed, "%v; the residual is unchanged", err)
 	} else if err != nil {
 		return err
+	}
+	if finalChecksum, err := computeFileChecksum(delta); err != nil {
+		return err
+	} else if finalChecksum != checksum {
+		return protocol.NewRefusal(protocol.CodeConflict, "result_path %s changed while it was read; get a new task", delta.Name())
 	}
 	if update != nil {
 		record.Update, record.LevelValue = next.Run.Update.Digest, next.Run.Update.LevelValue

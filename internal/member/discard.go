@@ -59,6 +59,7 @@ func (a *agent) applyRestrictions() error {
 	}
 	next.Run.Residual, next.Run.Update, next.Run.Task = nil, nil, nil
 	next.advanceMark(protocol.StateMark{ExclusionCount: history.AddedCount}) // A restore cannot bring the residual back.
+	a.discardCount.Add(1)
 	if err := a.commitState("discard", next, records...); err != nil {
 		return err
 	}

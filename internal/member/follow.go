@@ -95,7 +95,7 @@ func (a *agent) followCluster(ctx context.Context, apply func(context.Context, *
 			}
 			if err = apply(ctx, view); err == nil {
 				if retryInterval = initialRetryInterval; a.unfinishedCount.Add(-1) == 0 {
-					a.lastError.Store(nil)
+					a.clearError(view)
 				}
 			} else if ctx.Err() == nil {
 				a.reportError(err)

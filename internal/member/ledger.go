@@ -74,7 +74,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 	err = readDatabase(directory, func(current *state, transaction *bbolt.Tx) error {
 		run := &current.Run
 		ledger = Ledger{Run: run.ID, Outbox: make([]float32, run.ParameterCount)}
-		if ledger.Records, err = readRecords(transaction); err != nil {
+		if ledger.Records, err = readRecords(transaction, ledgerBucket); err != nil {
 			return err
 		}
 		ledger.DeletedCount = int(transaction.Bucket(ledgerBucket).Sequence()) - len(ledger.Records)
@@ -94,7 +94,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 // ReadReceipts returns the receipts that the ledger retains, in order, also while its agent runs.
 func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt], err error) {
 	err = readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
-		records, err := readRecords(transaction)
+		records, err := readRecords(transaction, receiptBucket, ledgerBucket)
 		for _, record := range records {
 			if record.Receipt != nil {
 				receipts = append(receipts, *record.Receipt)
@@ -105,10 +105,14 @@ func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt
 	return receipts, err
 }
 
-func readRecords(transaction *bbolt.Tx) (records []LedgerRecord, err error) {
-	err = transaction.Bucket(ledgerBucket).ForEach(func(_, content []byte) error {
-		records = append(records, LedgerRecord{})
-		return json.Unmarshal(content, &records[len(records)-1])
-	})
+func readRecords(transaction *bbolt.Tx, bucketNames ...[]byte) (records []LedgerRecord, err error) {
+	for _, name := range bucketNames {
+		if bucket := transaction.Bucket(name); bucket != nil && err == nil {
+			err = bucket.ForEach(func(_, content []byte) error {
+				records = append(records, LedgerRecord{})
+				return json.Unmarshal(content, &records[len(records)-1])
+			})
+		}
+	}
 	return records, err
 }

@@ -33,9 +33,9 @@ func (a *agent) enforceLedgerLimit(ctx context.Context) {
 }
 
 // trimLedger deletes the oldest records above LedgerRecordLimit. A receipt that its manifest contradicts is evidence
-// against the operator, so it is appended again.
+// against the operator, so it is appended again. One without a manifest may be, so it moves to receiptBucket.
 func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
-	var expired, disputed []LedgerRecord
+	var expired, disputed, unverified []LedgerRecord
 	err := a.runLedgerTransaction(false, func(ledger *bbolt.Bucket) (err error) {
 		cursor := ledger.Cursor()
 		for key, content := cursor.First(); key != nil && len(expired) < trimBatchLength; key, content = cursor.Next() {
@@ -51,7 +51,9 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 		return err
 	}
 	for _, record := range expired {
-		if isDisputed, err := a.isReceiptDisputed(ctx, record.Receipt, view); err != nil {
+		if isDisputed, err := a.isReceiptDisputed(ctx, record.Receipt, view); protocol.GetCode(err) == protocol.CodeNotFound {
+			unverified = append(unverified, record) // A restored cluster shows members no earlier run.
+		} else if err != nil {
 			return err
 		} else if isDisputed {
 			a.logger.Error("the cluster's manifest contradicts its receipt; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
@@ -59,7 +61,11 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 		}
 	}
 	return a.runLedgerTransaction(true, func(ledger *bbolt.Bucket) error {
-		err := appendRecords(ledger, disputed)
+		receipts, err := ledger.Tx().CreateBucketIfNotExists(receiptBucket)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(appendRecords(receipts, unverified), appendRecords(ledger, disputed))
 		for range expired {
 			key, _ := ledger.Cursor().First()
 			err = errors.Join(err, ledger.Delete(key))
@@ -82,8 +88,8 @@ func (a *agent) isReceiptDisputed(ctx context.Context, signed *protocol.Signed[p
 		maximumUpdates = protocol.MaximumMemberCount
 	}
 	manifest, _, err := a.cluster.GetMemberManifest(ctx, receipt.Run, receipt.Round, receipt.Member, maximumUpdates)
-	if protocol.GetCode(err) == protocol.CodeNotFound { // A restored cluster shows members no earlier run.
-		return receipt.Run == view.Run, nil
+	if protocol.GetCode(err) == protocol.CodeNotFound && receipt.Run == view.Run {
+		return true, nil
 	}
 	saved, isListed := manifest.FindUpdate(receipt.Member)
 	return (isListed && saved.Update == receipt.Update) != (receipt.Outcome == protocol.OutcomeSaved), err

@@ -67,6 +67,9 @@ func TestLedgerStopsGrowingAndRetainsDisputedReceipts(t *testing.T) {
 			expected = append(expected, signed)
 		}
 	}
+	hidden, err := protocol.SignMessage(credentials.SigningKey, protocol.Receipt{Run: protocol.RunID{1}, Member: m.id, Round: 1, Outcome: protocol.OutcomeSaved})
+	require.NoError(t, err)
+	records = append(records, member.LedgerRecord{Event: member.EventSaved, Receipt: &hidden})
 	m.appendRecords(append(records, slices.Repeat([]member.LedgerRecord{{Event: member.EventSelected}}, member.LedgerRecordLimit)...))
 
 	m.startAgent()
@@ -77,7 +80,8 @@ func TestLedgerStopsGrowingAndRetainsDisputedReceipts(t *testing.T) {
 	receipts, err := member.ReadReceipts(m.directory)
 	require.NoError(t, err)
 	require.Subset(t, receipts, expected)
-	require.Len(t, receipts, len(expected)+roundCount)
+	require.Contains(t, receipts, hidden, "the cluster shows no manifest of that run")
+	require.Len(t, receipts, len(expected)+1+roundCount)
 	ledger := m.readLedger()
 	require.Equal(t, 2*(2+roundCount)+len(records)+len(expected)+member.LedgerRecordLimit, ledger.DeletedCount+len(ledger.Records))
 	m.checkConservation()

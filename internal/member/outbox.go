@@ -39,19 +39,28 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	current := a.state.Load()
 	run := &current.Run
 	outbox := run.getDueUpdate(view.View.View, a.key)
-	// A private update leaves only once no restore can hide its ledger entry.
-	if outbox == nil || (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) || isOutboxWithheld(a.directory, current) {
+	// A private update leaves only once no restore can hide its ledger entry. An old copy's may have been withheld since.
+	if outbox == nil || (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) || a.listMissingMarks() != nil {
 		return nil
 	}
-	uploadContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go a.cancelAfterPublication(uploadContext, cancel, run.ID, outbox.Round)
+	uploadContext, cancel := a.guardTransfer(ctx)
+	defer cancel(nil)
+	if a.isSendingBlocked() {
+		a.updateTimer.Reset(holdRetryInterval)
+		return nil
+	}
+	go func() {
+		defer cancel(nil)
+		a.waitForPublication(uploadContext, run.ID, outbox.Round)
+	}()
 
 	startTime := time.Now()
 	a.onStep("upload.before_send")
 	result, err := a.cluster.SubmitTimedUpdate(uploadContext, run.ID, outbox.content)
 	if err != nil && uploadContext.Err() != nil {
-		if view.Round != nil {
+		if errors.Is(context.Cause(uploadContext), errSendingBlocked) {
+			a.updateTimer.Reset(holdRetryInterval)
+		} else if view.Round != nil {
 			a.planner.RecordInterruptedUpload(view.Round.Plan.ByteLimit, time.Since(startTime))
 		}
 		return ctx.Err()
@@ -70,13 +79,12 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	return a.recordOutcome(outbox, receipt.Outcome == protocol.OutcomeSaved, &result.Signed)
 }
 
-// cancelAfterPublication ends an upload whose outcome the round's manifest now gives, or that the member has withheld.
-func (a *agent) cancelAfterPublication(ctx context.Context, cancel context.CancelFunc, run protocol.RunID, round uint32) {
-	defer cancel()
+// waitForPublication returns once the round's manifest gives the outcome of an upload.
+func (a *agent) waitForPublication(ctx context.Context, run protocol.RunID, round uint32) {
 	var view *timedView
 	a.waitUntil(ctx, func() bool {
 		view = a.view.Load()
-		return view.Run != run || view.Version >= round || isOutboxWithheld(a.directory, a.state.Load())
+		return view.Run != run || view.Version >= round
 	})
 	if view.Run == run && view.Member.LastSavedRound == round {
 		wait.SleepForDuration(ctx, receiptTimeout)

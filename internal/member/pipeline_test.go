@@ -357,7 +357,7 @@ func TestLogsReplaceDenseFilesAndSurviveARestart(t *testing.T) {
 		entries, err := os.ReadDir(filepath.Join(m.directory, "tensors"))
 		require.NoError(t, err)
 		for _, entry := range entries {
-			if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), ".") {
+			if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), ".") && !strings.Contains(entry.Name(), "-delta-") { // The trainer writes those.
 				fileSizes[entry.Name()] = info.Size()
 			}
 		}

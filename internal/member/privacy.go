@@ -94,16 +94,17 @@ type UpdateEntries struct {
 // getUpdateEntries returns the current or last saved update.
 func (a *agent) getUpdateEntries() (UpdateEntries, error) {
 	run := &a.state.Load().Run
-	if run.Update == nil {
+	update := run.getLastUpdate()
+	if update == nil {
 		return UpdateEntries{}, nil
 	}
-	entries, err := run.Update.getEntries(run.ParameterCount)
+	entries, err := update.getEntries(run.ParameterCount)
 	if err != nil {
 		return UpdateEntries{}, err
 	}
-	result := UpdateEntries{Round: run.Update.Round, Indices: entries.Indices}
+	result := UpdateEntries{Round: update.Round, Indices: entries.Indices}
 	for _, level := range entries.Levels {
-		result.Values = append(result.Values, float32(float64(level)*run.Update.LevelValue))
+		result.Values = append(result.Values, float32(float64(level)*update.LevelValue))
 	}
 	return result, nil
 }

@@ -69,6 +69,12 @@ func (t *trainerActivity) countStartRequests(change int) {
 	t.startRequestCount += change
 }
 
+func (t *trainerActivity) isWaitingForTask() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.taskRequestCount > 0
+}
+
 func (t *trainerActivity) getProfile() trainerProfile {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -125,7 +131,7 @@ func (t *trainerActivity) getReadiness() protocol.Readiness {
 func (a *agent) getReadiness() protocol.Readiness {
 	view, run := a.view.Load(), &a.state.Load().Run
 	if outbox := run.getOutbox(); outbox != nil {
-		if outbox.isSignedWith(a.key) {
+		if outbox.isSignedWith(a.key) && !a.isScanPending() { // A scan can take hours.
 			return protocol.ReadinessReady
 		}
 		return protocol.ReadinessIdle

@@ -3,22 +3,34 @@ package member
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
 	"path/filepath"
+	"strconv"
 
 	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/platform/durable"
 )
 
-const routeResult protocol.Route = "GET /v1/result"
+const (
+	routeResult  protocol.Route = "GET /v1/result"
+	routeAdapter protocol.Route = "GET /v1/adapter"
+)
 
-const resultFileName = "result.f32"
+const (
+	resultFileName = "result.f32"
+	// The trainer renames this directory: see python/sparsemerge/training/result_directory.py.
+	stagedAdapterName = "adapter.new"
+)
 
 // Result is the version that a finished run delivers. The held version remains the last one.
 type Result struct {
 	protocol.RunResult
-	// VersionPath holds Version. It is empty if the finished task provides that version.
+	// VersionPath holds Version. It is empty if the last finished task that the agent issued provides that version.
 	VersionPath string `json:"version_path"`
 }
 
@@ -28,37 +40,101 @@ func (c *TrainerClient) GetResult(ctx context.Context, run protocol.RunID) (resu
 	return result, err
 }
 
+// adapterResult is a result as an ordinary PEFT adapter. AdapterPath is empty if the trainer has that version already.
+type adapterResult struct {
+	protocol.RunResult
+	AdapterPath string `json:"adapter_path"`
+}
+
 // handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
 func (a *agent) handleResult(request *http.Request) (any, error) {
-	var run protocol.RunID
+	run, selected, isCurrentRun, err := a.waitForResult(request)
+	if err != nil {
+		return nil, err
+	}
+	if task := a.finishedTask.Load(); isCurrentRun && task != nil && task.Run == run && task.Version == selected.Version {
+		return Result{RunResult: selected}, nil
+	}
+	version, err := a.downloadResult(request.Context(), run, selected)
+	if err != nil {
+		return nil, convertMissingRun(run, err)
+	}
+	result := Result{RunResult: selected, VersionPath: filepath.Join(a.tensorDirectory, resultFileName)}
+	return result, writeRecomputableContent(result.VersionPath, weights.ViewBytes(version.Values))
+}
+
+// handleAdapter serves a trainer that has no model of the run.
+func (a *agent) handleAdapter(request *http.Request) (any, error) {
+	run, selected, _, err := a.waitForResult(request)
+	if err != nil || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
+		return adapterResult{RunResult: selected}, err
+	}
+	version, err := a.downloadResult(request.Context(), run, selected)
+	if err == nil && version.Specification.HasCoordinateMap() {
+		version.CoordinateMap, err = a.readCoordinateMap(request.Context(), run, version.Specification)
+	}
+	if err != nil {
+		return nil, convertMissingRun(run, err)
+	}
+	result := adapterResult{RunResult: selected, AdapterPath: filepath.Join(a.directory, stagedAdapterName)}
+	if err := os.RemoveAll(result.AdapterPath); err != nil {
+		return nil, err
+	}
+	return result, adapter.WriteVersion(durable.WriteWithDirectory, result.AdapterPath, version)
+}
+
+// waitForResult returns the result of the request's run, and whether that run is still the cluster's newest.
+func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, isCurrentRun bool, err error) {
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
-		return nil, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
+		return run, selected, false, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
 	}
 	a.trainer.beginTaskRequest(a.trainer.getProfile().Mode) // This ends the preparation that the trainer announced for its last evaluation.
 	a.trainer.endTaskRequest(nil)
-	selected, err := a.cluster.WaitForResult(request.Context(), run)
-	if protocol.GetCode(err) == protocol.CodeNotFound {
-		return nil, protocol.NewRefusal(protocol.CodeConflict, "the cluster no longer has run %s", run)
+	if selected, err = a.cluster.WaitForResult(request.Context(), run); err != nil {
+		return run, selected, false, convertMissingRun(run, err)
 	}
-	if err != nil || (selected.Version == selected.LastVersion && a.state.Load().Run.ID == run) {
-		return Result{RunResult: selected}, err
+	// Coordinators before release 0.5.0 also answer for a run that is running or was restored.
+	view, err := a.cluster.PollView(request.Context(), "", a.getReadiness())
+	switch {
+	case err != nil:
+	case view.Run.IsZero():
+		err = convertMissingRun(run, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run"))
+	case view.Run == run && (view.RunState != protocol.RunFinished || view.Version != selected.LastVersion):
+		err = protocol.NewRefusal(protocol.CodeConflict, "run %s is not finished or was extended; get a task", run)
 	}
-	result := Result{RunResult: selected, VersionPath: filepath.Join(a.tensorDirectory, resultFileName)}
-	return result, a.downloadResult(request.Context(), run, result)
+	return run, selected, view.Run == run, err
 }
 
-func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, result Result) error {
-	a.logger.Warn("downloading the run's result", "version", result.Version, "last_version", result.LastVersion)
+// convertMissingRun keeps the cluster's status 404 from the trainer, to which it means an unknown route.
+func convertMissingRun(run protocol.RunID, err error) error {
+	if code := protocol.GetCode(err); code == protocol.CodeNotFound || code == protocol.CodeGone {
+		return protocol.NewRefusal(protocol.CodeConflict, "the cluster no longer has the result of run %s: %v", run, err)
+	}
+	return err
+}
+
+// downloadResult returns the verified result without its coordinate map.
+func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, selected protocol.RunResult) (adapter.Version, error) {
+	a.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
 	specification, _, err := a.cluster.GetSpecification(ctx, run)
 	if err != nil {
-		return err
+		return adapter.Version{}, err
 	}
 	best, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
-		return err
+		return adapter.Version{}, err
 	}
-	if err := best.SynchronizeVersion(ctx, a.cluster, result.Version); err != nil {
-		return fmt.Errorf("download version %d: %w", result.Version, err)
+	if err := best.SynchronizeVersion(ctx, a.cluster, selected.Version); err != nil {
+		return adapter.Version{}, fmt.Errorf("download version %d: %w", selected.Version, err)
 	}
-	return writeRecomputableContent(result.VersionPath, weights.ViewBytes(best.Values))
+	return adapter.Version{Specification: specification, Values: best.Values}, nil
+}
+
+func (a *agent) readCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
+	content, err := a.cluster.OpenCoordinateMap(ctx, run, specification)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = content.Close() }()
+	return io.ReadAll(content)
 }

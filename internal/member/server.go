@@ -161,6 +161,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		return task, task != nil, err
 	})
 	handle(routeResult, a.handleResult)
+	handle(routeAdapter, a.handleAdapter)
 	for _, route := range []protocol.Route{routeStart, routeVersion} {
 		handlePoll(route, func(request *http.Request, _ string) (any, bool, error) {
 			start, err := a.waitForStartPoint(request, route == routeStart)
@@ -181,10 +182,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		delta, err := decodeRequest[DeltaRequest](request)
 		if err == nil {
 			a.trainer.recordRequest(true)
-			err = a.acceptDelta(delta)
-		}
-		if err == nil {
-			err = a.waitForRecordedMark(request.Context())
+			err = a.confirmDelta(request.Context(), delta)
 		}
 		return DeltaResponse{AcceptedSequence: delta.Sequence}, err
 	})
@@ -255,10 +253,16 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
 	}
+	guardedContext, endGuard := a.guardTransfer(ctx)
+	if a.isHeld() {
+		endGuard(nil)
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		reportContext, cancel := context.WithTimeout(ctx, evaluationTimeout)
+		defer endGuard(nil)
+		reportContext, cancel := context.WithTimeout(guardedContext, evaluationTimeout)
 		defer cancel()
 		if err := a.cluster.ReportEvaluation(reportContext, request.Run, request.Evaluation); err != nil {
 			a.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)

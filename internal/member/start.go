@@ -114,7 +114,10 @@ func (a *agent) waitForStartPoint(request *http.Request, hasStepAhead bool) (sta
 		a.transitionMutex.Lock()
 		defer a.transitionMutex.Unlock()
 		if run, held := &a.state.Load().Run, a.verifiedVersion.Load(); run.ID.String() != query.Get("run_id") {
-			err = protocol.NewRefusal(protocol.CodeConflict, "run_id is %.40q, but the current run is %s", query.Get("run_id"), run.ID)
+			// A recreated or restored state names no run or an earlier one, until the agent has entered the view's.
+			if view := a.view.Load(); view != nil && view.Run == run.ID {
+				err = protocol.NewRefusal(protocol.CodeConflict, "run_id is %.40q, but the current run is %s", query.Get("run_id"), run.ID)
+			}
 		} else if held != nil && held == run.Version && uint64(held.Number) >= minimumVersion {
 			start, err = a.createStartPoint(held, hasStepAhead)
 		}

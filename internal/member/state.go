@@ -44,10 +44,13 @@ type runState struct {
 	Version          *heldVersion    `json:"version,omitempty"`
 	Task             *issuedTask     `json:"task,omitempty"`
 	AcceptedSequence uint64          `json:"accepted_sequence"`
-	Residual         *storedResidual `json:"residual,omitempty"` // nil: all zeros
+	AcceptedDelta    *deltaIdentity  `json:"accepted_delta,omitempty"` // of AcceptedSequence; nil before release 0.5.0
+	Residual         *storedResidual `json:"residual,omitempty"`       // nil: all zeros
 	Update           *createdUpdate  `json:"update,omitempty"`
 	LastUpdateRound  uint32          `json:"last_update_round"`
 	LastSavedRound   uint32          `json:"last_saved_round"`
+	// SavedUpdate is the last saved update that Update has held. It is only reported.
+	SavedUpdate *createdUpdate `json:"saved_update,omitempty"`
 	// SavedSequence is the Sequence of the last saved update.
 	SavedSequence uint64 `json:"saved_sequence"`
 	// IsDecayDue holds from a saved update until a delta decays the residual.
@@ -89,6 +92,14 @@ type issuedTask struct {
 func (r *runState) getOutbox() *createdUpdate {
 	if r.Update == nil || r.Update.IsSaved {
 		return nil
+	}
+	return r.Update
+}
+
+// getLastUpdate returns the outbox or the last saved update, or nil if the state has neither.
+func (r *runState) getLastUpdate() *createdUpdate {
+	if r.Update == nil && r.SavedUpdate != nil && r.SavedUpdate.Round == r.LastSavedRound {
+		return r.SavedUpdate
 	}
 	return r.Update
 }
@@ -176,8 +187,7 @@ func (r *runState) listFiles() []string {
 	}
 	if task := r.Task; task != nil {
 		names = append(names, r.getFileName(kindVersion, uint64(task.Descriptor.BaseVersion)), r.getFileName(kindStart, uint64(task.Descriptor.Round)))
-	}
-	if task := r.getOpenTask(); task != nil {
+		// An accepted file stays until the next task, because a restarted trainer may have written another delta to it.
 		names = append(names, r.getFileName(kindDelta, task.Sequence))
 	}
 	return names

@@ -92,8 +92,8 @@ func describeState(directory string, loaded Config, current *state) Status {
 	if task := run.getOpenTask(); task != nil {
 		status.TaskID = formatTaskID(run.ID, task.Descriptor.Round, task.Sequence)
 	}
-	if run.Update != nil {
-		status.UpdateBytes = len(run.Update.content)
+	if update := run.getLastUpdate(); update != nil {
+		status.UpdateBytes = len(update.content)
 	}
 	if outbox := run.getOutbox(); outbox != nil {
 		status.OutboxRound = outbox.Round
@@ -120,8 +120,8 @@ func (a *agent) getStatus() Status {
 		next := a.describeTask(view, current, a.trainer.getProfile().Mode)
 		status.TaskReady = next != nil && next.ID != status.TaskID
 	}
-	if message := a.lastError.Load(); message != nil {
-		status.LastError = *message
+	if last := a.lastError.Load(); last != nil {
+		status.LastError = last.message
 	}
 	return status
 }

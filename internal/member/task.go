@@ -58,14 +58,15 @@ type Task struct {
 	OverlapSeconds  float64 `json:"overlap_seconds"`
 	LocalSteps      int     `json:"local_steps"`
 	LearningRate    float64 `json:"learning_rate"`
-	// LocalDivergence, RoundChange, NoiseTokens and Gain are those of the round's plan.
+	// LocalDivergence, RoundChange and NoiseTokens are those of the round's plan.
 	LocalDivergence float64 `json:"local_divergence"`
 	RoundChange     float64 `json:"round_change"`
 	NoiseTokens     float64 `json:"noise_tokens"`
 	// VersionDivergence and DivergencePerToken are released fields. They are always 0, which turns their rules off.
 	VersionDivergence  float64 `json:"version_divergence"`
 	DivergencePerToken float64 `json:"divergence_per_token"`
-	Gain               float64 `json:"gain"`
+	// Gain is the factor that the agent applies to the delta, including the annealing.
+	Gain float64 `json:"gain"`
 }
 
 func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
@@ -137,9 +138,13 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 		return nil, nil
 	}
 	if task.State == TaskFinished {
+		a.finishedTask.Store(task)
 		return task, nil
 	}
 	if err := readPrivacyStatus(a.directory, current).checkCompleteness(); err != nil {
+		return nil, err
+	}
+	if err := a.convertAbandonedScan(); err != nil {
 		return nil, err
 	}
 	if err := a.applyRestrictions(); err != nil || a.isMarkUnrecorded(a.state.Load()) {
@@ -153,7 +158,7 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange
-	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain
+	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain*view.Round.Plan.Anneal
 	task.Progress, task.RemainingRounds = view.Round.Progress, cmp.Or(view.Round.RemainingRounds, max(1, task.Rounds-int(task.Version)))
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil

@@ -58,6 +58,9 @@ type updateRequest struct {
 // changeResidual subtracts a saved run.Update from the residual, applies change and stores the result in run, which the
 // caller commits. With a request, which needs an empty outbox, it takes a new update while the disk is written.
 func (a *agent) changeResidual(run *runState, residual *sharedVector, change residualChange, request *updateRequest) error {
+	if outbox := run.getOutbox(); outbox != nil && request != nil {
+		return fmt.Errorf("the update of round %d is unresolved, so round %d gets none", outbox.Round, request.descriptor.Round)
+	}
 	if update := run.Update; update != nil && update.IsSaved {
 		change.update, change.UpdateSize, change.LevelValue = update.content, uint32(len(update.content)), update.LevelValue
 		run.Update = nil

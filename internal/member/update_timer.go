@@ -14,12 +14,18 @@ const maximumUpdateLag = schedule.MaximumVersionLag + 1
 
 // isUpdateUseful reports whether the open round should get an update even if the trainer's delta is late. Members with
 // nothing new take only their reserved slots, which are fewer than a quorum, so a run cannot advance without training.
-func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
-	if !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) || run.Residual == nil || !a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() {
+func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
+	run := &current.Run
+	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) ||
+		!a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() {
 		return false
 	}
 	missedCount := view.Version - run.LastSavedRound
 	mode := a.trainer.getProfile().Mode
+	// A round that has an update gives no task, so a trainer that is about to get this round's task goes first.
+	if (run.Task == nil || run.Task.Descriptor.Round != view.Round.Round) && a.trainer.isWaitingForTask() && a.describeTask(view, current, mode) != nil {
+		return false
+	}
 	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
 }
 
@@ -28,11 +34,15 @@ func (a *agent) isUpdateUseful(run *runState, view *timedView) bool {
 func (a *agent) fillOutbox(view *timedView) error {
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
-	if !a.isUpdateUseful(&a.state.Load().Run, view) {
+	if !a.isUpdateUseful(a.state.Load(), view) {
 		return nil
 	}
 	if delay := a.planner.PlanUpload(view.View, time.Since(view.receiveTime)); delay > 0 {
 		a.updateTimer.Reset(delay)
+		return nil
+	}
+	if a.isHeld() {
+		a.updateTimer.Reset(holdRetryInterval)
 		return nil
 	}
 	if err := a.applyRestrictions(); err != nil {

@@ -35,6 +35,8 @@ type Planner struct {
 	// lastRound was planned last, after missedCount consecutive planned rounds without a saved update.
 	lastRound   protocol.Descriptor
 	missedCount int
+	// hasUploaded is true if an upload was completed since lastRound was first planned.
+	hasUploaded bool
 }
 
 // RecordSubmission records the time from the planned end of training until the update was ready to be sent.
@@ -49,6 +51,7 @@ func (p *Planner) RecordSubmission(duration time.Duration) {
 func (p *Planner) RecordUpload(byteLimit int, duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.hasUploaded = true
 	p.secondsPerByte.addSample(max(0, duration.Seconds()) / float64(max(1, byteLimit)))
 }
 
@@ -92,10 +95,10 @@ func (p *Planner) computeBackoff(view client.View) float64 {
 	round := *view.Round
 	if round.Run != p.lastRound.Run || view.Member.LastSavedRound >= p.lastRound.Round {
 		p.missedCount = 0
-	} else if round.Round != p.lastRound.Round {
-		p.missedCount++
+	} else if round.Round != p.lastRound.Round && (!p.hasUploaded || round.Progress != p.lastRound.Progress) {
+		p.missedCount++ // Unless the round, which then made no progress, had this member's update and too few others.
 	}
-	p.lastRound = round
+	p.lastRound, p.hasUploaded = round, p.hasUploaded && round.Round == p.lastRound.Round
 	regularCount := (round.RosterCount - 1) / max(1, round.QuorumCount) // Members share the quorum's slots.
 	if p.missedCount <= regularCount || round.LocalSteps > 0 {
 		return 0

@@ -56,6 +56,18 @@ func TestSlowUploadLinkIsLearnedFromInterruptedUploads(t *testing.T) {
 	require.InDelta(t, 20, planner.GetLeadTime(byteLimit).Seconds(), 1e-6)
 }
 
+func TestEmptyRoundThatHadTheUpdateIsNoMissedReservation(t *testing.T) {
+	var planner Planner
+	view := client.View{View: protocol.View{RemainingSeconds: 600}, Round: &protocol.Descriptor{TrainingSeconds: 80, RosterCount: 3, QuorumCount: 3}}
+	for range 8 {
+		view.Round.Round++
+		require.InDelta(t, 80, planner.PlanTraining(view, 0).Seconds(), 1e-6)
+		planner.RecordUpload(byteLimit, time.Second)
+	}
+	view.Round.Round, view.Round.Progress = view.Round.Round+1, 0.1
+	require.InDelta(t, 70, planner.PlanTraining(view, 0).Seconds(), 1e-6, "that round saved other updates")
+}
+
 func TestMemberThatMissesItsReservationsSubmitsEarlierUntilItIsSaved(t *testing.T) {
 	var planner Planner
 	view := client.View{View: protocol.View{RemainingSeconds: 600}, Round: &protocol.Descriptor{TrainingSeconds: 80, RosterCount: 400, QuorumCount: 240}}

@@ -1,0 +1,66 @@
+package member_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+)
+
+func (m *testMember) beginScan() (lock *os.File) {
+	lock, err := os.Create(filepath.Join(m.directory, "hold.lock"))
+	require.NoError(m.t, err)
+	m.t.Cleanup(func() { _ = lock.Close() })
+	require.NoError(m.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	m.writeMemberFile("scan-pending", "")
+	return lock
+}
+
+func TestHoldStopsEveryTransferAndDiscardsOnlyAfterAnAbandonedScan(t *testing.T) {
+	t.Parallel()
+	for name, isAbandoned := range map[string]bool{"finished scan": false, "abandoned scan": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, proxy := startCluster(t), startProxy(t)
+			m, other := cluster.joinMember("firm", proxy.URL), cluster.joinMember("other firm", "")
+			m.trainer.Mode, other.trainer.Mode = member.ModePipelined, member.ModeLockstep
+			cluster.createRun(setShortPipelinedRounds)
+			m.startAgent()
+			other.startAgent()
+			task := m.waitForTask()
+			go m.keepRequestOpen()
+			proxy.dropConnections()
+			m.writeDelta(task, 0)
+			m.submitDeltaOffline(task)
+			evaluation := member.EvaluationRequest{Run: task.Run, Evaluation: protocol.Evaluation{Loss: 1, BaseLoss: 1}}
+			require.NoError(t, m.trainer.SubmitEvaluation(t.Context(), evaluation))
+
+			lock := m.beginScan() // The agent is repeating the upload and the report.
+			waitUntil(t, "the report is cancelled", func() bool { return strings.Contains(m.agent.ReadLogTail(), "evaluation not delivered") })
+			require.Equal(t, protocol.CodeConflict, protocol.GetCode(m.trainer.SubmitEvaluation(t.Context(), evaluation)))
+			other.trainRounds(1)
+			proxy.isDisconnected.Store(false)
+			m.waitForStatus("the outbox returns", func(status member.Status) bool { return status.OutboxRound == 0 && status.Version == 1 })
+			other.trainRounds(2)
+			require.Zero(t, m.countEvents(member.EventSelected))
+
+			if !isAbandoned {
+				require.NoError(t, os.Remove(filepath.Join(m.directory, "scan-pending")))
+			}
+			require.NoError(t, lock.Close())
+			if isAbandoned {
+				m.waitForTask()
+				require.Equal(t, 1, m.countEvents(member.EventDiscarded))
+				m.submitDelta(m.waitForTask())
+			}
+			m.waitForStatus("an update is saved", func(status member.Status) bool { return status.SavedCount > 0 })
+			require.Equal(t, isAbandoned, m.countEvents(member.EventDiscarded) > 0)
+		})
+	}
+}

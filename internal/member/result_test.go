@@ -1,0 +1,90 @@
+package member_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/member"
+)
+
+func (m *testMember) getJSON(path string, output any) error {
+	socketPath, err := os.ReadFile(filepath.Join(m.directory, "agent.address"))
+	require.NoError(m.t, err)
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", string(socketPath))
+	}}
+	request, err := http.NewRequestWithContext(m.t.Context(), http.MethodGet, "http://agent"+path, nil)
+	require.NoError(m.t, err)
+	response, err := transport.RoundTrip(request)
+	require.NoError(m.t, err)
+	return errors.Join(json.NewDecoder(response.Body).Decode(output), response.Body.Close())
+}
+
+func TestResultRefersOnlyToAFinishedTaskOfItsVersion(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Rounds = 2 })
+	m.startAgent()
+	m.trainRounds(1)
+	_, err := m.trainer.GetResult(t.Context(), cluster.run)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "the run is not finished")
+
+	m.trainRounds(1)
+	cluster.waitForVersion(2)
+	result, err := m.trainer.GetResult(t.Context(), cluster.run)
+	require.NoError(t, err)
+	require.NotEmpty(t, result.VersionPath, "the trainer has had no finished task")
+	require.Equal(t, m.getManifest(2).Weights, weights.ComputeDigest(m.getPartitioning(), readVector(t, result.VersionPath)))
+
+	require.Equal(t, member.TaskFinished, m.waitForTask().State)
+	result, err = m.trainer.GetResult(t.Context(), cluster.run)
+	require.NoError(t, err)
+	require.Equal(t, member.Result{RunResult: protocol.RunResult{Version: 2, LastVersion: 2}}, result)
+}
+
+func TestRecreatedStateDoesNotReportAnotherRun(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(1)
+	m.agent.KillProcess()
+	require.NoError(t, os.Remove(filepath.Join(m.directory, "state.db")))
+	proxy.dropConnections()
+	m.startAgent()
+	m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+	answer := make(chan error, 1)
+	go func() { _, err := m.trainer.GetVector(t.Context(), cluster.run, 1, true); answer <- err }()
+	m.waitForStatus("the request has arrived", func(status member.Status) bool { return status.Readiness != protocol.ReadinessIdle })
+	proxy.isDisconnected.Store(false)
+	require.NoError(t, <-answer)
+}
+
+func TestTrainerRequestsDoNotClearTheErrorOfAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(nil)
+	m.startAgent()
+	m.waitForTask()
+	proxy.dropConnections()
+	m.waitForStatus("the outage shows", func(status member.Status) bool { return status.LastError != "" })
+	for range 20 {
+		m.waitForTask()
+		require.NotEmpty(t, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).LastError)
+	}
+	proxy.isDisconnected.Store(false)
+	m.waitForStatus("the error is cleared", func(status member.Status) bool { return status.LastError == "" })
+}
