@@ -1,15 +1,18 @@
 import concurrent.futures
+import errno
 import itertools
 import json
 import random
 import sqlite3
 import tracemalloc
+from unittest import mock
 
 import pytest
 
 from sparsemerge.documents.corpus import Corpus, CorpusSummary
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy.withdrawal import record_contracts
 from sparsemerge.training.passage_order import estimate_passage_count, iterate_passage_keys
 
 
@@ -272,3 +275,81 @@ def test_damaged_database_names_the_fix(database_path):
     database_path.write_bytes(b"not a database" * 100)
     with pytest.raises(SparsemergeError, match="delete it"):
         Corpus(database_path)
+
+
+def test_corpus_of_release_0_4_0_is_read_again_and_its_training_is_discarded(tmp_path, database_path):
+    (tmp_path / "a.txt").write_text("current text")
+    scan_corpus(database_path)
+    sqlite3.connect(database_path).executescript(
+        "UPDATE samples SET text = 'hidden note'; UPDATE contracts SET digest = 1;"
+    )
+    record_contracts(database_path.parent, Corpus(database_path).list_digests())
+    sqlite3.connect(database_path).execute("PRAGMA user_version = 5")
+    corpus = scan_corpus(database_path)
+    assert list_texts(corpus) == {"current text"}
+    assert record_contracts(database_path.parent, corpus.list_digests())
+
+
+@pytest.mark.parametrize("changed_name", ["a.html", "a.css"])
+def test_change_of_a_page_or_its_style_sheet_is_noticed(tmp_path, database_path, changed_name):
+    (tmp_path / "a.html").write_text("<link rel=stylesheet href=a.css>first text")
+    corpus = scan_corpus(database_path)
+    assert not any(corpus.iterate_file_checks())
+    (tmp_path / changed_name).write_text("changed")
+    assert any(corpus.iterate_file_checks())
+
+
+def test_directory_that_is_moved_behind_a_link_is_noticed(tmp_path, database_path):
+    (tmp_path / "Acme").mkdir()
+    (tmp_path / "Litigation").mkdir()
+    (tmp_path / "Acme/a.txt").write_text("text")
+    corpus = scan_corpus(database_path)
+    assert list(corpus.iterate_file_checks()) == [False]
+    (tmp_path / "Acme").symlink_to((tmp_path / "Acme").rename(tmp_path / "Litigation/Acme"))
+    assert list(corpus.iterate_file_checks()) == [True]
+
+
+def test_contracts_that_return_after_an_interrupted_scan_are_used(tmp_path, database_path):
+    write_records(tmp_path / "kept.jsonl", range(10))
+    write_records(tmp_path / "share.jsonl", range(10, 20))
+    expected = list_texts(scan_corpus(database_path))
+    (tmp_path / "share.jsonl").unlink()
+    with (
+        mock.patch("sparsemerge.documents.corpus.group_sketches", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        scan_corpus(database_path)
+    write_records(tmp_path / "share.jsonl", range(10, 20))
+    assert list_texts(scan_corpus(database_path)) == expected
+
+
+@pytest.mark.parametrize("suffix", [".txt", ".signed.txt"], ids=["edit", "new draft"])
+def test_contract_stays_on_its_side_of_the_split(tmp_path, database_path, suffix):
+    def list_numbers(is_held_out):
+        corpus = scan_corpus(database_path)
+        return {corpus.get_record(key)["text"].split()[0] for key in corpus.list_passages(is_held_out)}
+
+    for index in range(120):
+        (tmp_path / f"{index}.txt").write_text(f"{index} {generate_text(index)}")
+    held_out, training = list_numbers(True), list_numbers(False)
+    for index in range(120):
+        (tmp_path / f"{index}{suffix}").write_text(f"{index} {generate_text(index)} Signed for both parties.")
+    assert held_out and (list_numbers(True), list_numbers(False)) == (held_out, training)
+
+
+def test_full_disk_during_the_grouping_is_reported(tmp_path, database_path):
+    write_records(tmp_path / "all.jsonl", range(10))
+    with (
+        mock.patch("os.posix_fallocate", side_effect=OSError(errno.ENOSPC, "No space left on device")),
+        pytest.raises(SparsemergeError, match="No space left"),
+    ):
+        scan_corpus(database_path)
+
+
+def test_damage_after_the_header_names_the_fix(tmp_path, database_path):
+    write_records(tmp_path / "all.jsonl", range(10))
+    scan_corpus(database_path).close()
+    content = database_path.read_bytes()
+    database_path.write_bytes(content[:4096] + b"\xff" * 4096 + content[8192:])
+    with pytest.raises(SparsemergeError, match="delete it"):
+        scan_corpus(database_path)

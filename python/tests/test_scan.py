@@ -1,6 +1,9 @@
 import argparse
+import errno
 import json
 import os
+import subprocess
+import sys
 from pathlib import Path
 from unittest import mock
 
@@ -70,8 +73,8 @@ def test_exclusion_that_matches_nothing_is_refused_and_not_stored(tmp_path):
         pass
     assert not (tmp_path / "member" / "exclusions.txt").exists()
     (tmp_path / "member" / "exclusions.txt").write_text("acne*\n")
-    with open_corpus(arguments) as corpus:  # The files of a stored pattern may have been deleted.
-        assert corpus.count_contracts() == 1
+    with pytest.raises(SparsemergeError, match=r"--exclude 'acne\*' matches nothing"), open_corpus(arguments):
+        pass
 
 
 def test_exclusion_inside_an_excluded_directory_is_accepted(scan_files):
@@ -102,3 +105,35 @@ def test_parser_crash_affects_one_file(scan_files, monkeypatch, caplog):
     monkeypatch.setitem(EXTRACTORS, ".pdf", lambda content, path: os._exit(1))
     assert scan_files(["a.txt", "b.pdf", "c.txt"], "--print-text") == ["a.txt", "c.txt"]
     assert "b.pdf' is unreadable: its parser crashed" in caplog.text
+
+
+def test_directory_named_like_a_lock_file_is_read(scan_files):
+    assert scan_files(["J.Lock/a.txt", "a.lock", "__MACOSX/a.txt"], "--print-text") == ["J.Lock/a.txt"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--exclude", "withheld.txt"]])
+def test_directory_that_cannot_be_searched_is_reported(scan_files, monkeypatch, caplog, flags):
+    def deny_access(function):  # Permissions do not bind the root user.
+        def call_function(path, **options):
+            if "/Personnel/" in os.fsdecode(path):
+                raise PermissionError(errno.EACCES, "Permission denied")
+            return function(path, **options)
+
+        return call_function
+
+    scan_files(["a.txt", "Personnel/a.txt", "Personnel/.old/a.txt", "withheld.txt"])
+    for name in ("stat", "lstat"):
+        monkeypatch.setattr(os, name, deny_access(getattr(os, name)))
+    assert scan_files([], "--print-text", *flags) == ["a.txt", *([] if flags else ["withheld.txt"])]
+    assert "Personnel/a.txt' is unreadable" in caplog.text
+
+
+def test_review_below_the_data_path_does_not_read_itself(tmp_path):
+    (tmp_path / "a.txt").write_text("contract")
+    with (tmp_path / "review.jsonl").open("wb") as output:
+        command = ["prlimit", "--fsize=100000", sys.executable, "-m", "sparsemerge.commands.train"]
+        result = subprocess.run(
+            [*command, "--data=.", "--print-text"], cwd=tmp_path, stdout=output, stderr=subprocess.PIPE
+        )
+    assert (tmp_path / "review.jsonl").read_text() == '{"path": "a.txt", "text": "contract"}\n'
+    assert result.returncode == 0 and b"'review.jsonl' is skipped" in result.stderr

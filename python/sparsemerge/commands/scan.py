@@ -8,25 +8,26 @@ import logging
 import os
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import filelock
 
-from sparsemerge.documents.contracts import Contract
+from sparsemerge.documents.contracts import Contract, is_json_lines
 from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import check_exclusions
-from sparsemerge.documents.parallel_reading import list_files_with_progress, read_files
-from sparsemerge.durable import replace_file
+from sparsemerge.documents.listing import check_exclusions, select_files
+from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
 LOGGED_PROBLEM_COUNT = 20
-EXCLUSIONS_FILE_NAME = "exclusions.txt"
 PROBLEMS_FILE_NAME = "data-problems.log"
+
+Result = TypeVar("Result")
 
 
 def add_scan_arguments(parser: argparse.ArgumentParser) -> None:
@@ -69,42 +70,47 @@ def run_scan(arguments: argparse.Namespace) -> None:
 
 
 @contextlib.contextmanager
-def open_corpus(arguments: argparse.Namespace) -> Iterator[Corpus]:
-    """Locks and updates the corpus in the member directory. Raises SparsemergeError if it is empty."""
+def open_corpus(arguments: argparse.Namespace, adds_files: bool = True, waits: bool = False) -> Iterator[Corpus]:
+    """Locks and updates the corpus in the member directory. Raises SparsemergeError if it is empty.
+
+    With `waits`, a corpus that another process has locked is awaited instead of refused.
+    """
     directory = arguments.directory
+    file_lock = filelock.FileLock(directory / "corpus.lock", mode=0o600)
     try:
-        lock = filelock.FileLock(directory / "corpus.lock", mode=0o600).acquire(timeout=1)
+        lock = file_lock.acquire(timeout=1)
     except filelock.Timeout:
-        raise SparsemergeError(f"another trainer is using {directory}; stop it first") from None
+        if not waits:
+            raise SparsemergeError(f"another trainer is using {directory}; stop it first") from None
+        logger.info("waiting for another process, such as sparsemerge-adapt, to release the corpus in %s", directory)
+        lock = file_lock.acquire()
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
         exclusions = list_exclusions(arguments) if arguments.scan_only else store_exclusions(arguments)
-        scan_contracts(corpus, arguments.data, exclusions, directory / PROBLEMS_FILE_NAME)
+        scan_contracts(corpus, arguments.data, exclusions, directory / PROBLEMS_FILE_NAME, adds_files)
         yield corpus
 
 
 def store_exclusions(arguments: argparse.Namespace) -> list[str]:
     """Adds the --exclude patterns to those in the member directory, and returns all of them."""
-    exclusions = list_exclusions(arguments)
-    if arguments.exclude:
-        replace_file(arguments.directory / EXCLUSIONS_FILE_NAME, os.fsencode("\n".join(exclusions) + "\n"))
-    return exclusions
+    new_patterns = list_new_patterns(arguments.directory, list_exclusions(arguments))
+    check_exclusions(arguments.data, new_patterns, arguments.directory)
+    store_patterns(arguments.directory, arguments.exclude)
+    return list_exclusions(arguments)
 
 
 def list_exclusions(arguments: argparse.Namespace) -> list[str]:
     """Adds the patterns of earlier training, so that a restart without --exclude reads nothing that was withheld.
 
-    Raises SparsemergeError if a new pattern matches nothing. The files of a stored pattern may have been deleted.
+    It writes nothing and does not access --data. Raises SparsemergeError if a stored pattern is lost.
     """
-    path = arguments.directory / EXCLUSIONS_FILE_NAME
-    stored_patterns = os.fsdecode(path.read_bytes()).splitlines() if path.exists() else []
-    new_patterns = [pattern for pattern in arguments.exclude if pattern not in stored_patterns]
-    check_exclusions(arguments.data, new_patterns, arguments.directory)
-    return list(dict.fromkeys(filter(None, stored_patterns + arguments.exclude)))
+    return list_patterns(arguments.directory, arguments.exclude)
 
 
-def scan_contracts(corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None) -> None:
+def scan_contracts(
+    corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None, adds_files: bool = True
+) -> None:
     """Updates `corpus` and logs the counts. Every problem is written to `problems_path`, or else logged."""
-    summary = corpus.scan_files(data_path, exclusions)
+    summary = corpus.scan_files(data_path, exclusions, adds_files)
     for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT if problems_path else None):
         logger.warning("%s", message)
     counts = ", ".join(f"{count} {kind}" for kind, count in summary.problem_counts.items())
@@ -129,12 +135,31 @@ def _get_record(contract: Contract) -> dict[str, Any]:
     return contract.training_record
 
 
+def _get_size(path: Path) -> int | None:
+    try:
+        return path.stat().st_size
+    except OSError:
+        return None
+
+
+def _read_unless_output(path: Path, results: Iterable[Result]) -> Iterator[Result | Problem]:
+    """Ends a JSON Lines file that receives the standard output, directly or through a command such as `tee`."""
+    size, is_output = _get_size(path), False
+    with contextlib.suppress(OSError):
+        is_output = os.path.samestat(path.stat(), os.fstat(sys.stdout.fileno()))
+    for result in results:
+        if is_output or _get_size(path) != size:
+            yield Problem(str(path), "skipped", "it is being written; delete a review, or training reads it too")
+            return
+        yield result
+
+
 def _print_contracts(arguments: argparse.Namespace) -> None:
     contract_count = 0
-    items = list_files_with_progress(arguments.data, list_exclusions(arguments), arguments.directory)
+    items = select_files(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     try:
         for path, results in read_files(items, _get_record):
-            for result in results:
+            for result in _read_unless_output(path, results) if is_json_lines(path) else results:
                 if isinstance(result, Problem):
                     logger.warning("%s", result)
                     continue

@@ -68,10 +68,6 @@ class Contract:
     linked_paths: tuple[Path, ...] = ()
 
     @property
-    def has_linked_files(self) -> bool:
-        return bool(self.linked_paths)
-
-    @property
     def training_record(self) -> dict[str, Any]:
         """The fields that are trained on."""
         return decode_record(self.objective, self.text)

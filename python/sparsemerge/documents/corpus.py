@@ -1,18 +1,22 @@
 """All passages of a member's contracts, in a SQLite file that is updated incrementally.
 
-Passages, units and the held-out split are functions of the current files, whatever earlier scans read.
+Passages and units are functions of the current files, whatever earlier scans read. A contract stays on its side of the
+held-out split.
 """
 
 import collections
 import dataclasses
+import functools
 import hashlib
 import itertools
 import logging
 import os
 import shlex
 import sqlite3
+import stat
 import time
-from collections.abc import Iterable, Iterator, Sequence
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,14 +25,15 @@ from numpy.typing import NDArray
 
 from sparsemerge.documents.contracts import Contract, decode_record
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.parallel_reading import list_files_with_progress, read_files
+from sparsemerge.documents.listing import select_files
+from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: a corpus of an earlier version is rebuilt from the files.
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 PASSAGE_LENGTH = 4000
 HELD_OUT_PERIOD = 20
 # A larger group is a standard form, which can be most of a member's data.
@@ -37,13 +42,16 @@ COMMIT_INTERVAL_SECONDS = 5
 # A checksum sums digests without these low bits, so that it cannot overflow.
 CHECKSUM_SHIFT = 28
 MAXIMUM_SKETCHED_PASSAGES = 1000
+FILE_CHECKS_PER_QUERY = 1000
 
 # A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
 # "contract" field, or else its own digest. `unit` is the `group_key` of the group's representative draft. The first
 # row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
+# `dependencies` lists the files on which the contracts of a file depend: itself, and what a web page links.
 SCHEMA = f"""
 BEGIN;
 CREATE TABLE files (id INTEGER PRIMARY KEY, path BLOB UNIQUE, signature TEXT, contract_count INTEGER, scan INTEGER);
+CREATE TABLE dependencies (file INTEGER REFERENCES files ON DELETE CASCADE, path BLOB, signature TEXT);
 CREATE TABLE problems (file INTEGER REFERENCES files ON DELETE CASCADE, kind TEXT, message TEXT);
 CREATE TABLE contracts (
     id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, objective TEXT, length INTEGER, group_key INTEGER,
@@ -56,6 +64,7 @@ CREATE TABLE grouping (checksum INTEGER);
 CREATE TABLE samples (
     contract INTEGER REFERENCES contracts ON DELETE CASCADE, objective TEXT, key INTEGER, text TEXT,
     UNIQUE (contract, key));
+CREATE INDEX dependencies_by_file ON dependencies (file);
 CREATE INDEX problems_by_file ON problems (file);
 CREATE INDEX copies_by_contract ON copies (contract);
 CREATE INDEX contracts_by_group ON contracts (objective, group_key);
@@ -102,7 +111,7 @@ class Corpus:
     """The passages at `database_path`, which only its owner can read. One unit in HELD_OUT_PERIOD is held out."""
 
     def __init__(self, database_path: Path) -> None:
-        self.directory = database_path.parent
+        self._path, self.directory = database_path, database_path.parent
         try:
             self._database = _open_database(database_path)
         except sqlite3.DatabaseError as error:
@@ -112,13 +121,16 @@ class Corpus:
         """Closes the database."""
         self._database.close()
 
-    def scan_files(self, root: Path, exclusions: Sequence[str] = ()) -> CorpusSummary:
-        """Reads new and changed files, and forgets removed and excluded ones. An interrupted scan resumes."""
-        scan = self._query_number("SELECT max(scan) FROM files") + 1
+    def scan_files(self, root: Path, exclusions: Sequence[str] = (), adds_files: bool = True) -> CorpusSummary:
+        """Reads new and changed files, and forgets removed and excluded ones. An interrupted scan resumes.
+
+        Without `adds_files`, a file that has no contract in the corpus is reported instead of read.
+        """
         try:
+            scan = self._query_number("SELECT max(scan) FROM files") + 1
+            items = select_files(root, exclusions, self.directory, is_review=False)
             with self._database:
-                items = list_files_with_progress(root.resolve(), exclusions, self.directory)
-                self._add_files((item for item in items if not self._keep_unchanged_file(item, scan)), scan)
+                self._add_files(self._list_changed_files(items, scan, adds_files), scan)
                 self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
                 self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
             self._database.executescript(CREATE_KEY_INDEX)
@@ -127,6 +139,8 @@ class Corpus:
         except sqlite3.OperationalError as error:
             message = f"cannot update the corpus in {self.directory}, which needs 1.1 times the size of the text"
             raise SparsemergeError(f"{message}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            raise SparsemergeError(f"cannot read {self._path}: {error}; delete it to rebuild it") from error
         contract_count = self._query_number("SELECT sum(contract_count) FROM files")
         return CorpusSummary(
             contract_count,
@@ -136,12 +150,11 @@ class Corpus:
         )
 
     def iterate_file_checks(self) -> Iterator[bool]:
-        """Yields for each file with contracts whether it was changed or removed since the last scan."""
-        query, file_id = "SELECT id, path, signature FROM files WHERE id > ? AND contract_count ORDER BY id LIMIT 1", 0
-        while rows := self._database.execute(query, [file_id]).fetchall():
-            file_id, path, stored_signature = rows[0]
-            signature = _get_signature(Path(os.fsdecode(path)))
-            yield not signature or stored_signature not in (None, signature)
+        """Yields for each file on which a contract depends whether it was changed or removed since the last scan."""
+        query, row_id = "SELECT rowid, path, signature FROM dependencies WHERE rowid > ? ORDER BY rowid LIMIT ?", 0
+        while rows := self._database.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
+            row_id, resolve_directory = rows[-1][0], functools.cache(os.path.realpath)
+            yield from (_get_signature(path, resolve_directory) != signature for _, path, signature in rows)
 
     def list_problems(self) -> Iterator[str]:
         """Yields one message per problem of the last scan."""
@@ -206,20 +219,35 @@ class Corpus:
     def _query_number(self, query: str, *parameters: object) -> int:
         return self._database.execute(query, parameters).fetchone()[0] or 0
 
-    def _keep_unchanged_file(self, item: Path | Problem, scan: int) -> bool:
-        if isinstance(item, Problem):
-            return False
-        # A file that could not be read is tried again, because the cause may have been temporary.
-        query = """UPDATE files SET scan = ? WHERE path = ? AND signature = ?
-            AND NOT EXISTS (SELECT 1 FROM problems WHERE file = files.id AND kind = 'unreadable')"""
-        return self._database.execute(query, [scan, os.fsencode(item), _get_signature(item)]).rowcount > 0
+    def _list_changed_files(
+        self, items: Iterable[Path | Problem], scan: int, adds_files: bool
+    ) -> Iterator[Path | Problem]:
+        """Omits the files that need not be read again, and marks them as seen by `scan`."""
+        query = """SELECT id, signature, contract_count,
+            EXISTS (SELECT 1 FROM problems WHERE file = files.id AND kind = 'unreadable') FROM files WHERE path = ?"""
+        resolve_directory = functools.lru_cache(maxsize=1)(os.path.realpath)
+        for item in items:
+            if isinstance(item, Problem):
+                yield item
+                continue
+            row = self._database.execute(query, [os.fsencode(item)]).fetchone()
+            file_id, signature, contract_count, is_unreadable = row or (None, None, 0, False)
+            is_changed = signature != _get_signature(os.fsencode(item), resolve_directory)
+            may_be_read = adds_files or contract_count
+            # A file that could not be read is tried again, because the cause may have been temporary.
+            if may_be_read and (is_changed or is_unreadable):
+                yield item
+            elif is_changed:
+                yield Problem(str(item), "skipped", "it is new to the running trainer, and is read at the next start")
+            else:
+                self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
 
     def _add_files(self, items: Iterable[Path | Problem], scan: int) -> None:
         signatures: collections.deque[str | None] = collections.deque()
 
         def record_signature(item: Path | Problem) -> Path | Problem:
             """Precedes the read, so that the next scan detects a change during it."""
-            signatures.append(_get_signature(item) if isinstance(item, Path) else None)
+            signatures.append(_get_signature(os.fsencode(item)) if isinstance(item, Path) else None)
             return item
 
         commit_time = time.monotonic()
@@ -232,19 +260,29 @@ class Corpus:
     def _add_file(
         self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
     ) -> None:
-        self._database.execute("DELETE FROM files WHERE path = ?", [os.fsencode(path)])
-        query = "INSERT INTO files VALUES (NULL, ?, NULL, 0, ?)"
-        file_id = self._database.execute(query, [os.fsencode(path), scan]).lastrowid
-        contract_count = 0
+        execute, encoded_path = self._database.execute, os.fsencode(path)
+        query = """SELECT max(is_held_out) FROM files JOIN copies ON file = files.id
+            JOIN contracts ON contracts.id = contract WHERE path = ? AND contract_count = 1"""
+        (was_held_out,) = execute(query, [encoded_path]).fetchone()
+        execute("DELETE FROM files WHERE path = ?", [encoded_path])
+        file_id = execute("INSERT INTO files VALUES (NULL, ?, NULL, 0, ?)", [encoded_path, scan]).lastrowid
+        contract_count, linked_paths = 0, set[bytes]()
         for result in results:
             if isinstance(result, Problem):
-                self._database.execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, result.kind, str(result)])
+                execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, result.kind, str(result)])
             else:
-                contract_count += 1
-                signature = None if result.contract.has_linked_files else signature  # Each scan reads it again.
-                self._database.execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)])
+                contract_count, contract_id = contract_count + 1, self._add_contract(result)
+                linked_paths.update(map(os.fsencode, result.contract.linked_paths))
+                execute("REPLACE INTO copies VALUES (?, ?)", [file_id, contract_id])
+        if contract_count:
+            rows = [(encoded_path, signature), *((linked, _get_signature(linked)) for linked in sorted(linked_paths))]
+            self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
+        if contract_count == 1 and was_held_out is not None:  # An edited document stays on its side of the split.
+            query = "UPDATE contracts SET is_held_out = ? WHERE id = ? AND is_held_out IS NULL"
+            execute(query, [was_held_out, contract_id])
+        # Without a signature, each scan reads the file again.
         query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
-        self._database.execute(query, [contract_count, signature, file_id])
+        execute(query, [contract_count, None if linked_paths else signature, file_id])
 
     def _add_contract(self, indexed: _IndexedContract) -> int | None:
         if known_id := self._query_number("SELECT max(id) FROM contracts WHERE digest = ?", indexed.digest):
@@ -262,18 +300,21 @@ class Corpus:
         return contract_id
 
     def _assign_units(self) -> None:
-        """Sets `unit`, `is_ambiguous` and `is_held_out`, unless the contracts are those of the last call."""
+        """Sets `unit`, `is_ambiguous` and each missing `is_held_out`, unless no contract has changed."""
         execute = self._database.execute
         checksum = self._query_number("SELECT sum(digest >> ?) FROM contracts", CHECKSUM_SHIFT)
-        if checksum == self._query_number("SELECT max(checksum) FROM grouping"):
+        # Contracts that return after an interrupted scan restore the checksum, but have no unit.
+        is_grouped = not self._query_number("SELECT count(*) FROM contracts WHERE unit IS NULL")
+        if is_grouped and checksum == self._query_number("SELECT max(checksum) FROM grouping"):
             return
         execute("REPLACE INTO grouping (rowid, checksum) VALUES (1, ?)", [checksum])
         execute("UPDATE contracts SET unit = group_key, is_ambiguous = 0")
         objectives = [objective for (objective,) in execute("SELECT DISTINCT objective FROM contracts")]
         for objective in objectives:
             self._group_drafts(objective)
-        execute(f"""UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts
-            WHERE unit % {HELD_OUT_PERIOD} = 0 GROUP BY unit HAVING count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE})""")
+        execute(f"""UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY unit
+            HAVING coalesce(max(is_held_out), unit % {HELD_OUT_PERIOD} = 0)
+            AND count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE}) WHERE is_held_out IS NULL""")
         for objective in objectives:
             if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
                 execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
@@ -335,12 +376,15 @@ def _get_compared_text(record: dict[str, Any]) -> str:
     return record["text"] if "text" in record else f"{record['prompt']} {record['completion']}"
 
 
-def _get_signature(path: Path) -> str:
+def _get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.path.realpath) -> str:
+    """Includes the real location, because a file keeps its status when its directory is moved behind a link."""
     try:
-        status = path.stat()
+        status, location = os.lstat(path), resolve_directory(path.rpartition(b"/")[0])
+        if stat.S_ISLNK(status.st_mode):
+            status = os.lstat(location := os.path.realpath(path))
     except OSError:
         return ""  # read_file reports the cause.
-    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns} {zlib.crc32(location)}"
 
 
 def _compute_key(text: str, kind: str) -> int:

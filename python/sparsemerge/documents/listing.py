@@ -1,26 +1,29 @@
 """Lists the files below a data directory, without deleted files, snapshots and what the member excludes."""
 
-import fnmatch
+import array
+import dataclasses
+import errno
 import logging
 import os
 import re
-import unicodedata
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+import numpy
+from tqdm import tqdm
+
+from sparsemerge.documents.exclusion_store import LIFTED_PREFIX, load_exclusions, save_exclusions
+from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
 from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
-
-def _compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:
-    return re.compile("|".join(map(fnmatch.translate, patterns)), re.IGNORECASE)
-
-
 # Where operating systems, file servers and synchronization tools keep deleted files and earlier versions, apart
 # from directories whose names begin with a period.
-RETENTION_DIRECTORY = _compile_patterns(
+RETENTION_DIRECTORY = compile_patterns(
     [
         *("*recyclebin", "*recycle?bin", "recycler", "recycled", "[#@]recycle", "trash", "trashbox", "*trashbin*"),
         *("network trash folder", "deleted items", "deleted files", "lost+found", "dfsrprivate", "_gsdata_"),
@@ -31,98 +34,288 @@ RETENTION_DIRECTORY = _compile_patterns(
 )
 PAGE_DIRECTORY = re.compile(r"(.+)[-_.](files|fld|Dateien|fichiers|archivos|bestanden)")
 # Lock files and metadata, which hold no contract and are not reported.
-METADATA_NAME = _compile_patterns(
+METADATA_FILE = compile_patterns(
     [
         *("~$*", ".~lock.*#", "~*.tmp", "*.lock", "*.lck", ".*.sw?", ".#*", "thumbs.db", "ehthumbs.db", "desktop.ini"),
-        *(".ds_store", "._*", "__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"),
+        *(".ds_store", "._*"),
     ]
 )
+METADATA_DIRECTORY = compile_patterns(
+    ["__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"]
+)
+MAXIMUM_LINK_COUNT = 40  # As in Linux.
+PROGRESS_INTERVAL_SECONDS = 10
 
 
-def list_files(
-    root: Path, exclusions: Sequence[str] = (), own_directory: Path | None = None
-) -> Iterator[Path | Problem]:
+@dataclasses.dataclass
+class _Entry:
+    """A file or directory. `path` is the one to report, and `route` is the same below the real path of the root.
+
+    `matches` has the exclusions that match one of its paths, and `covers` also those of its parents and its identity.
+    """
+
+    path: Path
+    route: str
+    real_path: str
+    is_directory: bool = False
+    fingerprints: Fingerprints | None = None
+    matches: set[Exclusion] = dataclasses.field(default_factory=set)
+    covers: set[Exclusion] = dataclasses.field(default_factory=set)
+    problem: Problem | None = None
+
+
+def list_files(root: Path) -> Iterator[Path | Problem]:
     """Yields `root` if it is a file, or else the files below it in sorted order. Each directory is visited once.
 
-    Each of `exclusions` is a shell pattern that matches, in any letter case, the end of a path from a component on.
-    Links are followed, but never into a directory that is skipped. `own_directory` is skipped without a report.
+    Links are followed, but never into a directory that is skipped.
     """
-    path_filter = _PathFilter(root, exclusions)
-    yield from _walk_files(root, path_filter, own_directory)
-    for pattern in path_filter.unmatched:
-        logger.warning("--exclude %r matches nothing that would be read below %s", pattern, root)
+    return _Walker(root, [], None).list_files()
 
 
-def check_exclusions(root: Path, exclusions: Sequence[str], own_directory: Path) -> None:
-    """Raises SparsemergeError unless each of `exclusions` would, on its own, match a path below `root`."""
-    unmatched = set(exclusions)
-    while unmatched:  # A pattern may match only inside a directory that another pattern excludes.
-        path_filter = _PathFilter(root, sorted(unmatched))
-        for _ in _walk_files(root, path_filter, own_directory):
-            if not path_filter.unmatched:
-                return
-        if path_filter.unmatched == unmatched:
-            message = f"--exclude {', '.join(map(repr, sorted(unmatched)))} matches nothing that would be read"
-            raise SparsemergeError(f"{message} below {root}; correct or remove the pattern")
-        unmatched = path_filter.unmatched
+def select_files(
+    root: Path, patterns: Sequence[str], own_directory: Path, *, is_review: bool
+) -> Iterator[Path | Problem]:
+    """Returns the items of list_files without the member's `own_directory` and all that `patterns` have covered.
+
+    A review writes nothing, and gives paths below `root` as it is spelled instead of below its real path.
+    Raises SparsemergeError if a pattern has never matched, or if a file may be one that a pattern has covered.
+    """
+    exclusions = load_exclusions(own_directory, patterns)
+    walker = _Walker(root, exclusions, own_directory, resolves_root=not is_review)
+    if exclusions:
+        errors = walker.find_covered_files()
+        if not is_review:
+            save_exclusions(own_directory, exclusions)
+        if errors:
+            raise SparsemergeError("; ".join(errors))
+    return _report_progress(walker)
 
 
-def _walk_files(root: Path, path_filter: "_PathFilter", own_directory: Path | None) -> Iterator[Path | Problem]:
-    if not root.exists():
-        raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
-    if not root.is_dir():
-        yield path_filter.check_path(root) or root
-        return
-    visited = {own_directory.resolve()} if own_directory else set()
-    errors: list[OSError] = []
-    for directory, directory_names, file_names in os.walk(root, onerror=errors.append, followlinks=True):
-        subdirectories = sorted(directory_names)
-        directory_names.clear()
-        if (resolved := Path(directory).resolve()) in visited:
-            continue
-        visited.add(resolved)
-        for index, name in enumerate(sorted(file_names) + subdirectories):
-            if METADATA_NAME.match(name):
+def check_exclusions(root: Path, patterns: Sequence[str], own_directory: Path) -> None:
+    """Raises SparsemergeError unless each of `patterns` matches a path below `root`."""
+    unmatched = {Exclusion(pattern) for pattern in patterns}
+    for entry in _Walker(root, list(unmatched), own_directory).walk_entries(visits_all_routes=True) if patterns else ():
+        if not (unmatched := unmatched - entry.matches):
+            return
+    if unmatched:
+        raise SparsemergeError(_describe_unmatched(unmatched, root))
+
+
+def _describe_unmatched(exclusions: Iterable[Exclusion], root: Path) -> str:
+    patterns = ", ".join(sorted(repr(exclusion.pattern) for exclusion in exclusions))
+    return f"--exclude {patterns} matches nothing below {root}; correct or remove the pattern"
+
+
+def _report_progress(walker: "_Walker") -> Iterator[Path | Problem]:
+    """Shows a progress bar on a terminal, and periodic log lines elsewhere."""
+    with tqdm(walker.list_files(), "reading contracts", unit=" files", disable=None, leave=False) as bar:
+        if not bar.disable:
+            bar.reset(sum(1 for _ in walker.list_files()))
+        log_time = time.monotonic()
+        for count, item in enumerate(bar):
+            if bar.disable and time.monotonic() - log_time > PROGRESS_INTERVAL_SECONDS:
+                log_time = time.monotonic()
+                logger.info("reading contracts: %d files so far", count)
+            yield item
+
+
+class _Walker:
+    def __init__(
+        self, root: Path, exclusions: Sequence[Exclusion], own_directory: Path | None, resolves_root: bool = False
+    ) -> None:
+        if not root.exists():
+            raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
+        self._root, self._directory = root, root if root.is_dir() else root.parent
+        self._real_root, self._root_steps = _resolve_path("/", str(self._directory.absolute()))
+        self._reported_root = Path(self._real_root) if resolves_root else self._directory
+        self._own_directory = own_directory and os.path.realpath(own_directory)
+        self._exclusions, self._matcher = exclusions, PathMatcher(self._directory, exclusions)
+        self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
+        for exclusion in exclusions:
+            self._add_covers(exclusion.identities, {exclusion})
+
+    def list_files(self) -> Iterator[Path | Problem]:
+        for entry in self.walk_entries(visits_all_routes=False):
+            if entry.covers:
+                pattern = min(exclusion.pattern for exclusion in entry.matches or entry.covers)
+                detail = "it matches --exclude {!r}" if entry.matches else "--exclude {!r} covers it by another path"
+                yield Problem(str(entry.path), "excluded", detail.format(pattern))
+            elif entry.problem or not entry.is_directory:
+                yield entry.problem or entry.path
+
+    def find_covered_files(self) -> list[str]:
+        """Adds all that the exclusions cover now to them. Returns the reasons for which no file may be read."""
+        known_traits = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.traits}
+        covered_traits, matched = set[int](), set[Exclusion]()
+        other_traits = array.array("q")  # Pairs of an identity and a trait.
+        suspects: list[tuple[Path, Fingerprints, list[Exclusion]]] = []
+        for entry in self.walk_entries(visits_all_routes=True):
+            matched |= entry.matches
+            if not (fingerprints := entry.fingerprints):
                 continue
-            path = Path(directory, name)
-            if problem := path_filter.check_path(path):
-                yield problem
-            elif index < len(file_names):
-                yield path
-            else:
-                directory_names.append(name)
-    yield from (Problem(error.filename, "unreadable", str(error.strerror)) for error in errors)
+            if entry.covers:
+                self._add_covers([fingerprints.identity], entry.covers)
+                covered_traits.update(fingerprints.traits)
+                for exclusion in entry.covers:
+                    exclusion.identities.update([fingerprints.identity] if fingerprints.is_permanent else [])
+                    exclusion.traits.update(fingerprints.traits)
+            elif not entry.problem:
+                other_traits.extend(value for trait in fingerprints.traits for value in (fingerprints.identity, trait))
+                class_matches = self._matcher.match_character_classes(entry.route)
+                if class_matches or not known_traits.keys().isdisjoint(fingerprints.traits):
+                    suspects.append((entry.path, fingerprints, class_matches))
+
+        errors: dict[Exclusion, str] = {}
+        for path, fingerprints, class_matches in suspects:
+            if fingerprints.identity in self._covers:  # A later route has covered it.
+                continue
+            for exclusion in class_matches:
+                errors.setdefault(exclusion, _describe_character_class(exclusion, path))
+            for trait in fingerprints.traits:
+                if trait in known_traits and trait not in covered_traits:  # A copy leaves its original in place.
+                    errors.setdefault(known_traits[trait], _describe_moved_file(known_traits[trait], path))
+        identities, traits = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 2).T
+        is_other = numpy.isin(identities, numpy.fromiter(self._covers, numpy.int64), invert=True)
+        shared_traits = covered_traits.intersection(map(int, traits[is_other])) - known_traits.keys()
+        for exclusion in self._exclusions:
+            exclusion.traits -= shared_traits
+            exclusion.may_have_character_class &= exclusion in errors
+            if exclusion in matched:
+                self._matcher.record_match(exclusion)
+            elif exclusion.roots:
+                logger.warning("--exclude %r no longer matches a path below %s", exclusion.pattern, self._root)
+        unmatched = [exclusion for exclusion in self._exclusions if not exclusion.roots and exclusion not in errors]
+        return [*errors.values(), *([_describe_unmatched(unmatched, self._root)] if unmatched else [])]
+
+    def walk_entries(self, visits_all_routes: bool) -> Iterator[_Entry]:
+        """With `visits_all_routes`, enters covered directories, and a directory again where other entries may match."""
+        root = _Entry(self._reported_root, self._real_root, self._real_root, is_directory=True)
+        self._match_entry(root, self._root_steps, uses_current_root=False)
+        if not self._root.is_dir():
+            yield from filter(None, [self._create_entry(root, self._root.name, self._root.is_symlink(), False)])
+            return
+        yield root
+        pending, visited = [root], set[object]()
+        while pending:
+            directory = pending.pop()
+            key: object = directory.real_path
+            if visits_all_routes:
+                is_linked = directory.route != directory.real_path
+                key = (
+                    key,
+                    frozenset(directory.covers),
+                    is_linked and self._matcher.list_partial_matches(directory.route),
+                )
+            if key in visited or (directory.covers and not visits_all_routes):
+                continue
+            visited.add(key)
+            try:
+                with os.scandir(directory.real_path) as items:
+                    children = sorted((_is_directory(item), item.name, item.is_symlink()) for item in items)
+            except OSError as error:
+                problem = Problem(str(directory.path), "unreadable", str(error.strerror))
+                yield dataclasses.replace(directory, problem=problem)
+                continue
+            subdirectories = []
+            for is_directory, name, is_link in children:
+                if entry := self._create_entry(directory, name, is_link, is_directory):
+                    yield entry
+                    subdirectories += [entry] if is_directory and not entry.problem else []
+            pending += reversed(subdirectories)
+
+    def _create_entry(self, parent: _Entry, name: str, is_link: bool, is_directory: bool) -> _Entry | None:
+        """Returns None for what is neither read nor reported."""
+        if (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name):
+            return None
+        location = _join_path(parent.real_path, name)
+        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory)
+        entry.covers, steps = set(parent.covers), [location]
+        try:
+            if is_link:
+                entry.real_path, link_steps = _resolve_path(parent.real_path, name)
+                steps += [step for step in link_steps if step != location and step not in self._root_steps]
+            if self._own_directory in steps:
+                return None
+            if self._exclusions:
+                entry.matches = self._matcher.match_path(entry.route) if entry.route != location else set()
+                self._match_entry(entry, steps)
+            if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
+                entry.covers, entry.problem = set(), Problem(str(entry.path), "skipped", reason)
+        except OSError as error:
+            entry.problem = Problem(str(entry.path), "unreadable", str(error.strerror))
+        if is_link and entry.covers and any(is_inside(path, entry.real_path) for path in (location, self._real_root)):
+            # An excluded link to a parent directory does not withhold everything else in that directory.
+            entry.fingerprints, entry.is_directory = None, False
+            entry.problem = Problem(str(entry.path), "skipped", "it links to a parent directory")
+        return entry
+
+    def _match_entry(self, entry: _Entry, steps: Iterable[str], uses_current_root: bool = True) -> None:
+        """Applies the exclusions to the paths through which `entry` is reached. Raises OSError."""
+        if not self._exclusions:
+            return
+        entry.matches.update(*(self._matcher.match_path(step, uses_current_root) for step in steps))
+        entry.covers |= entry.matches
+        entry.fingerprints = compute_fingerprints(entry.real_path)
+        for step in steps:
+            fingerprints = entry.fingerprints if step == entry.real_path else compute_fingerprints(step)
+            entry.covers.update(self._covers.get(fingerprints.identity, ()))
+
+    def _add_covers(self, identities: Iterable[int], exclusions: set[Exclusion]) -> None:
+        added = frozenset(exclusions)
+        for identity in identities:
+            self._covers[identity] = self._covers[identity] | added if identity in self._covers else added
 
 
-class _PathFilter:
-    def __init__(self, root: Path, exclusions: Sequence[str]) -> None:
-        self._root = root if root.is_dir() else root.parent
-        self._real_root = self._root.resolve()
-        self._exclusions = {pattern: self._compile_exclusion(pattern) for pattern in exclusions}
-        self.unmatched = set(exclusions)
+def _describe_moved_file(exclusion: Exclusion, path: Path) -> str:
+    return (
+        f"{path} may be a file that --exclude {exclusion.pattern!r} has covered, moved from another path; exclude it "
+        f"or its directory, or, to train on it, replace it by a copy with a new name, or change the pattern's line to "
+        f"`{LIFTED_PREFIX} {exclusion.pattern}`"
+    )
 
-    def check_path(self, path: Path) -> Problem | None:
-        """Returns the reason to skip `path`, whose parent directories are not skipped."""
-        candidates = [self._real_root / path.relative_to(self._root) if self._exclusions else path]
-        if path.is_symlink():
-            target = Path(os.path.realpath(path))
-            candidates += [item for item in (target, *target.parents) if not self._real_root.is_relative_to(item)]
-        for candidate in candidates:
-            text = unicodedata.normalize("NFC", os.path.relpath(candidate, self._real_root)) if self._exclusions else ""
-            if patterns := [pattern for pattern, expression in self._exclusions.items() if expression.match(text)]:
-                self.unmatched.difference_update(patterns)
-                return Problem(str(path), "excluded", f"it matches --exclude {patterns[0]!r}")
-            if RETENTION_DIRECTORY.match(candidate.name) or (candidate.name.startswith(".") and candidate.is_dir()):
-                return Problem(str(path), "skipped", f"{candidate.name!r} can hold deleted files or earlier versions")
-        match = PAGE_DIRECTORY.fullmatch(path.name)
-        if match and any(path.with_name(match[1] + suffix).exists() for suffix in (".htm", ".html")):
-            return Problem(str(path), "skipped", "it holds the frames, headers and images of a saved web page")
-        return None
 
-    def _compile_exclusion(self, pattern: str) -> re.Pattern[str]:
-        """The pattern may be relative to the root or to the working directory, absolute, or a name with brackets."""
-        normalized = os.path.normpath(unicodedata.normalize("NFC", pattern).replace("\\", "/"))
-        forms = {normalized, normalized.replace("**/", ""), normalized.lstrip("/")}
-        forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
-        forms |= {form.replace("[", "[[]") for form in forms}
-        return _compile_patterns([*forms, *(f"*/{form}" for form in forms)])
+def _describe_character_class(exclusion: Exclusion, path: Path) -> str:
+    return (
+        f"--exclude {exclusion.pattern!r} excluded {path} before release 0.5.0, in which brackets became ordinary "
+        f"characters; add patterns without brackets for all that it must exclude, and change its line to "
+        f"`{LIFTED_PREFIX} {exclusion.pattern}`"
+    )
+
+
+def _get_skip_reason(path: str) -> str | None:
+    parent, _, name = path.rpartition("/")
+    if RETENTION_DIRECTORY.match(name) or (name.startswith(".") and Path(path).is_dir()):
+        return f"{name!r} can hold deleted files or earlier versions"
+    match = PAGE_DIRECTORY.fullmatch(name)
+    if match and any(Path(f"{parent}/{match[1]}{suffix}").exists() for suffix in (".htm", ".html")):
+        return f"{name!r} holds the frames, headers and images of a saved web page"
+    return None
+
+
+def _is_directory(item: os.DirEntry[str]) -> bool:
+    try:
+        return item.is_dir()
+    except OSError:
+        return False  # The cause is reported for the entry.
+
+
+def _join_path(directory: str, name: str) -> str:
+    return f"{directory.rstrip('/')}/{name}"
+
+
+def _resolve_path(real_directory: str, path: str) -> tuple[str, list[str]]:
+    """Returns the real path of `path` in `real_directory`, and each directory, link and file on the way to it."""
+    current, names, steps, link_count = real_directory, list(reversed(Path(path).parts)), [], 0
+    while names:
+        step = Path(current, name := names.pop())
+        if name == ".." or name.startswith("/"):
+            current = str(Path(current).parent) if name == ".." else "/"
+            continue
+        steps.append(str(step))
+        if not step.is_symlink():
+            current = str(step)
+        elif (link_count := link_count + 1) > MAXIMUM_LINK_COUNT:
+            raise OSError(errno.ELOOP, os.strerror(errno.ELOOP))
+        else:
+            names += reversed(step.readlink().parts)
+    return current, steps

@@ -1,4 +1,4 @@
-"""Reads files on all cores, in order, and reports the progress."""
+"""Reads files on all cores, in order."""
 
 import collections
 import contextlib
@@ -10,7 +10,7 @@ import multiprocessing
 import multiprocessing.connection
 import pickle
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,7 +18,6 @@ from tqdm import tqdm
 
 from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import list_files
 from sparsemerge.process_pool import count_cores, initialize_process
 
 logger = logging.getLogger(__name__)
@@ -26,7 +25,6 @@ logger = logging.getLogger(__name__)
 # These limit the results that wait for an earlier file.
 FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 32, 256 << 20
 FILE_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 1
-PROGRESS_INTERVAL_SECONDS = 10
 
 Result = TypeVar("Result")
 Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
@@ -149,20 +147,6 @@ def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Re
                 case _:
                     continue
             pending.popleft()
-
-
-def list_files_with_progress(root: Path, exclusions: Sequence[str], own_directory: Path) -> Iterator[Path | Problem]:
-    """Yields the items of list_files, with a progress bar on a terminal and periodic log lines elsewhere."""
-    items = list_files(root, exclusions, own_directory)
-    with tqdm(items, "reading contracts", unit=" files", disable=None, leave=False) as bar:
-        if not bar.disable:
-            bar.reset(sum(1 for _ in list_files(root, exclusions, own_directory)))
-        log_time = time.monotonic()
-        for count, item in enumerate(bar):
-            if bar.disable and time.monotonic() - log_time > PROGRESS_INTERVAL_SECONDS:
-                log_time = time.monotonic()
-                logger.info("reading contracts: %d files so far", count)
-            yield item
 
 
 def _convert_file(path: Path, convert: Callable[[Contract], Result]) -> Iterator[Result | Problem]:

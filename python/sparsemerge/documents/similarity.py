@@ -1,5 +1,6 @@
 """Groups the drafts of a contract by MinHash. Sketches are stored, so a change to them needs a new corpus format."""
 
+import os
 import re
 import tempfile
 import unicodedata
@@ -9,6 +10,8 @@ from pathlib import Path
 
 import numpy
 from numpy.typing import NDArray
+
+from sparsemerge.errors import SparsemergeError
 
 SHINGLE_WORDS = 5
 # One byte each. The estimated similarity has a standard deviation of about 0.023.
@@ -83,6 +86,10 @@ def _index_sketches(
 ) -> tuple[NDArray[numpy.uint8], NDArray[numpy.int32]]:
     """Returns, mapped from a file in `directory`, the sketches and the previous index with an equal band, or -1."""
     with tempfile.TemporaryFile(dir=directory) as file:
+        try:  # Otherwise a full disk raises SIGBUS at a write to the mapping.
+            os.posix_fallocate(file.fileno(), 0, size := (count + 1) * INDEX_ENTRY.itemsize)
+        except OSError as error:
+            raise SparsemergeError(f"cannot allocate {size} bytes in {directory} to group drafts: {error}") from error
         entries = numpy.asarray(numpy.memmap(file, INDEX_ENTRY, "w+", shape=count + 1))
     values, previous = entries["sketch"], entries["previous"]
     for index, sketch in enumerate(sketches):

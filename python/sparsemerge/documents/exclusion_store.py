@@ -1,0 +1,190 @@
+"""Stores a member's exclusions: the patterns in a text file that users edit, and what they have covered in SQLite.
+
+The agent reads the text file too: see internal/member/exclusions.go.
+"""
+
+import collections
+import contextlib
+import json
+import os
+import sqlite3
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy
+
+from sparsemerge.documents.exclusions import Exclusion
+from sparsemerge.durable import replace_file
+from sparsemerge.errors import SparsemergeError
+
+EXCLUSIONS_FILE_NAME = "exclusions.txt"
+DATABASE_FILE_NAME = "covered-files.sqlite"
+# An empty file, which reveals the loss of the database.
+MARKER_FILE_NAME = "covered-files.created"
+# Only a line with the first prefix ends an exclusion, because a deleted line looks like a restored file.
+LIFTED_PREFIX, CONFIRMED_PREFIX = "lifted:", "confirmed:"
+FORMAT_VERSION = 1
+# `lift_count` counts the lines that lifted the pattern before it was added again. `is_refused` is set if a scan has
+# stopped because the pattern has never matched. The other columns are those of Exclusion.
+SCHEMA = """CREATE TABLE exclusions (
+    pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_refused INTEGER DEFAULT 0,
+    may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
+    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'')"""
+LOCK_TIMEOUT_SECONDS = 60
+
+
+def list_patterns(directory: Path, flags: Sequence[str] = ()) -> list[str]:
+    """Returns the stored patterns and `flags`. Writes nothing. Raises SparsemergeError if a stored pattern is lost."""
+    rows = _list_rows(directory)  # Read first, because a pattern is written to the text file first.
+    stored_patterns, lift_counts = _parse_lines(directory)
+    patterns = list(dict.fromkeys([*stored_patterns, *map(_parse_flag, flags)]))
+    path = directory / EXCLUSIONS_FILE_NAME
+    if lost_patterns := [
+        pattern
+        for pattern, (lift_count, is_refused) in rows.items()
+        if pattern not in patterns and lift_counts[pattern] <= lift_count and not (is_refused and path.exists())
+    ]:
+        raise SparsemergeError(
+            f"{path} {'lacks' if path.exists() else 'is missing, and had'} {', '.join(map(repr, lost_patterns))}, so "
+            "withheld contracts would be read; pass each pattern with --exclude again, or, to train on its files, "
+            f"add a new line such as `{LIFTED_PREFIX} {lost_patterns[0]}` to that file"
+        )
+    return patterns
+
+
+def list_new_patterns(directory: Path, patterns: Sequence[str]) -> list[str]:
+    """Returns those of `patterns` that have not been stored."""
+    known_patterns = {*_parse_lines(directory)[0], *_list_rows(directory)}
+    return [pattern for pattern in patterns if pattern not in known_patterns]
+
+
+def store_patterns(directory: Path, flags: Sequence[str]) -> None:
+    """Appends `flags` to the text file, and forgets the patterns that were lifted or corrected."""
+    if not (patterns := list_patterns(directory, flags)) and not _list_rows(directory):
+        return
+    with _open_database(directory, is_writable=True) as database:
+        stored_patterns, lift_counts = _parse_lines(directory)
+        ended_patterns = [pattern for pattern in _select_rows(database) if pattern not in patterns]
+        lines = [pattern for pattern in patterns if pattern not in stored_patterns]
+        # The agent has recorded a mistyped line like any other.
+        lines += [f"{LIFTED_PREFIX} {pattern}" for pattern in ended_patterns if not lift_counts[pattern]]
+        if lines:
+            content = b"\n".join([*_read_content(directory).splitlines(), *map(os.fsencode, lines), b""])
+            replace_file(directory / EXCLUSIONS_FILE_NAME, content)
+        database.executemany("DELETE FROM exclusions WHERE pattern = ?", zip(map(os.fsencode, ended_patterns)))
+        _insert_lines(database, directory)
+
+
+def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]:
+    """Returns `patterns` with what is stored about them. Writes nothing."""
+    with _open_database(directory, is_writable=False) as database:
+        query = "SELECT roots, forms, identities, traits, may_have_character_class FROM exclusions WHERE pattern = ?"
+        rows = {pattern: database.execute(query, [os.fsencode(pattern)]).fetchone() for pattern in patterns}
+    return [_decode_exclusion(pattern, *row) if row else Exclusion(pattern) for pattern, row in rows.items()]
+
+
+def save_exclusions(directory: Path, exclusions: Sequence[Exclusion]) -> None:
+    """Stores what a complete walk has learned about those of `exclusions` that are in the text file."""
+    if not _parse_lines(directory)[0]:
+        return
+    query = """UPDATE exclusions SET is_refused = ?, may_have_character_class = ?, roots = ?, forms = ?,
+        identities = ?, traits = ? WHERE pattern = ?"""
+    with _open_database(directory, is_writable=True) as database:
+        _insert_lines(database, directory)
+        for item in exclusions:
+            texts = [json.dumps(sorted(values)) for values in (item.roots, item.forms)]
+            blobs = [numpy.fromiter(values, "<i8").tobytes() for values in (item.identities, item.traits)]
+            flags = [not item.roots, item.may_have_character_class]
+            database.execute(query, [*flags, *texts, *blobs, os.fsencode(item.pattern)])
+
+
+def _decode_exclusion(
+    pattern: str, roots: str, forms: str, identities: bytes, traits: bytes, may_have_character_class: int
+) -> Exclusion:
+    return Exclusion(
+        pattern,
+        roots=set(json.loads(roots)),
+        forms=set(json.loads(forms)),
+        identities=set(numpy.frombuffer(identities, "<i8").tolist()),
+        traits=set(numpy.frombuffer(traits, "<i8").tolist()),
+        may_have_character_class=bool(may_have_character_class),
+    )
+
+
+def _parse_flag(flag: str) -> str:
+    pattern = flag.strip()
+    if not pattern or "\n" in pattern or "\r" in pattern or pattern.startswith((LIFTED_PREFIX, CONFIRMED_PREFIX)):
+        raise SparsemergeError(
+            f"--exclude {flag!r} is empty, has a line break, or begins with `{LIFTED_PREFIX}` or `{CONFIRMED_PREFIX}`; "
+            "write ? for such a character"
+        )
+    return pattern
+
+
+def _read_content(directory: Path) -> bytes:
+    path = directory / EXCLUSIONS_FILE_NAME
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return b""
+    if b"\0" in content:
+        raise SparsemergeError(f"{path} contains NUL characters; save it as UTF-8")
+    return content
+
+
+def _parse_lines(directory: Path) -> tuple[list[str], collections.Counter[str]]:
+    """Returns the patterns, and the number of lines that lift each pattern."""
+    lines = [os.fsdecode(line.removeprefix(b"\xef\xbb\xbf")).strip() for line in _read_content(directory).splitlines()]
+    lifted_patterns = (line.removeprefix(LIFTED_PREFIX).strip() for line in lines if line.startswith(LIFTED_PREFIX))
+    patterns = [line for line in lines if line and not line.startswith((LIFTED_PREFIX, CONFIRMED_PREFIX))]
+    return patterns, collections.Counter(lifted_patterns)
+
+
+def _list_rows(directory: Path) -> dict[str, tuple[int, int]]:
+    with _open_database(directory, is_writable=False) as database:
+        return _select_rows(database)
+
+
+def _select_rows(database: sqlite3.Connection) -> dict[str, tuple[int, int]]:
+    rows = database.execute("SELECT pattern, lift_count, is_refused FROM exclusions")
+    return {os.fsdecode(pattern): (lift_count, is_refused) for pattern, lift_count, is_refused in rows}
+
+
+def _insert_lines(database: sqlite3.Connection, directory: Path) -> None:
+    patterns, lift_counts = _parse_lines(directory)
+    query = (
+        "INSERT INTO exclusions (pattern, lift_count) VALUES (?, ?) ON CONFLICT (pattern) DO UPDATE SET lift_count = ?"
+    )
+    database.executemany(query, [(os.fsencode(item), lift_counts[item], lift_counts[item]) for item in patterns])
+
+
+@contextlib.contextmanager
+def _open_database(directory: Path, is_writable: bool) -> Iterator[sqlite3.Connection]:
+    """Yields a transaction. A new database has the lines of the text file, and is in memory unless `is_writable`."""
+    path, marker_path = directory / DATABASE_FILE_NAME, directory / MARKER_FILE_NAME
+    remedy = "restore it, or replace it with an empty file and review the contracts with --print-text"
+    if marker_path.exists() and not path.exists():
+        raise SparsemergeError(f"{path} is missing, so an excluded file that has moved would be read; {remedy}")
+    if is_writable:
+        path.touch(0o600)
+    location = path if is_writable or (path.exists() and path.stat().st_size) else ":memory:"
+    try:
+        with contextlib.closing(sqlite3.connect(location, LOCK_TIMEOUT_SECONDS)) as database, database:
+            database.execute("BEGIN IMMEDIATE" if is_writable else "BEGIN")
+            (format_version,) = database.execute("PRAGMA user_version").fetchone()
+            if format_version > FORMAT_VERSION:
+                raise sqlite3.DatabaseError(
+                    f"its format version is {format_version}, expected at most {FORMAT_VERSION}"
+                )
+            if not format_version:
+                database.execute(SCHEMA)
+                database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                _insert_lines(database, directory)
+                database.execute("UPDATE exclusions SET may_have_character_class = 1")
+            yield database
+    except sqlite3.OperationalError as error:
+        raise SparsemergeError(f"cannot use {path}: {error}") from error
+    except sqlite3.DatabaseError as error:
+        raise SparsemergeError(f"cannot read {path}: {error}; {remedy}") from error
+    if is_writable and not marker_path.exists():
+        replace_file(marker_path, b"")

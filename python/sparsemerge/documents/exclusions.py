@@ -1,0 +1,112 @@
+"""Matches paths against exclusion patterns, in which only * and ? are wildcards."""
+
+import dataclasses
+import fnmatch
+import os
+import re
+import unicodedata
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+
+@dataclasses.dataclass(eq=False)
+class Exclusion:
+    """A pattern, and what earlier scans have learned about it.
+
+    Attributes:
+        roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
+        forms: Its spellings relative to --data at its first match, which may depend on the working directory.
+        identities: The permanent identity of each file and directory that it has covered.
+        traits: The traits of the files that it has covered, except those that another file already had.
+        may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
+    """
+
+    pattern: str
+    roots: set[str] = dataclasses.field(default_factory=set)
+    forms: set[str] = dataclasses.field(default_factory=set)
+    identities: set[int] = dataclasses.field(default_factory=set)
+    traits: set[int] = dataclasses.field(default_factory=set)
+    may_have_character_class: bool = False
+
+
+def compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:
+    """Returns an expression that matches any of the shell `patterns`, in any letter case."""
+    return re.compile("|".join(map(fnmatch.translate, patterns)) or "(?!)", re.IGNORECASE)
+
+
+def is_inside(path: str, directory: str) -> bool:
+    """Reports whether the normalized absolute `path` is `directory` or below it."""
+    return f"{path}/".startswith(directory.rstrip("/") + "/")
+
+
+class PathMatcher:
+    """Matches absolute paths against `exclusions`, for the data directory `root`."""
+
+    def __init__(self, root: Path, exclusions: Sequence[Exclusion]) -> None:
+        self._roots = {os.path.normpath(root.absolute()), real_root := os.path.realpath(root)}
+        self._real_root = real_root
+        self._earlier_roots = {earlier_root for exclusion in exclusions for earlier_root in exclusion.roots}
+        self._forms = {exclusion: self._list_forms(exclusion) for exclusion in exclusions}
+        self._expressions = {exclusion: _compile_forms(forms) for exclusion, forms in self._forms.items()}
+        all_forms = set[str]().union(*self._forms.values())
+        self._any_expression = _compile_forms(all_forms)
+        prefixes = {form[: match.end()] for form in all_forms for match in re.finditer("[/*?]", form)}
+        self._prefix_expressions = [_compile_forms([prefix]) for prefix in prefixes]
+        self._class_expressions = {
+            exclusion: compile_patterns([*forms, *(f"*/{form}" for form in forms)])
+            for exclusion, forms in self._forms.items()
+            if exclusion.may_have_character_class and "[" in exclusion.pattern
+        }
+
+    def match_path(self, path: str, uses_current_root: bool = True) -> set[Exclusion]:
+        """Returns the exclusions that match the end of `path`, from a component below one of their roots on."""
+        if not any(map(self._any_expression.match, self._list_texts(path, self._earlier_roots, uses_current_root))):
+            return set()
+        return {
+            exclusion
+            for exclusion, expression in self._expressions.items()
+            if any(map(expression.match, self._list_texts(path, exclusion.roots, uses_current_root)))
+        }
+
+    def match_character_classes(self, path: str) -> list[Exclusion]:
+        """Returns the exclusions that may have matched `path` before 0.5.0, because [ began a class."""
+        texts = self._list_texts(path, ()) if self._class_expressions else ()
+        return [item for item, expression in self._class_expressions.items() if any(map(expression.match, texts))]
+
+    def list_partial_matches(self, directory: str) -> tuple[bool, ...]:
+        """Returns equal values for two paths of one directory only if the same entries match below both."""
+        texts = [f"{text}/" for text in self._list_texts(directory, self._earlier_roots)]
+        return tuple(any(map(expression.match, texts)) for expression in self._prefix_expressions)
+
+    def record_match(self, exclusion: Exclusion) -> None:
+        """Makes `exclusion` independent of later changes of the data path and the working directory."""
+        if not exclusion.roots:
+            exclusion.forms = {form for form in self._forms[exclusion] if not form.startswith("../")}
+        exclusion.roots.add(self._real_root)
+
+    def _list_texts(self, path: str, earlier_roots: Iterable[str], uses_current_root: bool = True) -> set[str]:
+        roots = {root for root in earlier_roots if path != root and is_inside(path, root)}
+        roots.update([self._real_root] if uses_current_root else [])
+        return {spelling for root in roots for spelling in _list_spellings(_get_relative_path(path, root))}
+
+    def _list_forms(self, exclusion: Exclusion) -> set[str]:
+        """The pattern may be relative to the root or to the working directory, or absolute."""
+        normalized = os.path.normpath(exclusion.pattern.replace("\\", "/"))
+        forms = {normalized, normalized.replace("**/", ""), normalized.lstrip("/"), *exclusion.forms}
+        forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
+        forms.update(os.path.relpath(normalized, root) for root in self._roots)
+        return {spelling for form in forms for spelling in _list_spellings(form)}
+
+
+def _compile_forms(forms: Iterable[str]) -> re.Pattern[str]:
+    return compile_patterns(prefix + form.replace("[", "[[]") for form in forms for prefix in ("", "*/"))
+
+
+def _get_relative_path(path: str, root: str) -> str:
+    return path[len(root) + 1 :] if path.startswith(f"{root}/") else os.path.relpath(path, root)
+
+
+def _list_spellings(text: str) -> tuple[str, str]:
+    """The second one equates ß with ss, and ignores spaces around a name. The first keeps ß one character, for ?."""
+    folded = "/".join(map(str.strip, text.casefold().split("/")))
+    return unicodedata.normalize("NFC", text), unicodedata.normalize("NFC", folded)

@@ -1,0 +1,54 @@
+"""Recognizes a file under another path by its metadata. Fingerprints are stored, so a change needs a new format."""
+
+import ctypes
+import dataclasses
+import hashlib
+import os
+import stat
+import struct
+
+# Python's os.stat lacks the birth time on Linux. The layout of struct statx is the same on all architectures.
+_STATX = getattr(ctypes.CDLL(None), "statx", None)
+AT_FDCWD, STATX_BTIME, STATX_SIZE, STATX_BTIME_OFFSET = -100, 0x800, 256, 80
+
+
+@dataclasses.dataclass(frozen=True)
+class Fingerprints:
+    """Signed 64-bit hashes of the metadata of one file or directory.
+
+    Attributes:
+        identity: Equal for all links to one inode.
+        is_permanent: Whether `identity` includes the birth time. Otherwise a later file can reuse it.
+        traits: A move to another file system, or on one without birth times, preserves at least one. So does a copy.
+    """
+
+    identity: int
+    is_permanent: bool
+    traits: tuple[int, ...]
+
+
+def compute_fingerprints(real_path: str) -> Fingerprints:
+    """Does not open the file. Raises OSError."""
+    status, birth_time, name = os.lstat(real_path), _get_birth_time(real_path), real_path.rpartition("/")[2]
+    traits: list[tuple[object, ...]] = []
+    if stat.S_ISREG(status.st_mode) and status.st_size:
+        traits = [(name, status.st_size), (status.st_size, status.st_mtime_ns // 1000)]
+        traits += [] if birth_time else [(status.st_ino, name)]
+    identity = _compute_hash((status.st_ino, birth_time or status.st_dev))
+    return Fingerprints(identity, bool(birth_time), tuple(map(_compute_hash, traits)))
+
+
+def _get_birth_time(path: str) -> int:
+    """Returns nanoseconds, or 0 if the file system does not report them."""
+    buffer = ctypes.create_string_buffer(STATX_SIZE)
+    if not _STATX or _STATX(AT_FDCWD, os.fsencode(path), 0, STATX_BTIME, buffer):
+        return 0
+    (mask,), (seconds, nanoseconds) = (
+        struct.unpack_from("I", buffer),
+        struct.unpack_from("qI", buffer, STATX_BTIME_OFFSET),
+    )
+    return seconds * 10**9 + nanoseconds if mask & STATX_BTIME else 0
+
+
+def _compute_hash(values: tuple[object, ...]) -> int:
+    return int.from_bytes(hashlib.blake2b(ascii(values).encode(), digest_size=8).digest(), signed=True)
