@@ -23,9 +23,10 @@ type roundOpener struct {
 	quorumReadyTime time.Time
 }
 
-// planOpening opens no round in a state of round.BaseFormatVersion, whose replicas would drop the plan's bounds.
+// planOpening opens no round below round.PolicyFormatVersion. Replicas of those releases would drop fields of the plan, and
+// give it to trainers that misread it.
 func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) round.Opening {
-	if !state.HasFormat(round.ReservationFormatVersion) {
+	if !state.HasFormat(round.PolicyFormatVersion) {
 		return round.Opening{}
 	}
 	return round.NewOpening(state, run, policy.PlanRound(state, run, sinceClose, recipe.PlanRound))
@@ -38,8 +39,7 @@ func (c *coordinator) addNextRound(command *round.Publish) {
 		if run.ID != command.Run || run.GetVersion() >= command.Round {
 			return // Another leader has published the version.
 		}
-		hasPolicyFormat := state.HasFormat(round.PolicyFormatVersion)
-		if hasPolicyFormat {
+		if state.HasFormat(round.PolicyFormatVersion) {
 			command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
 		} else {
 			command.LegacyRecipe = run.Recipe
@@ -48,9 +48,6 @@ func (c *coordinator) addNextRound(command *round.Publish) {
 			command.CoarseRoundCount = policy.CountCoarseRounds(run)
 		}
 		command.Opening, command.SinceClose = planOpening(state, run.PreviewVersion(command), sinceClose), sinceClose
-		if command.Next != nil && !hasPolicyFormat {
-			command.LegacyPlan, command.Next = &command.Next.Descriptor.Plan, nil
-		}
 	})
 }
 
@@ -63,11 +60,10 @@ func (o *roundOpener) getInterval() time.Duration {
 
 func (o *roundOpener) openRound(ctx context.Context) error {
 	var opening *round.OpenRound
-	var hasPolicyFormat bool
 	o.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round == nil {
 			if planned := planOpening(state, run, 0); planned.Next != nil {
-				opening, hasPolicyFormat = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Opening: planned}, state.HasFormat(round.PolicyFormatVersion)
+				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Opening: planned}
 			}
 		}
 	})
@@ -81,9 +77,6 @@ func (o *roundOpener) openRound(ctx context.Context) error {
 	}
 	if o.preparingRun = (protocol.RunID{}); opening == nil {
 		return nil
-	}
-	if !hasPolicyFormat {
-		opening.LegacyPlan, opening.LegacyAwaitsTrainers, opening.Next = opening.Next.Descriptor.Plan, opening.Next.AwaitsTrainers, nil
 	}
 	_, err := o.executeCommand(ctx, &round.Command{OpenRound: opening})
 	return err
@@ -99,7 +92,7 @@ func (o *roundOpener) shouldAwaitPreparation(ctx context.Context, first *round.R
 		for member := range roster {
 			counts[readiness[member]]++
 		}
-		if counts[protocol.ReadinessReady] == 0 && state.HasFormat(round.StateMarkFormatVersion) {
+		if counts[protocol.ReadinessReady] == 0 {
 			// The trainers will start at different times, and a common target would shorten the later ones' training.
 			first.AwaitsTrainers, first.Target = true, 0
 		}

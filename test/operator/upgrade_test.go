@@ -7,7 +7,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
@@ -18,9 +20,7 @@ import (
 
 func buildRelease(t *testing.T, commit string) (binaryPath string) {
 	content, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--format=zip", commit).Output()
-	if err != nil {
-		t.Skipf("this copy of the source has no history with commit %s: %v", commit, err)
-	}
+	clustertest.SkipIfUnavailable(t, "a clone with commit "+commit, err)
 	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
 	require.NoError(t, err)
 	build := exec.CommandContext(t.Context(), "go", "build", "-trimpath", "-o", "previous", "./cmd/sparsemerge")
@@ -33,12 +33,12 @@ func buildRelease(t *testing.T, commit string) (binaryPath string) {
 
 func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158"} {
-		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release != "0.1.0") })
+	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2"} {
+		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release == "0.4.0") })
 	}
 }
 
-// Without acceptsMembers, the new servers refuse the release's agents, so no round is trained until all are upgraded.
+// Without acceptsMembers, the release's members are refused, so no round is trained until all are upgraded.
 func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	previousBinary, cluster := buildRelease(t, commit), clustertest.CreateCluster(t, 3, 2)
 	for _, node := range cluster.ListNodes() {
@@ -70,6 +70,12 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 			continue
 		}
 		require.Len(t, c.countMergedEntries(trainRound), len(cluster.Aggregators), "aggregators of both releases merge")
+	}
+	if commit != "5e530a3" && !acceptsMembers { // The coordinators refuse an agent of 0.1.0 itself.
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			_, err := firms[1].trainer.GetTask(t.Context(), "")
+			require.ErrorContains(collect, err, "upgrade the sparsemerge Python package")
+		}, time.Minute, 50*time.Millisecond)
 	}
 	for index, upgraded := range firms {
 		require.NoError(t, upgraded.agent.StopProcess())

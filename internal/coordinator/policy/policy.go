@@ -34,9 +34,6 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 		Elapsed: min(sinceClose, run.GetDeadline()/10),
 	}
 	next.Roster, next.MinimumWeight = assignWeights(run, members, minimumUpdates)
-	if !state.HasFormat(round.PolicyFormatVersion) { // The replicas take only the plan, which must suit their weights.
-		next.Roster = state.GetLegacyWeights(run, members)
-	}
 
 	// The round count depends on the round length, and that on the plan's byte limit.
 	descriptor, input := &next.Descriptor, buildRecipeInput(run, next.Roster)
@@ -46,9 +43,6 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)
 	input.TotalRoundCount = run.TrainedRoundCount + descriptor.RemainingRounds
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
-	if !state.HasFormat(round.PolicyFormatVersion) { // A replica of an earlier release would drop these fields.
-		descriptor.Plan.RoundChange, descriptor.Plan.NoiseTokens = 0, 0
-	}
 
 	if minimumUpdates > 1 {
 		descriptor.MinimumUpdates, descriptor.MinimumEntries = minimumUpdates, computeMinimumEntries(descriptor.Plan, run.ParameterCount)

@@ -27,8 +27,8 @@ type legacyExpiry struct {
 	ExtendedUntil time.Duration `json:"extended_until,omitzero"`
 }
 
-// GetLegacyWeights returns the weights that a state below PolicyFormatVersion gives to members, which is not empty.
-func (s *State) GetLegacyWeights(run *Run, members []*Member) map[uint32]uint32 {
+// getLegacyWeights returns the weights that a state below PolicyFormatVersion gives to members, which is not empty.
+func (s *State) getLegacyWeights(run *Run, members []*Member) map[uint32]uint32 {
 	roster, ratio := map[uint32]uint32{}, run.Settings.WeightCapRatio
 	for _, member := range members {
 		roster[member.ID] = min(member.ContractCount, run.Settings.WeightCap)
@@ -94,7 +94,7 @@ func (s *State) openLegacyRound(run *Run, plan protocol.Plan, elapsed time.Durat
 	if members == nil {
 		return
 	}
-	version, settings, roster := run.GetVersion(), run.Settings, s.GetLegacyWeights(run, members)
+	version, settings, roster := run.GetVersion(), run.Settings, s.getLegacyWeights(run, members)
 	round := &Round{Roster: roster, Saved: map[uint32]SavedUpdate{}, Elapsed: elapsed, AwaitsTrainers: awaitsTrainers}
 	round.Descriptor = protocol.Descriptor{
 		Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.Manifests[version],

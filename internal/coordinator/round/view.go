@@ -38,7 +38,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 		return view, nil
 	}
 	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.Manifests[run.GetVersion()]
-	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.CurrentLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
+	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.TrainerLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
 	view.Member.ExpiredReservations = participant.ExpiredCount

@@ -6,6 +6,11 @@ import "strconv"
 // ignore a run's coordinate map, partition period, required privacy and objective.
 const CurrentLevel = 2
 
+// TrainerLevel is the value of View.ProtocolLevel. An agent of 0.2.0 or 0.3.0 gives no task to a trainer below it, and asks
+// for an upgrade. Those trainers would take Plan.LocalDivergence for a set point, and diverge. Their requests cannot be
+// told from those of 0.4.0, which state CurrentLevel too.
+const TrainerLevel = 3
+
 // CheckLevel refuses a value of HeaderProtocol below CurrentLevel with code.
 func CheckLevel(header string, code Code) error {
 	if level, err := strconv.Atoi(header); err == nil && level >= CurrentLevel {

@@ -68,7 +68,7 @@ type View struct {
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`
-	// ProtocolLevel is CurrentLevel. Rounds is the total of trained rounds; with a duration it is an estimate, or
+	// ProtocolLevel is TrainerLevel. Rounds is the total of trained rounds; with a duration it is an estimate, or
 	// absent until the next round opens. Privacy is absent unless required.
 	ProtocolLevel int     `json:"protocol_level,omitzero"`
 	Rounds        int     `json:"rounds,omitzero"`
