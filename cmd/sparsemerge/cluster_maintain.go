@@ -131,7 +131,8 @@ func newReplaceCoordinatorCommand() *cobra.Command {
 		Use:   "replace-coordinator ID --address HOST:PORT",
 		Short: "Replace a coordinator permanently",
 		Long: "Replace coordinator ID with a new one, which has a new id and an empty disk. The other coordinators must have\n" +
-			"a quorum. The new one becomes a voter, and the old one is removed and its certificates revoked, once the new one\nhas caught up.",
+			"a quorum. The new one becomes a voter, and the old one is removed and its certificates revoked, once the new one\nhas caught up. " +
+			"Until then, no other coordinator can be replaced, and the command with either id corrects the address.",
 		Args: cobra.ExactArgs(1),
 	}
 	server := addServerFlags(command)

@@ -7,12 +7,15 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// backupIdleTimeout is how long the blobs of an interrupted backup are kept.
+const backupIdleTimeout = 5 * time.Minute
+
 func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
 	var backup protocol.Backup
 	c.machine.readState(func(state *round.State) {
 		// Pinning under the state's lock precedes any command that could drop these blobs.
 		backup.Blobs = state.ListBlobs()
-		time.AfterFunc(stagingPeriod, c.node.GetStore().PinBlobs(backup.Blobs...))
+		c.backupLeases.addLease(backup.Blobs, backupIdleTimeout, c.node.GetStore().PinBlobs(backup.Blobs...))
 		backup.State, err = state.EncodeSnapshot()
 	})
 	return backup, err

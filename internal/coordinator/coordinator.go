@@ -54,15 +54,16 @@ type coordinator struct {
 	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
 	isConnected atomic.Bool
 	// wasLeader is the role at that time.
-	wasLeader    atomic.Bool
-	members      memberTracker
-	contacts     contactTracker
-	uploads      *uploadSlots
-	gate         quorumGate
-	counts       refusalCounts
-	weights      weightsCache
-	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
-	partitioning atomic.Pointer[codec.Partitioning]
+	wasLeader                   atomic.Bool
+	members                     memberTracker
+	contacts                    contactTracker
+	uploads                     *uploadSlots
+	gate                        quorumGate
+	counts                      refusalCounts
+	weights                     weightsCache
+	backupLeases, stagingLeases blobLeases
+	manifests                   *lru.Cache[digest.Digest, protocol.Manifest]
+	partitioning                atomic.Pointer[codec.Partitioning]
 	// trimMutex lets one request at a time spend CPU time and memory on encoding a part of a delta.
 	trimMutex sync.Mutex
 }
@@ -111,7 +112,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		return nil, err
 	}
 	c.node, err = replica.OpenNode(replica.Config{
-		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join,
+		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
 		Client: c.peerClient, StateMachine: c.machine, Logger: c.Logger,
 		IsReplica: c.isReplica, CountConfirmations: c.Credentials.CountConfirmations, HealthPath: protocol.RouteHealth.FormatPath(),

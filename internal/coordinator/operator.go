@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"encoding/json"
 	"errors"
 
 	"sparsemerge/internal/coordinator/round"
@@ -13,6 +14,11 @@ import (
 func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (any, error) {
 	command.IdempotencyKey = call.request.Header.Get(protocol.HeaderIdempotencyKey)
 	_, err := c.executeCommand(call.request.Context(), command, blobs...)
+	if err == nil { // Otherwise the operator may repeat the command.
+		for _, staged := range blobs {
+			c.stagingLeases.startUse(staged.Digest)(true)
+		}
+	}
 	return acknowledged, err
 }
 
@@ -68,6 +74,14 @@ func (c *coordinator) handleOverrideRecovery(call *apiCall) (any, error) {
 	if call.peer.Name != identity.OverrideName {
 		return nil, protocol.NewRefusal(protocol.CodeForbidden,
 			"a recovering coordinator cannot check certificate %q for revocation; run `sparsemerge cluster override-recovery` with authority/ in the cluster directory", call.peer.Name)
+	}
+	// The override replaces the lease, so only the operator can tell this replica which peers are revoked.
+	if header := call.request.Header.Get(protocol.HeaderRevocations); header != "" {
+		var revocations protocol.Revocations
+		if err := json.Unmarshal([]byte(header), &revocations); err != nil {
+			return nil, protocol.NewRefusal(protocol.CodeMalformed, "header %s: %v", protocol.HeaderRevocations, err)
+		}
+		c.Credentials.AddRevocations(revocations)
 	}
 	if err := c.node.OverrideRecovery(); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)

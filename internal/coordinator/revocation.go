@@ -42,16 +42,24 @@ func (c *coordinator) handleAddRevocations(call *apiCall) (any, error) {
 	return c.executeOperatorCommand(call, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: revocations}})
 }
 
-// revokeRetiredReplicas completes a replacement. Until a replica is retired, a quorum may need it.
-func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
-	due, retiredIDs := protocol.Revocations{}, c.node.GetStatus().RetiredIDs
+// listUnrevokedIDs returns those of retiredIDs whose revocation is due.
+func (c *coordinator) listUnrevokedIDs(retiredIDs []uint64) (ids []uint64) {
 	c.machine.readState(func(state *round.State) {
 		for _, id := range retiredIDs {
 			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.HasFormat(round.ReservationFormatVersion) && state.Revocations[name].Before(identity.PermanentCutoff) {
-				due[name] = identity.PermanentCutoff
+				ids = append(ids, id)
 			}
 		}
 	})
+	return ids
+}
+
+// revokeRetiredReplicas completes a replacement. Until a replica is retired, a quorum may need it.
+func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
+	due := protocol.Revocations{}
+	for _, id := range c.listUnrevokedIDs(c.node.GetStatus().RetiredIDs) {
+		due[identity.FormatNodeName(identity.RoleCoordinator, id)] = identity.PermanentCutoff
+	}
 	if len(due) == 0 {
 		return nil
 	}

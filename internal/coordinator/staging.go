@@ -14,7 +14,7 @@ import (
 
 const (
 	maximumBlobSize = 32 << 30
-	// stagingPeriod is how long a staged blob, or the blobs of a backup, are kept without a reference from the state.
+	// stagingPeriod is how long a staged blob waits for its command.
 	stagingPeriod = time.Hour
 )
 
@@ -45,7 +45,7 @@ func (c *coordinator) handlePutBlob(call *apiCall) (any, error) {
 		release()
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "blob has digest %s, expected %s", actual, expected)
 	}
-	time.AfterFunc(stagingPeriod, release)
+	c.stagingLeases.addLease([]digest.Digest{actual}, stagingPeriod, release)
 	return acknowledged, nil
 }
 
@@ -54,7 +54,9 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = c.serveBlob(call, name); err != nil {
+	finish := c.backupLeases.startUse(name)
+	err = c.serveBlob(call, name)
+	if finish(err == nil && call.request.Context().Err() == nil); err != nil {
 		c.machine.readState(func(state *round.State) {
 			if !slices.Contains(state.ListBlobs(), name) {
 				err = protocol.NewRefusal(protocol.CodeGone, "blob %s is unknown or no longer retained", name)

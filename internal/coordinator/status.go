@@ -29,6 +29,7 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 			ID: status.ID, Address: c.Node.Address, Role: status.Role, Leader: status.Leader, Term: status.Term,
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
 			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
+			MissingBlobCount: status.MissingBlobCount, LostBlobCount: status.LostBlobCount, UnrevokedIDs: c.listUnrevokedIDs(status.RetiredIDs),
 		},
 		Aggregators: c.pool.ListAggregators(),
 	}
@@ -57,6 +58,9 @@ func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaRepo
 		})
 	}
 	group.Wait()
+	for index, voter := range voters {
+		reports[index].Replica.Replaces = voter.Replaces
+	}
 	return reports
 }
 

@@ -85,8 +85,9 @@ func (c *coordinator) followVersions(ctx context.Context) error {
 		}
 	})
 	cache := &c.weights
-	if cache.checkpoint != nil && (cache.checkpoint.Run != run || cache.checkpoint.Version < dueVersion) {
-		cache.checkpoint.release()
+	// A damaged checkpoint is built again, because no peer need have it.
+	if built := cache.checkpoint; built != nil && (built.Run != run || built.Version < dueVersion || !c.node.GetStore().HasBlob(built.Checkpoint.Digest)) {
+		built.release()
 		cache.checkpoint = nil
 	}
 	if cache.checkpoint != nil && c.node.IsLeader() && time.Now().After(cache.checkpoint.proposeAt) {

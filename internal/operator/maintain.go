@@ -3,8 +3,10 @@ package operator
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,7 +64,15 @@ func ExpandCommand(arguments []string, node provision.Node) []string {
 
 // ReplaceCoordinator replaces voter oldID with server, in the cluster and in the cluster directory.
 func (o *Operator) ReplaceCoordinator(ctx context.Context, oldID uint64, server config.Server) (provision.Node, error) {
-	return provision.ReplaceCoordinator(o.Directory, oldID, server, func(newID uint64) error {
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return provision.Node{}, err
+	}
+	members := make(map[uint64]string)
+	for _, replica := range status.Replicas {
+		members[replica.ID] = replica.Address
+	}
+	return provision.ReplaceCoordinator(o.Directory, oldID, server, members, func(newID uint64) error {
 		return o.Client.ReplaceReplica(ctx, protocol.ReplicaReplacement{OldID: oldID, NewID: newID, Address: server.Address})
 	})
 }
@@ -80,7 +90,38 @@ func (o *Operator) OverrideRecovery(ctx context.Context, id uint64) error {
 	tlsConfig := o.Credentials.GetClientTLSForRole(identity.RoleCoordinator)
 	tlsConfig.GetClientCertificate, tlsConfig.Certificates = nil, []tls.Certificate{certificate}
 	httpClient := client.NewHTTPClient(tlsConfig, client.TransportOptions{UseEnvironmentProxy: true})
+	revocations, err := o.encodeStoredRevocations()
+	if err != nil {
+		return err
+	}
+	httpClient.Transport = revocationSender{httpClient.Transport, revocations}
 	return client.NewClient(client.Config{HTTP: httpClient}).OverrideRecovery(ctx, server.Address)
+}
+
+// encodeStoredRevocations returns what addRevocations has stored, as the value of protocol.HeaderRevocations.
+func (o *Operator) encodeStoredRevocations() (string, error) {
+	var union protocol.Revocations
+	for _, node := range o.ListNodes()[:len(o.Cluster.Coordinators)] {
+		stored, err := identity.ReadRevocations(node.Directory)
+		if err != nil {
+			return "", err
+		}
+		union, _ = union.ComputeUnion(stored)
+	}
+	content, err := json.Marshal(union)
+	return string(content), err
+}
+
+// revocationSender informs a coordinator that cannot ask a majority for the revocations.
+type revocationSender struct {
+	transport   http.RoundTripper
+	revocations string
+}
+
+func (s revocationSender) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(protocol.HeaderRevocations, s.revocations)
+	return s.transport.RoundTrip(request)
 }
 
 // addRevocations commits revocations, and stores them in the directories from which coordinators are installed again.

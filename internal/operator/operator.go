@@ -45,7 +45,7 @@ func OpenDirectory(directory string) (*Operator, error) {
 		Directory: directory, Cluster: cluster, Credentials: credentials,
 		HTTP: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLS(), transport)), CoordinatorHTTP: httpClient,
 		Client: client.NewClient(client.Config{
-			HTTP: httpClient, Coordinators: cluster.ListCoordinators(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
+			HTTP: httpClient, Coordinators: cluster.ListOperatorAddresses(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
 		}),
 	}, nil
 }

@@ -79,6 +79,8 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		return errors.New(replica.DiskError)
 	case replica.Recovering:
 		return fmt.Errorf("still recovering, awaited peers %v", replica.AwaitedPeers)
+	case replica.MissingBlobCount > 0:
+		return fmt.Errorf("still fetching %d missing blobs", replica.MissingBlobCount)
 	case replica.Leader == 0:
 		return errors.New("no leader is known")
 	}
@@ -89,8 +91,15 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		}
 	}
 	view, err := o.Client.SelectReplica(report.Replica.Address, 1).GetView(ctx, "")
-	if expected := o.Cluster.ListCoordinators(); err == nil && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(expected))) {
+	if err != nil {
+		return err
+	}
+	if expected := o.Cluster.ListCoordinators(); !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(expected))) {
 		return fmt.Errorf("its peers are %v, but the cluster file lists %v; a replacement is in progress, or the file is outdated", view.Coordinators, expected)
+	}
+	// The first report may be from before the replacement that the view shows as complete.
+	if report, err = o.Client.GetReplicaReport(ctx, report.Replica.Address); err == nil && len(report.Replica.UnrevokedIDs) > 0 {
+		return fmt.Errorf("the replaced coordinators %v are not revoked yet", report.Replica.UnrevokedIDs)
 	}
 	return err
 }

@@ -64,11 +64,12 @@ func (m *listMachine) listNames() []digest.Digest {
 
 // testReplica keeps its listener and directories across restarts.
 type testReplica struct {
-	config  Config
-	server  *httptest.Server
-	node    atomic.Pointer[Node]
-	machine *listMachine
-	stop    func()
+	config      Config
+	server      *httptest.Server
+	credentials *identity.Credentials
+	node        atomic.Pointer[Node]
+	machine     *listMachine
+	stop        func()
 	// isolation is write-locked while the replica's connections carry no bytes in either direction.
 	isolation     sync.RWMutex
 	receivedBytes atomic.Int64
@@ -112,7 +113,7 @@ func (c *testCluster) issueCredentials(id uint64) *identity.Credentials {
 
 func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
 	credentials := c.issueCredentials(id)
-	replica := &testReplica{stop: func() {}}
+	replica := &testReplica{credentials: credentials, stop: func() {}}
 	replica.server = httptest.NewUnstartedServer(credentials.PublishRevocations(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if node := replica.node.Load(); node == nil {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -140,7 +141,7 @@ func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
 		logOutput = c.t.Output()
 	}
 	replica.config = Config{
-		ID: id, Peers: c.peers, Join: join, SnapshotEntryCount: 16, HealthPath: "/healthz",
+		ID: id, ClusterID: "test", Peers: c.peers, Join: join, SnapshotEntryCount: 16, HealthPath: "/healthz",
 		DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "runtime"),
 		Client: credentials.EnforceRevocations(&http.Client{Transport: httpTransport}), CountConfirmations: credentials.CountConfirmations,
 		IsReplica: func(connection *tls.ConnectionState, peerID uint64) bool {

@@ -37,6 +37,7 @@ func (c *testCluster) deliverFromMock(certificateID uint64, message consensus.Me
 	// The confirmations belong to the credentials, which outlive a restart in this process.
 	require.Eventually(c.t, func() bool { return c.replicas[1].config.CountConfirmations() == 0 }, testTimeout, time.Millisecond)
 	node := c.startReplica(1)
+	message.Formation = &consensus.Formation{} // that of an empty log, which conflicts with none
 	var streamCount atomic.Int32
 	mock := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Query().Get("lane") {

@@ -24,6 +24,9 @@ const (
 	collectionGracePeriod = 10 * time.Second
 	// recoveryGracePeriod is longer, because the blobs of a lost log and those pushed meanwhile save transfers.
 	recoveryGracePeriod = 10 * time.Minute
+
+	// scrubIdleFactor limits the scrubber to 5% of the disk's time.
+	scrubIdleFactor = 19
 )
 
 // RunLoop runs the replica until ctx ends or an error stops it. It may be called once.
@@ -33,6 +36,7 @@ func (n *Node) RunLoop(ctx context.Context) error {
 	group.Go(func() error { return n.runTasks(ctx, tasks) })
 	group.Go(func() error { n.runWrites(ctx, writes); return nil })
 	group.Go(func() error { n.runCollector(ctx); return nil })
+	group.Go(func() error { n.runScrubber(ctx); return nil })
 	group.Go(func() error { return n.runEventLoop(ctx, writes, tasks) })
 	<-ctx.Done()
 	close(n.stopped)
@@ -141,6 +145,24 @@ func (n *Node) runCollector(ctx context.Context) {
 	}
 }
 
+// runScrubber verifies every blob periodically, so that damage is repaired while the peers still have their copies.
+func (n *Node) runScrubber(ctx context.Context) {
+	for wait.SleepForDuration(ctx, n.config.ScrubInterval) {
+		for _, name := range n.store.ListBlobs() {
+			start := time.Now()
+			if file, err := n.store.OpenFile(name); err == nil {
+				_ = file.Close() // read-only
+			} else if errors.Is(err, blob.ErrCorrupt) {
+				n.config.Logger.Warn("repairing a corrupt blob", "error", err)
+				n.notifyCore(func() { n.core.ReportMissingBlob(name) })
+			}
+			if !wait.SleepForDuration(ctx, scrubIdleFactor*time.Since(start)) {
+				return
+			}
+		}
+	}
+}
+
 // eventReceiver passes the transport's notifications to the event loop.
 type eventReceiver struct{ node *Node }
 
@@ -157,5 +179,8 @@ func (r eventReceiver) ReportDisconnect(peer uint64) {
 }
 
 func (r eventReceiver) ReportLostBlob(name digest.Digest, err error) {
+	if errors.Is(err, blob.ErrCorrupt) {
+		r.node.notifyCore(func() { r.node.core.ReportMissingBlob(name) })
+	}
 	r.node.notifyCore(func() { r.node.core.ReportLostBlob(name, err) })
 }

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/replica/blob"
@@ -56,6 +57,8 @@ type Config struct {
 	ID uint64
 	// Peers maps the initial voters to their host:port. The replicated membership supersedes it.
 	Peers map[uint64]string
+	// ClusterID is stored in DataDirectory, so that no other cluster can use that directory.
+	ClusterID string
 	// Join marks a replica that ReplaceVoter adds to an existing cluster.
 	Join          bool
 	DataDirectory string
@@ -75,6 +78,8 @@ type Config struct {
 	// SnapshotEntryCount is the number of entries between snapshots; 0 selects 2048.
 	// A snapshot is also taken once the entries refer to 256 MiB of blobs.
 	SnapshotEntryCount uint64
+	// ScrubInterval is the time between two verifications of all blobs; 0 selects one hour.
+	ScrubInterval time.Duration
 }
 
 // Node is one replica. Its methods are safe for concurrent use.
@@ -107,6 +112,9 @@ func OpenNode(config Config) (_ *Node, err error) {
 	}
 	if config.SnapshotEntryCount == 0 {
 		config.SnapshotEntryCount = defaultSnapshotEntryCount
+	}
+	if config.ScrubInterval == 0 {
+		config.ScrubInterval = time.Hour
 	}
 	n := &Node{
 		config:  config,
@@ -141,9 +149,12 @@ func (n *Node) loadDisk() (err error) {
 	if n.log, state, err = wal.OpenLog(config.ID, config.DataDirectory, config.RuntimeDirectory, config.Logger); err != nil {
 		return err
 	}
+	if err := n.log.ClaimForCluster(config.ClusterID, config.Logger); err != nil {
+		return err
+	}
 	n.core, err = consensus.NewCore(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Join: config.Join,
-		Disk: state.Disk, Marker: state.Marker, Blobs: n.store,
+		Disk: state.Disk, Marker: state.Marker, IsTruncated: state.IsTruncated, Blobs: n.store,
 		SnapshotEntryCount: config.SnapshotEntryCount, SnapshotBlobBytes: defaultSnapshotBlobBytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 	})

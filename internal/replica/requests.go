@@ -72,7 +72,8 @@ func (n *Node) WaitForReadIndex(ctx context.Context) error {
 
 // ReplaceVoter commits that the replica newID at address replaces oldID. The new replica, started with
 // Config.Join before or after this call, is a learner until it has caught up; then the leader swaps the two.
-// A repeated call succeeds. A different call cancels a replacement that has not completed.
+// A repeated call succeeds. While a replacement is in progress, oldID must be its voter or its learner, and
+// the call corrects it.
 func (n *Node) ReplaceVoter(ctx context.Context, oldID, newID uint64, address string) error {
 	if _, _, err := net.SplitHostPort(address); err != nil || newID == 0 || newID > maximumReplicaID {
 		return fmt.Errorf("%w: expected a new ID from 1 to %d and a host:port address, got %d and %q",
@@ -153,6 +154,7 @@ func readWithRepair[T any](ctx context.Context, n *Node, name digest.Digest, rea
 	value, err := read(name)
 	if errors.Is(err, blob.ErrCorrupt) {
 		n.config.Logger.Warn("repairing a corrupt blob", "error", err)
+		n.notifyCore(func() { n.core.ReportMissingBlob(name) })
 	} else if !errors.Is(err, blob.ErrNotFound) {
 		return value, err
 	}

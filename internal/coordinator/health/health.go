@@ -124,7 +124,15 @@ func (r *Report) checkAggregators(addresses []string) {
 }
 
 func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64) {
+	successorIndex := slices.IndexFunc(r.Replicas, func(other protocol.ReplicaStatus) bool { return other.Replaces == replica.ID })
 	switch {
+	case replica.Error != "" && successorIndex >= 0:
+		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; coordinator %d replaces it once that one has started and caught up",
+			replica.ID, replica.Address, r.Replicas[successorIndex].ID)
+	case replica.Error != "" && replica.Replaces != 0:
+		r.addWarning("replica_unreachable", SeverityWarning,
+			"the new coordinator %d at %s does not answer; install and start it or, if the address is wrong, "+
+				"run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`", replica.ID, replica.Address, replica.ID)
 	case replica.Error != "" && !r.HasQuorum: // A replacement needs a quorum.
 		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; restart it (kill its process first if it hangs)", replica.ID, replica.Address)
 	case replica.Error != "":
@@ -132,7 +140,7 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 			"coordinator %d at %s does not answer; restart it (kill its process first if it hangs) or, if it is permanently lost, "+
 				"run `sparsemerge cluster replace-coordinator %d --address HOST:PORT`", replica.ID, replica.Address, replica.ID)
 	case replica.DiskError != "":
-		r.addWarning("replica_disk_error", SeverityCritical, "coordinator %d cannot write to its disk (%s); free space or replace the disk", replica.ID, escapeBackticks(replica.DiskError))
+		r.addWarning("replica_disk_error", SeverityCritical, "coordinator %d cannot use its disk (%s); free space, raise its limits or replace the disk", replica.ID, escapeBackticks(replica.DiskError))
 	case replica.Recovering && len(replica.AwaitedPeers) > 0:
 		r.addWarning("replica_awaiting_peers", SeverityWarning,
 			"coordinator %d cannot trust its disk until coordinators %v answer; start or restart them or, if they are permanently lost and this disk is current, "+
@@ -142,6 +150,14 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	case replica.AppliedIndex+laggingEntryCount < commitIndex:
 		r.addWarning("replica_lagging", SeverityWarning, "coordinator %d is %d log entries behind; check its disk and network",
 			replica.ID, commitIndex-replica.AppliedIndex)
+	}
+	if replica.MissingBlobCount > 0 {
+		r.addWarning("replica_missing_blobs", SeverityWarning, "coordinator %d is fetching %d missing or damaged blobs from its peers; stop no other coordinator",
+			replica.ID, replica.MissingBlobCount)
+	}
+	if replica.LostBlobCount > 0 {
+		r.addWarning("replica_lost_blobs", SeverityWarning, "coordinator %d lacks %d blobs that no other coordinator has; its log names them. "+
+			"Copy them from the blobs directory of a backup, and restart it", replica.ID, replica.LostBlobCount)
 	}
 	r.checkCertificate(fmt.Sprintf("coordinator %d", replica.ID), replica.CertificateExpiry)
 }

@@ -207,6 +207,13 @@ type ReplicaStatus struct {
 	// Recovering is true while the replica may have an old or empty disk; it then waits for AwaitedPeers.
 	Recovering   bool     `json:"recovering"`
 	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
+	// Replaces, unless 0, marks a replica that does not vote yet, and names the voter that it will replace.
+	Replaces uint64 `json:"replaces,omitempty"`
+	// UnrevokedIDs are replaced coordinators whose revocation the replica has not applied yet.
+	UnrevokedIDs []uint64 `json:"unrevoked_ids,omitempty"`
+	// MissingBlobCount counts the blobs that the replica is fetching again, and LostBlobCount those that no replica has.
+	MissingBlobCount int `json:"missing_blob_count,omitempty"`
+	LostBlobCount    int `json:"lost_blob_count,omitempty"`
 	// DiskError is the current failure of the replica's disk.
 	DiskError         string    `json:"disk_error,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,17 +44,26 @@ func RemoveAggregator(directory string, id uint64, revoke func(name string, cuto
 }
 
 // ReplaceCoordinator replaces coordinator oldID with server, which gets an id that no coordinator has had.
+// members are the addresses of the running cluster's voters and learner by id, which may differ from the cluster file.
 // It changes the files only after commit has succeeded, so a failed call can be repeated.
-func ReplaceCoordinator(directory string, oldID uint64, server config.Server, commit func(newID uint64) error) (Node, error) {
+func ReplaceCoordinator(directory string, oldID uint64, server config.Server, members map[uint64]string, commit func(newID uint64) error) (Node, error) {
 	cluster, err := LoadCluster(directory)
 	if err != nil {
 		return Node{}, err
 	}
-	index, err := findServer(identity.RoleCoordinator, cluster.Coordinators, oldID)
+	index, err := findReplacedEntry(cluster.Coordinators, oldID, members)
 	if err != nil {
 		return Node{}, err
 	}
-	server.ID, server.Join = getNextID(cluster.Coordinators), true
+	memberIDs := slices.Sorted(maps.Keys(members))
+	newestID := slices.Max(append(listIDs(cluster.Coordinators), memberIDs...))
+	server.ID, server.Join = newestID+1, true
+	if newestID >= getNextID(cluster.Coordinators) && members[newestID] == server.Address {
+		server.ID = newestID // an earlier call was committed, but did not change the files
+	}
+	if len(cluster.Coordinators) == 1 && len(memberIDs) > 0 {
+		server.PreviousAddress = members[memberIDs[0]]
+	}
 	cluster.Coordinators[index] = server
 	// The cluster's first configuration is gone, so no coordinator may form it again after losing its disk.
 	for index := range cluster.Coordinators {
@@ -69,6 +79,19 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, co
 		return Node{}, err
 	}
 	return describeNode(directory, identity.RoleCoordinator, server), saveCluster(directory, cluster)
+}
+
+// findReplacedEntry returns the index of oldID in servers. A voter whose replacement has not completed is no longer
+// listed; its entry is that of its learner, who was either cancelled or is the newest member.
+func findReplacedEntry(servers []config.Server, oldID uint64, members map[uint64]string) (int, error) {
+	index, err := findServer(identity.RoleCoordinator, servers, oldID)
+	if err == nil || members[oldID] == "" {
+		return index, err
+	}
+	if index := slices.IndexFunc(servers, func(server config.Server) bool { return members[server.ID] == "" }); index >= 0 {
+		return index, nil
+	}
+	return findServer(identity.RoleCoordinator, servers, getNextID(servers)-1)
 }
 
 // FindCoordinator returns the coordinator with the given id.

@@ -27,7 +27,7 @@ type Cluster struct {
 	Aggregators     []Server `toml:"aggregator,omitempty"`
 }
 
-// Server is one node in a Cluster. Its fields other than Names mean the same as in Node.
+// Server is one node in a Cluster. Its fields other than Names and PreviousAddress mean the same as in Node.
 type Server struct {
 	ID      uint64 `toml:"id"`
 	Address string `toml:"address"`
@@ -38,6 +38,8 @@ type Server struct {
 	DataDirectory    string   `toml:"data_directory,omitempty"`
 	RuntimeDirectory string   `toml:"runtime_directory,omitempty"`
 	Proxy            string   `toml:"proxy,omitempty"`
+	// PreviousAddress is that of the replaced coordinator of a cluster with only one, which serves until this one votes.
+	PreviousAddress string `toml:"previous_address,omitempty"`
 }
 
 // NewCluster returns a cluster with default settings and no nodes.
@@ -90,6 +92,17 @@ func (c Cluster) GetNode(server Server) Node {
 // ListCoordinators returns the coordinators' addresses in the order of their ids.
 func (c Cluster) ListCoordinators() []string {
 	return c.GetNode(Server{}).ListCoordinators()
+}
+
+// ListOperatorAddresses returns the addresses at which the operator may find a voter.
+func (c Cluster) ListOperatorAddresses() []string {
+	addresses := c.ListCoordinators()
+	for _, server := range c.Coordinators {
+		if server.PreviousAddress != "" {
+			addresses = append(addresses, server.PreviousAddress)
+		}
+	}
+	return addresses
 }
 
 // ListHosts returns the DNS names and IP addresses of a valid server.

@@ -63,7 +63,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err := credentials.reloadCertificate(); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	if credentials.known, err = readRevocations(directory); err != nil {
+	if credentials.known, err = ReadRevocations(directory); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
 	credentials.committedRevocations.Store(new(credentials.known))

@@ -98,7 +98,7 @@ func TestUncommittedRevocationsAreNeitherPublishedNorStored(t *testing.T) {
 	nodes[1].CommitRevocations(expected)
 	requestConfirmation(t, nodes[2], nodes[1], http.StatusOK, 0)
 	require.Equal(t, expected, nodes[2].GetRevocations())
-	stored, err := readRevocations(filepath.Dir(nodes[1].identityPath))
+	stored, err := ReadRevocations(filepath.Dir(nodes[1].identityPath))
 	require.NoError(t, err)
 	require.Equal(t, expected, stored)
 }

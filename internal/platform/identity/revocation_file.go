@@ -23,7 +23,8 @@ type storedRevocations struct {
 	Revocations   protocol.Revocations `json:"revocations"`
 }
 
-func readRevocations(directory string) (protocol.Revocations, error) {
+// ReadRevocations returns the content of the RevocationFile in directory, or nothing if there is none.
+func ReadRevocations(directory string) (protocol.Revocations, error) {
 	stored, err := durable.ReadIndexFile[storedRevocations](filepath.Join(directory, RevocationFile), "sparsemerge cluster revoke", revocationFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -46,7 +47,7 @@ func (c *Credentials) CommitRevocations(revocations protocol.Revocations) {
 
 // StoreRevocations adds revocations to the RevocationFile in directory.
 func StoreRevocations(directory string, revocations protocol.Revocations) error {
-	stored, err := readRevocations(directory)
+	stored, err := ReadRevocations(directory)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"syscall"
 	"time"
@@ -32,8 +31,9 @@ func (s *Store) ReadBlob(name digest.Digest) ([]byte, error) {
 	if found == nil {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, name)
 	}
+	finish := s.health.startOperation()
 	content, err := os.ReadFile(s.getPath(name))
-	if err == nil && digest.ComputeSHA256(content) != name {
+	if finish(); err == nil && digest.ComputeSHA256(content) != name {
 		err = errDigestMismatch
 	}
 	if err != nil {
@@ -49,18 +49,19 @@ func (s *Store) OpenFile(name digest.Digest) (*os.File, error) {
 	if found == nil {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, name)
 	}
+	finish := s.health.startOperation()
 	file, err := os.Open(s.getPath(name))
-	if err != nil {
+	if finish(); err != nil {
 		return nil, s.classifyReadError(name, found, err)
 	}
-	if err := found.verifyFile(name, file); err != nil {
+	if err := found.verifyFile(name, file, &s.health); err != nil {
 		_ = file.Close()
 		return nil, s.classifyReadError(name, found, err)
 	}
 	return file, nil
 }
 
-func (r *record) verifyFile(name digest.Digest, file *os.File) error {
+func (r *record) verifyFile(name digest.Digest, file *os.File, health *diskHealth) error {
 	r.verification.Lock()
 	defer r.verification.Unlock()
 	info, err := file.Stat()
@@ -70,7 +71,7 @@ func (r *record) verifyFile(name digest.Digest, file *os.File) error {
 	if time.Since(r.verifiedAt) < verificationLifetime && info.ModTime().Equal(r.modifiedAt) && info.Size() == r.size {
 		return nil
 	}
-	actual, _, err := digest.ComputeStream(io.NewSectionReader(file, 0, info.Size()))
+	actual, _, err := digest.ComputeStream(observedReader{io.NewSectionReader(file, 0, info.Size()), health})
 	if err != nil {
 		return err
 	}
@@ -81,10 +82,10 @@ func (r *record) verifyFile(name digest.Digest, file *os.File) error {
 	return nil
 }
 
-// classifyReadError marks the record as corrupt if err shows damage. Errors such as EMFILE do not.
+// classifyReadError marks the record as corrupt unless the process lacks a resource. A fetched copy replaces the file.
 func (s *Store) classifyReadError(name digest.Digest, found *record, err error) error {
-	if !errors.Is(err, errDigestMismatch) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("read blob: %w", err)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return s.health.recordFailure(fmt.Errorf("read blob: %w", err))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -5,11 +5,14 @@
 package blob
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -28,6 +31,7 @@ const subdirectoryCount = 16
 type Store struct {
 	directory      string
 	directorySyncs [subdirectoryCount]groupSync
+	health         diskHealth
 
 	// nameLocks order the rename and the unlink of one file name. They are separate from mutex, so that
 	// Pin and Has never wait for the disk.
@@ -71,8 +75,9 @@ func (s *Store) loadSubdirectory(path string) error {
 	if err := durable.MakeDirectory(path); err != nil {
 		return err
 	}
+	_ = durable.RemoveTemporaries(path) // a file that cannot be deleted costs only its space
 	// The previous process may have ended between a rename and the directory fsync.
-	if err := errors.Join(durable.RemoveTemporaries(path), durable.SyncDirectory(path)); err != nil {
+	if err := durable.SyncDirectory(path); err != nil {
 		return err
 	}
 	files, err := os.ReadDir(path)
@@ -86,7 +91,7 @@ func (s *Store) loadSubdirectory(path string) error {
 		}
 		info, err := file.Info()
 		if err != nil {
-			return err
+			continue // a damaged file counts as missing
 		}
 		s.mutex.Lock()
 		s.records[name] = &record{size: info.Size(), releasedAt: time.Now()}
@@ -153,12 +158,11 @@ func (s *Store) CollectGarbage(gracePeriod time.Duration) error {
 		}
 	}
 	s.mutex.Unlock()
+	var firstError error
 	for _, name := range candidates {
-		if err := s.removeGarbage(name, cutoff); err != nil {
-			return err
-		}
+		firstError = cmp.Or(firstError, s.removeGarbage(name, cutoff))
 	}
-	return nil
+	return firstError
 }
 
 // isGarbage requires s.mutex.
@@ -171,7 +175,7 @@ func (s *Store) removeGarbage(name digest.Digest, cutoff time.Time) error {
 	s.nameLocks[name[0]].Lock()
 	defer s.nameLocks[name[0]].Unlock()
 	s.mutex.Lock()
-	garbage := s.isGarbage(name, cutoff)
+	garbage, removed := s.isGarbage(name, cutoff), s.records[name]
 	if garbage {
 		delete(s.records, name)
 	}
@@ -180,9 +184,26 @@ func (s *Store) removeGarbage(name digest.Digest, cutoff time.Time) error {
 		return nil
 	}
 	if err := os.Remove(s.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.recordUnusableFile(name, removed.size)
 		return fmt.Errorf("delete blob: %w", err)
 	}
 	return nil
+}
+
+// recordUnusableFile lets CollectGarbage delete a file that must not count as present.
+func (s *Store) recordUnusableFile(name digest.Digest, size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.records[name] == nil {
+		s.records[name] = &record{size: size, corrupt: true, releasedAt: time.Now()}
+	}
+}
+
+// ListBlobs returns the blobs that are present.
+func (s *Store) ListBlobs() []digest.Digest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.records)), func(name digest.Digest) bool { return s.records[name].corrupt })
 }
 
 func (s *Store) findRecord(name digest.Digest) *record {

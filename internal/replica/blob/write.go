@@ -67,9 +67,10 @@ func (s *Store) StageBlob(name digest.Digest, source io.Reader) (*Staged, error)
 }
 
 func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) (*Staged, error) {
+	finish := s.health.startOperation()
 	file, err := durable.CreateTemporary(s.getSubdirectory(subdirectoryIndex))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrWriteFailed, err)
+	if finish(); err != nil {
+		return nil, s.recordWriteFailure(err)
 	}
 	staged := &Staged{store: s, file: file}
 	hash := sha256.New()
@@ -87,13 +88,18 @@ func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) 
 	return staged, nil
 }
 
+func (s *Store) recordWriteFailure(err error) error {
+	return s.health.recordFailure(fmt.Errorf("%w: %w", ErrWriteFailed, err))
+}
+
 type stagedWriter struct{ staged *Staged }
 
 func (w stagedWriter) Write(content []byte) (int, error) {
+	defer w.staged.store.health.startOperation()()
 	byteCount, err := w.staged.file.Write(content)
 	w.staged.size += int64(byteCount)
 	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
+		err = w.staged.store.recordWriteFailure(err)
 	}
 	return byteCount, err
 }
@@ -108,8 +114,9 @@ func (b *Staged) CommitBlob() error {
 	}
 	info, err := b.file.Stat()
 	if err == nil {
-		err = flushInChunks(b.file.File, b.size)
+		err = flushInChunks(b.file.File, b.size, &store.health)
 	}
+	defer store.health.startOperation()()
 	if err == nil {
 		err = durable.SyncOpenFile(b.file.File)
 	}
@@ -122,7 +129,8 @@ func (b *Staged) CommitBlob() error {
 		err = store.directorySyncs[getSubdirectoryIndex(b.name)].waitForSync()
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrWriteFailed, err)
+		store.recordUnusableFile(b.name, b.size) // the rename may have succeeded
+		return store.recordWriteFailure(err)
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()

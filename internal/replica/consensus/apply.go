@@ -26,6 +26,8 @@ type Task struct {
 	restore   *Position
 	snapshot  bool
 
+	termStarts termStarts // of the snapshot to restore
+
 	state  []byte
 	blobs  []digest.Digest
 	values [][]byte // the result of each entry
@@ -55,18 +57,27 @@ func (t *Task) RunTask(machine StateMachine) (err error) {
 // applyState describes what the state machine has applied.
 type applyState struct {
 	position   Position
+	termStarts termStarts
 	membership Membership
 	confState  *raftpb.ConfState
 	// restoredIndex is the index of the latest snapshot that Raft accepted. Tasks that were already running
 	// then must not change the membership.
 	restoredIndex uint64
-	// lastChangeIndex is the index of the latest configuration change that entered the log.
-	lastChangeIndex uint64
+	// changeIndices are those of the configuration changes in the log since restoredIndex, applied or not.
+	changeIndices []uint64
 
 	// These decide when the next snapshot is due.
 	snapshotIndex   uint64
 	blobBytes       int64
 	snapshotRunning bool
+}
+
+// getLastChangeIndex returns the index of the last configuration change in the log, or 0.
+func (s *applyState) getLastChangeIndex() uint64 {
+	if len(s.changeIndices) == 0 {
+		return 0
+	}
+	return s.changeIndices[len(s.changeIndices)-1]
 }
 
 // CompleteTask reports that task has run without error.
@@ -77,9 +88,13 @@ func (c *Core) CompleteTask(task *Task) {
 		c.queueCompaction(task)
 	case task.restore != nil:
 		applied.position, applied.snapshotIndex, applied.blobBytes = *task.restore, task.restore.Index, 0
+		applied.termStarts = task.termStarts
 	}
+	formationID := c.formation.own.ID
 	for index, entry := range task.entries {
 		applied.position = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		applied.termStarts = applied.termStarts.addPosition(applied.position)
+		c.observeCommittedEntry(entry)
 		proposal := decodeCommandEntry(entry)
 		if proposal == nil {
 			proposal = c.applyChange(entry)
@@ -94,6 +109,9 @@ func (c *Core) CompleteTask(task *Task) {
 		if proposal.Origin == c.config.ID || c.leader == c.config.ID {
 			c.replyToOrigin(proposal, RemoteResult{Value: task.values[index]})
 		}
+	}
+	if c.formation.own.ID != formationID {
+		c.storage.next.required = true // persists the commit index, from which the next start derives the formation
 	}
 	for _, response := range task.responses {
 		c.stepRaft(response)
@@ -122,7 +140,10 @@ func (c *Core) queueCompaction(task *Task) {
 		return
 	}
 	applied.snapshotIndex, applied.blobBytes = applied.position.Index, 0
-	content := snapshotContent{Membership: applied.membership, Blobs: task.blobs, State: task.state}
+	content := snapshotContent{Membership: applied.membership, Blobs: task.blobs, State: task.state, TermStarts: applied.termStarts}
+	if c.formation.own.Index <= applied.position.Index {
+		content.Formation = c.formation.own
+	}
 	c.pinSnapshot(applied.position.Index, task.blobs)
 	c.storage.compaction = &batch{
 		write:    Write{Snapshot: newSnapshot(applied.position, applied.confState, content)},

@@ -35,6 +35,9 @@ type BlobStore interface {
 	HasBlob(name digest.Digest) bool
 	GetSize(name digest.Digest) int64
 	PinBlobs(names ...digest.Digest) (release func())
+	// PollHealth identifies the oldest file operation in progress, or returns 0, and returns a failure of the disk
+	// since the previous call.
+	PollHealth() (oldestOperation uint64, err error)
 }
 
 // Config describes a replica at start-up.
@@ -48,7 +51,9 @@ type Config struct {
 	Disk *Disk
 	// Marker is the write ID in the runtime marker, or nil if there is no valid marker.
 	Marker *WriteID
-	Blobs  BlobStore
+	// IsTruncated reports that the log has lost records before its last write.
+	IsTruncated bool
+	Blobs       BlobStore
 	// A snapshot is taken once the entries since the last one reach either limit.
 	SnapshotEntryCount uint64
 	SnapshotBlobBytes  int64
@@ -86,13 +91,15 @@ type Core struct {
 	role   raft.StateType
 	term   uint64
 
-	storage  storageState
-	applied  applyState
-	holding  holdingState
-	election electionState
-	requests requestState
-	reads    readState
-	recovery *recoveryState // nil once the replica has caught up
+	formation formationState
+	repairs   repairState
+	storage   storageState
+	applied   applyState
+	holding   holdingState
+	election  electionState
+	requests  requestState
+	reads     readState
+	recovery  *recoveryState // nil once the replica has caught up
 }
 
 // NewCore returns the Core of a starting replica. The driver must call FlushOutput before anything else.
@@ -104,21 +111,26 @@ func NewCore(config Config) (*Core, error) {
 	c.election.contactTicks = make(map[uint64]int)
 	c.requests.pending = make(map[uint64]*request)
 	c.reads.nextContext = config.Random.Uint64()
+	c.formation.peers = make(map[uint64]Formation)
+	c.repairs.blobs = make(map[digest.Digest]*repair)
 	c.addAddresses(config.Peers)
 	if err := c.loadDisk(); err != nil {
 		return nil, err
 	}
-	if config.Marker != nil && config.Disk.WriteID.CoversMarker(*config.Marker) {
+	switch {
+	case config.Marker != nil && config.Disk.WriteID.CoversMarker(*config.Marker):
 		c.storage.writeID = config.Disk.WriteID
 		c.storage.next.required = true // renews the marker before any response relies on the disk
 		c.startRaft()
-	} else {
-		// An empty disk has incompleteEpoch, and a marker that the log does not cover proves that it is old.
-		if config.Marker == nil && config.Disk.WriteID.Epoch != incompleteEpoch {
-			c.storage.writeID.Epoch = c.drawEpoch()
-		}
-		c.startRecovery()
+		return c, nil
+	case config.Disk.WriteID.Epoch == incompleteEpoch: // as on an empty disk
+	case config.Marker != nil || config.IsTruncated:
+		// The log is known to be old. A reboot would lose that knowledge, so incompleteEpoch is written before any report.
+		c.storage.next.required = true
+	default:
+		c.storage.writeID.Epoch = c.drawEpoch()
 	}
+	c.startRecovery()
 	return c, nil
 }
 
@@ -152,6 +164,8 @@ func (c *Core) startRaft() {
 func (c *Core) AdvanceClock() {
 	c.tickCount++
 	c.tickStorage()
+	c.tickDiskHealth()
+	c.tickRepairs()
 	c.tickRecovery()
 	c.tickRequests()
 	c.tickReads()
@@ -159,6 +173,7 @@ func (c *Core) AdvanceClock() {
 		c.tickElection()
 		c.tickSnapshotTransfers()
 		c.tickMembership()
+		c.proposeFormation()
 	}
 }
 
@@ -166,6 +181,10 @@ func (c *Core) AdvanceClock() {
 // those of one peer and one Lane in order, also across a restart of that peer.
 func (c *Core) ReceiveMessage(message Message) {
 	if !message.isValidFor(c.config.ID) {
+		return
+	}
+	if c.formation.peers[message.From] = message.getFormation(); message.getFormation().conflictsWith(c.formation.own) {
+		c.receiveForeignMessage(message)
 		return
 	}
 	c.election.contactTicks[message.From] = c.tickCount
@@ -276,7 +295,7 @@ func (c *Core) sendRaft(message *raftpb.Message) {
 }
 
 func (c *Core) sendMessage(to uint64, message Message) {
-	message.From, message.To = c.config.ID, to
+	message.From, message.To, message.Formation = c.config.ID, to, new(c.formation.own)
 	c.output.Messages = append(c.output.Messages, message)
 }
 

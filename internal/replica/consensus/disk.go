@@ -28,8 +28,8 @@ func (s WriteID) CoversMarker(marker WriteID) bool {
 // Write is one atomic change of the log.
 type Write struct {
 	WriteID WriteID
-	// Recovered selects what happens to the runtime marker: if true it is set to WriteID after the fsync,
-	// otherwise it is removed before the write.
+	// Recovered selects what happens to the runtime marker after the fsync: if true it is set to WriteID,
+	// otherwise it is removed.
 	Recovered bool
 	HardState *raftpb.HardState
 	// Snapshot, unless nil, replaces the whole log.

@@ -33,7 +33,12 @@ type electionState struct {
 
 	blobFailure     error
 	blobFailureTick int
-	health          map[uint64]Health
+	// healthyTick is the last tick without a disk error.
+	healthyTick int
+	// blobOperation has been the oldest operation of the blob store since blobOperationTick.
+	blobOperation     uint64
+	blobOperationTick int
+	health            map[uint64]Health
 	// contactTicks holds the tick of the last message from each peer.
 	contactTicks map[uint64]int
 }

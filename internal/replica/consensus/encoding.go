@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -43,8 +44,28 @@ func encodeCommandEntry(proposal *Proposal) *raftpb.Entry {
 	return &raftpb.Entry{Data: append(data, proposal.Command...)}
 }
 
-// decodeCommandEntry returns nil for a configuration change and for the empty entry of a new leader.
+// encodeFormationEntry returns a command entry without an origin, whose request ID is the ID of a Formation.
+func encodeFormationEntry(id uint64) *raftpb.Entry {
+	return encodeCommandEntry(&Proposal{RequestID: id})
+}
+
+// decodeFormationEntry returns 0 for every other entry.
+func decodeFormationEntry(entry *raftpb.Entry) (id uint64) {
+	if proposal := decodeNormalEntry(entry); proposal != nil && proposal.Origin == raft.None {
+		return proposal.RequestID
+	}
+	return 0
+}
+
+// decodeCommandEntry returns nil for a configuration change, a formation entry and the empty entry of a new leader.
 func decodeCommandEntry(entry *raftpb.Entry) *Proposal {
+	if proposal := decodeNormalEntry(entry); proposal != nil && proposal.Origin != raft.None {
+		return proposal
+	}
+	return nil
+}
+
+func decodeNormalEntry(entry *raftpb.Entry) *Proposal {
 	data := entry.GetData()
 	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 {
 		return nil
@@ -91,6 +112,9 @@ type snapshotContent struct {
 	Blobs      []digest.Digest
 	// State is the state machine's snapshot. The snapshot at bootstrapIndex has none.
 	State []byte
+	// Releases up to 0.4.0 store neither Formation nor TermStarts.
+	Formation  Formation
+	TermStarts termStarts
 }
 
 func encodeSnapshot(content snapshotContent) []byte {
@@ -103,5 +127,8 @@ func decodeSnapshot(snapshot *raftpb.Snapshot) (content snapshotContent, err err
 	if err := gob.NewDecoder(bytes.NewReader(snapshot.GetData())).Decode(&content); err != nil {
 		return content, fmt.Errorf("decode the snapshot at index %d: %w", snapshot.GetMetadata().GetIndex(), err)
 	}
+	metadata := snapshot.GetMetadata()
+	content.Formation = content.Formation.mergeWith(Formation{Index: metadata.GetIndex()})
+	content.TermStarts = content.TermStarts.addPosition(Position{metadata.GetTerm(), metadata.GetIndex()})
 	return content, nil
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 const (
 	// healthTicks is the interval between Health messages.
 	healthTicks = 5
-	// blobFailureTicks is how long a replica reports a disk error after it failed to store or to repair a blob.
+	// blobFailureTicks is how long a replica reports a disk error after it failed to store, read or repair a blob.
 	blobFailureTicks = 100
 
 	// A leader transfers its leadership if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
@@ -21,6 +22,10 @@ const (
 	slowWriteThreshold = 250 * time.Millisecond
 	// hungDuration is the age from which one unfinished write counts as the leader's write latency.
 	hungDuration = 1500 * time.Millisecond
+	// hungBlobDuration is the same for an operation on a blob, which is larger and competes with others.
+	hungBlobDuration = 3 * time.Second
+	// diskTimeout is the age from which an unfinished operation is a disk error.
+	diskTimeout = 10 * time.Second
 )
 
 // Health is what every replica tells the others periodically.
@@ -33,7 +38,7 @@ type Health struct {
 	ReceiverIsSilent bool
 	// WriteLatency is the greater of the median and the last of the recent log writes.
 	WriteLatency time.Duration
-	// WriteAge is how long the log write in progress has taken so far.
+	// WriteAge is how long the oldest log write or blob operation in progress has taken so far.
 	WriteAge time.Duration
 	// HoldingSnapshot reports that the replica is fetching the blobs of a snapshot.
 	HoldingSnapshot bool
@@ -41,10 +46,42 @@ type Health struct {
 
 // getDiskError returns the reason why this replica should not lead, or nil.
 func (c *Core) getDiskError() error {
-	if c.storage.failure == nil && c.tickCount < c.election.blobFailureTick+blobFailureTicks {
+	switch {
+	case c.storage.failure != nil:
+		return c.storage.failure
+	case c.isDiskHung():
+		return fmt.Errorf("a file operation has not returned for %v", diskTimeout)
+	case c.tickCount < c.election.blobFailureTick+blobFailureTicks:
 		return c.election.blobFailure
+	default:
+		return nil
 	}
-	return c.storage.failure
+}
+
+func (c *Core) isDiskHung() bool {
+	return max(c.getWriteAge(), c.getBlobOperationAge()) >= diskTimeout
+}
+
+// tickDiskHealth observes the blob store, so that its failures count whichever caller met them.
+func (c *Core) tickDiskHealth() {
+	election := &c.election
+	operation, err := c.config.Blobs.PollHealth()
+	if operation != election.blobOperation {
+		election.blobOperation, election.blobOperationTick = operation, c.tickCount
+	}
+	if err != nil {
+		election.blobFailure, election.blobFailureTick = err, c.tickCount
+	}
+	if c.getDiskError() == nil {
+		election.healthyTick = c.tickCount
+	}
+}
+
+func (c *Core) getBlobOperationAge() time.Duration {
+	if c.election.blobOperation == 0 {
+		return 0
+	}
+	return c.getDurationSince(c.election.blobOperationTick)
 }
 
 func (c *Core) getDurationSince(tick int) time.Duration {
@@ -66,7 +103,7 @@ func (c *Core) measureDisk() {
 func (c *Core) broadcastHealth() {
 	health := Health{
 		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(),
-		WriteAge: c.getWriteAge(), HoldingSnapshot: c.isHoldingSnapshot(),
+		WriteAge: max(c.getWriteAge(), c.getBlobOperationAge()), HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(),
 	}
 	if latencies := c.storage.latencies; len(latencies) > 0 {
 		health.WriteLatency = max(slices.Sorted(slices.Values(latencies))[len(latencies)/2], latencies[len(latencies)-1])
@@ -105,6 +142,9 @@ func (c *Core) checkLeaderDisk() {
 		latency = slices.Min(c.storage.latencies)
 	}
 	if age := c.getWriteAge(); age >= hungDuration {
+		latency = max(latency, age)
+	}
+	if age := c.getBlobOperationAge(); age >= hungBlobDuration {
 		latency = max(latency, age)
 	}
 	diskError := c.getDiskError()

@@ -160,11 +160,15 @@ func (c *Core) dropHeldMessages(startIndex int) {
 // CompleteFetch reports the outcome of a Fetch.
 func (c *Core) CompleteFetch(name digest.Digest, err error) {
 	delete(c.holding.fetching, name)
+	c.completeRepair(name, err)
 	if err == nil {
 		return
 	}
 	if errors.Is(err, ErrDiskFailed) {
 		c.election.blobFailure, c.election.blobFailureTick = err, c.tickCount
+		if c.isHoldingSnapshot() {
+			c.releaseSupersededBlobs(c.holding.messages[0].message.GetSnapshot())
+		}
 	}
 	if index := slices.IndexFunc(c.holding.messages, func(held *heldMessage) bool { return held.isMissing(name) }); index >= 0 {
 		c.dropHeldMessages(index)

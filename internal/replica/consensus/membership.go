@@ -38,8 +38,10 @@ func (m Membership) canVote(id uint64) bool {
 
 func (c *Core) setMembership(membership Membership) {
 	c.applied.membership = membership
-	if c.recovery == nil && membership.Index > 0 {
-		clear(c.addresses)
+	// The configured peers stay until they are retired, because this membership may be older than the configuration.
+	if c.recovery == nil {
+		c.addresses = maps.Clone(c.config.Peers)
+		maps.DeleteFunc(c.addresses, func(id uint64, _ string) bool { return slices.Contains(membership.RetiredIDs, id) })
 	}
 	c.addAddresses(membership.Addresses)
 }
@@ -49,8 +51,16 @@ func (c *Core) addAddresses(addresses map[uint64]string) {
 	c.output.Addresses = maps.Clone(c.addresses)
 }
 
+// listPeers also returns the replicas that have connected without being known, because they may have joined since.
 func (c *Core) listPeers() []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.addresses)), func(id uint64) bool { return id == c.config.ID })
+	ids := slices.Collect(maps.Keys(c.addresses))
+	for id := range c.election.contactTicks {
+		if !c.isSilent(id) && !slices.Contains(c.applied.membership.RetiredIDs, id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == c.config.ID })
 }
 
 // isCommittedVoter reports whether this replica can campaign once it has applied its committed entries.
@@ -72,7 +82,7 @@ func (c *Core) isCommittedVoter() bool {
 // tickMembership asks the peers for their membership while a configuration change is pending without a leader.
 func (c *Core) tickMembership() {
 	c.promoteLearner()
-	if c.applied.lastChangeIndex > c.applied.position.Index && c.leader == raft.None && c.tickCount%electionTicks == 0 {
+	if c.applied.getLastChangeIndex() > c.applied.position.Index && c.leader == raft.None && c.tickCount%electionTicks == 0 {
 		for _, id := range c.listPeers() {
 			c.sendMessage(id, Message{Probe: &Probe{}})
 		}
@@ -100,13 +110,17 @@ func (c *Core) learnCommittedChange(from uint64, report *Report) {
 func (c *Core) canChangeMembership() bool {
 	applied := &c.applied
 	return c.role == raft.StateLeader && applied.position.Term == c.term &&
-		applied.lastChangeIndex <= applied.position.Index && len(applied.membership.OutgoingVoters) == 0
+		applied.getLastChangeIndex() <= applied.position.Index && len(applied.membership.OutgoingVoters) == 0
 }
 
-// proposeReplacement adds the learner. It cancels an earlier replacement that has not completed.
+// proposeReplacement adds the learner. A replacement in progress is corrected by one that names its voter or its learner.
 func (c *Core) proposeReplacement(proposal *Proposal) {
 	replacement, membership := *proposal.Replacement, c.applied.membership
-	isInProgress := membership.Replacement != nil && *membership.Replacement == replacement
+	previous := membership.Replacement
+	if previous != nil && previous.NewID == replacement.OldID {
+		replacement.OldID = previous.OldID
+	}
+	isInProgress := previous != nil && *previous == replacement
 	isComplete := slices.Contains(membership.RetiredIDs, replacement.OldID) && membership.Addresses[replacement.NewID] == replacement.Address
 	switch {
 	case !c.canChangeMembership():
@@ -115,13 +129,17 @@ func (c *Core) proposeReplacement(proposal *Proposal) {
 		c.replyToOrigin(proposal, RemoteResult{})
 	case !slices.Contains(membership.Voters, replacement.OldID):
 		c.replyToOrigin(proposal, RemoteResult{Invalid: true, Failure: fmt.Sprintf("replica %d is not one of the voters %v", replacement.OldID, membership.Voters)})
+	case previous != nil && previous.OldID != replacement.OldID:
+		c.replyToOrigin(proposal, RemoteResult{Invalid: true, Failure: fmt.Sprintf("replica %d at %s has not replaced replica %d yet; "+
+			"start it and repeat this request once it votes, or replace replica %d again with another address",
+			previous.NewID, previous.Address, previous.OldID, previous.OldID)})
 	case membership.Addresses[replacement.NewID] != "" || slices.Contains(membership.RetiredIDs, replacement.NewID):
 		c.replyToOrigin(proposal, RemoteResult{Invalid: true, Failure: fmt.Sprintf("ID %d has been used before; choose a new one", replacement.NewID)})
 	default:
-		context, err := json.Marshal(proposal)
+		context, err := json.Marshal(Proposal{Origin: proposal.Origin, RequestID: proposal.RequestID, Replacement: &replacement})
 		checkInvariant(err)
 		changes := []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &replacement.NewID}}
-		if previous := membership.Replacement; previous != nil {
+		if previous != nil {
 			changes = append(changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(previous.NewID)})
 		}
 		c.proposeChange(&raftpb.ConfChangeV2{Changes: changes, Context: context})

@@ -17,9 +17,11 @@ const (
 	LaneCount
 )
 
-// Message travels between replicas. Exactly one of its pointer fields is set.
+// Message travels between replicas. Exactly one of the fields after Formation is set.
 type Message struct {
 	From, To uint64
+	// Formation is that of the sender's log.
+	Formation *Formation
 
 	Raft     *raftpb.Message
 	Proposal *Proposal

@@ -3,8 +3,19 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	divergenceAdvice = "the data directory may hold the only copy of acknowledged updates, so move it away and keep it, then start the replica again"
+
+	// An override raises the term by a random amount from overrideTermGap to twice that, because the skipped replicas
+	// may have reached later terms. Their entries then never win an election, and never match an entry of the same term.
+	overrideTermGap = 1 << 20
+	// maximumTermStartCount bounds the size of a snapshot.
+	maximumTermStartCount = 1 << 16
 )
 
 var (
@@ -23,6 +34,27 @@ func (c *Core) OverrideRecovery() error {
 	c.config.Logger.Warn("recovery overridden by the operator", "awaited_peers", c.listAwaitedPeers())
 	c.startProbing(true)
 	return nil
+}
+
+// termStarts lists the first known committed entry of each term. It is never modified in place.
+type termStarts []Position
+
+// addPosition returns the list for a log that continues with the committed entry at position.
+func (s termStarts) addPosition(position Position) termStarts {
+	if len(s) > 0 && s[len(s)-1].Term == position.Term {
+		return s
+	}
+	return append(slices.Clip(s[max(0, len(s)+1-maximumTermStartCount):]), position)
+}
+
+// findTerm returns the term of the entry at index, which must not lie beyond the log.
+func (s termStarts) findTerm(index uint64) (term uint64, isKnown bool) {
+	for _, start := range slices.Backward(s) {
+		if start.Index <= index {
+			return start.Term, true
+		}
+	}
+	return 0, false
 }
 
 // stepHeartbeat guards against a leader that remembers entries which this replica has lost. That needs an
@@ -46,6 +78,13 @@ func (c *Core) checkDivergence(message *raftpb.Message) error {
 	commitIndex := max(c.config.Disk.getHardState().GetCommit(), c.storage.snapshotIndex)
 	snapshot := message.GetSnapshot().GetMetadata()
 	positions := []Position{{message.GetLogTerm(), message.GetIndex()}, {snapshot.GetTerm(), snapshot.GetIndex()}}
+	if snapshot.GetIndex() > commitIndex {
+		content, err := decodeSnapshot(message.GetSnapshot())
+		checkInvariant(err)
+		if term, isKnown := content.TermStarts.findTerm(commitIndex); isKnown {
+			positions = append(positions, Position{term, commitIndex})
+		}
+	}
 	for _, entry := range message.GetEntries() {
 		positions = append(positions, Position{entry.GetTerm(), entry.GetIndex()})
 	}
@@ -59,8 +98,7 @@ func (c *Core) checkDivergence(message *raftpb.Message) error {
 			term = min(position.Term, commitTerm)
 		}
 		if term != position.Term {
-			return fmt.Errorf("%w at index %d, which happens after a recovery override; the data directory may hold the only copy "+
-				"of acknowledged updates, so move it away and keep it, then start the replica again", ErrDiverged, position.Index)
+			return fmt.Errorf("%w at index %d, which happens after a recovery override; %s", ErrDiverged, position.Index, divergenceAdvice)
 		}
 	}
 	return nil

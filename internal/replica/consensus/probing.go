@@ -36,6 +36,10 @@ type Report struct {
 	Membership Membership
 	// LastChangeIndex is the index of the last configuration change in the log, applied or not.
 	LastChangeIndex uint64
+	// HasFailedDisk reports that the disk has been failing for downTicks. The replica may then never lead, so that
+	// nobody can reach Position beyond CommitPosition.
+	HasFailedDisk  bool
+	CommitPosition Position
 }
 
 type probingState struct {
@@ -53,10 +57,16 @@ type probingState struct {
 	// The maxima over all reports.
 	term   uint64
 	target recoveryTarget
+	// reachableTarget omits the uncommitted entries of the peers in hasFailedDisk.
+	reachableTarget recoveryTarget
+	hasFailedDisk   map[uint64]bool
 }
 
 func (c *Core) startProbing(isOverride bool) {
-	c.recovery.probing = &probingState{roundIndex: readTermRound, isOverride: isOverride, startTick: c.tickCount, reportTicks: make(map[uint64]int)}
+	c.recovery.probing = &probingState{
+		roundIndex: readTermRound, isOverride: isOverride, startTick: c.tickCount,
+		reportTicks: make(map[uint64]int), hasFailedDisk: make(map[uint64]bool),
+	}
 	c.startProbeRound()
 }
 
@@ -67,6 +77,9 @@ func (c *Core) startProbeRound() {
 	case c.recovery.target != nil: // the first probing has fenced the lost disk
 	case probing.roundIndex == spreadTermRound:
 		probing.probe.Term = max(probing.term, c.storage.hardState.GetTerm(), bootstrapIndex)
+		if probing.isOverride {
+			probing.probe.Term += overrideTermGap + c.config.Random.Uint64N(overrideTermGap)
+		}
 	case probing.roundIndex == fenceRound:
 		probing.probe.Term++
 	}
@@ -103,7 +116,8 @@ func (c *Core) answerProbe(from uint64, probe Probe) {
 	sendReport := func() {
 		answer := &Report{
 			Nonce: probe.Nonce, Term: c.config.Disk.getHardState().GetTerm(), LogState: c.getLogState(),
-			Membership: c.applied.membership, LastChangeIndex: c.applied.lastChangeIndex,
+			Membership: c.applied.membership, LastChangeIndex: c.applied.getLastChangeIndex(),
+			HasFailedDisk: c.tickCount-c.election.healthyTick >= downTicks, CommitPosition: c.getCommitPosition(),
 		}
 		// A learner or a retired replica never campaigns, so nobody could reach a position that only it holds.
 		// Its committed entries are also on a majority of the voters.
@@ -118,6 +132,16 @@ func (c *Core) answerProbe(from uint64, probe Probe) {
 	} else if c.role != raft.StateLeader {
 		sendReport()
 	}
+}
+
+// getCommitPosition returns the last entry of the durable log that is known to be committed.
+func (c *Core) getCommitPosition() Position {
+	index := c.config.Disk.getHardState().GetCommit()
+	if position := c.applied.position; position.Index > index {
+		return position
+	}
+	term, _ := c.config.Disk.Log.Term(index) // 0 if compacted, which the applied position then covers
+	return Position{Term: term, Index: index}
 }
 
 // reachTerm queues a write of term if this replica's is lower. Before Raft runs, it does nothing if the replica's
@@ -144,12 +168,21 @@ func (c *Core) receiveReport(from uint64, report *Report) {
 	if probing.reportTicks[from] = c.tickCount; report.Nonce != probing.probe.Nonce {
 		return
 	}
+	if c.formation.peers[from].conflictsWith(recovery.formation) {
+		c.receiveForeignReport(from)
+		return
+	}
+	recovery.formation = recovery.formation.mergeWith(c.formation.peers[from])
 	if probing.logStates[from] = report.LogState; report.Term < probing.probe.Term {
 		probing.logStates[from] = LogIncomplete
 	}
 	probing.term = max(probing.term, report.Term)
-	if probing.target.position.isBehind(report.Position) {
-		probing.target = recoveryTarget{position: report.Position, peer: from}
+	probing.target.raisePosition(report.Position, from)
+	if report.HasFailedDisk {
+		probing.hasFailedDisk[from] = true
+		probing.reachableTarget.raisePosition(report.CommitPosition, from)
+	} else {
+		probing.reachableTarget.raisePosition(report.Position, from)
 	}
 	recovery.lastChangeIndex = max(recovery.lastChangeIndex, report.LastChangeIndex)
 	if report.Membership.Index > recovery.membership.Index {

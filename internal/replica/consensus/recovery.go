@@ -17,6 +17,8 @@ type recoveryState struct {
 	probing *probingState
 	// target is the result of the last complete probing, or nil before the first.
 	target *recoveryTarget
+	// formation is the one whose reports the recovery uses.
+	formation Formation
 	// membership is the newest that any replica has reported.
 	membership Membership
 	// lastChangeIndex beyond membership.Index means that the learner may have become a voter.
@@ -27,6 +29,12 @@ type recoveryState struct {
 type recoveryTarget struct {
 	position Position
 	peer     uint64
+}
+
+func (t *recoveryTarget) raisePosition(position Position, peer uint64) {
+	if t.position.isBehind(position) {
+		*t = recoveryTarget{position: position, peer: peer}
+	}
 }
 
 // isForbidden reports whether message could elect a leader that lacks an entry which this replica once acknowledged.
@@ -41,7 +49,7 @@ func (r *recoveryState) isForbidden(message *raftpb.Message) bool {
 
 func (c *Core) startRecovery() {
 	c.config.Logger.Info("recovering: no runtime marker confirms that the log is current")
-	c.recovery = &recoveryState{membership: c.applied.membership, lastChangeIndex: c.applied.lastChangeIndex}
+	c.recovery = &recoveryState{formation: c.formation.own, membership: c.applied.membership, lastChangeIndex: c.applied.getLastChangeIndex()}
 	c.startProbing(false)
 }
 
@@ -59,6 +67,9 @@ func (c *Core) tickRecovery() {
 
 func (c *Core) finishProbing() {
 	recovery, finished, previous := c.recovery, c.recovery.probing, c.recovery.target
+	if previous != nil && c.hasQuorumWithoutFailedDisks() {
+		finished.target = finished.reachableTarget
+	}
 	recovery.probing, recovery.target = nil, &finished.target
 	if previous == nil {
 		c.queueNewTerm(finished.probe.Term)
@@ -90,6 +101,7 @@ func (c *Core) queueBootstrap() {
 	voters := slices.Sorted(maps.Keys(c.config.Peers))
 	content := snapshotContent{Membership: Membership{Index: bootstrapIndex, Voters: voters, Addresses: c.config.Peers}}
 	position := Position{Term: bootstrapIndex, Index: bootstrapIndex}
+	content.TermStarts = termStarts{position}
 	c.queueSnapshot(newSnapshot(position, raftpb.EnsureConfState(&raftpb.ConfState{Voters: voters}), content), content)
 }
 

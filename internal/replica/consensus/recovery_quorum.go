@@ -59,19 +59,31 @@ func (c *Core) isProbeRoundComplete() bool {
 	if !c.isKnownMember() {
 		return false
 	}
-	awaited, membership, probing := c.listAwaitedPeers(), c.recovery.membership, c.recovery.probing
+	awaited, probing := c.listAwaitedPeers(), c.recovery.probing
 	if len(awaited) == 0 {
 		return true
 	}
+	mayBeUp := func(id uint64) bool { return c.tickCount < max(probing.startTick, probing.reportTicks[id])+downTicks }
+	return c.hasRecoveryQuorum(nil, !slices.ContainsFunc(awaited, mayBeUp))
+}
+
+// hasQuorumWithoutFailedDisks reports whether the round would be complete if the voters with a failed disk were down.
+func (c *Core) hasQuorumWithoutFailedDisks() bool {
+	return c.hasRecoveryQuorum(c.recovery.probing.hasFailedDisk, true)
+}
+
+func (c *Core) hasRecoveryQuorum(isExcluded map[uint64]bool, trustsUnconfirmed bool) bool {
+	membership := c.recovery.membership
 	if c.recovery.lastChangeIndex > membership.Index || len(membership.OutgoingVoters) > 0 {
 		return false // the voters are changing, so the quorums are not known
 	}
 	var answers []LogState
 	for _, id := range membership.Voters {
-		answers = append(answers, probing.logStates[id])
+		if !isExcluded[id] {
+			answers = append(answers, c.recovery.probing.logStates[id])
+		}
 	}
-	mayBeUp := func(id uint64) bool { return c.tickCount < max(probing.startTick, probing.reportTicks[id])+downTicks }
-	return isRecoveryQuorum(len(membership.Voters), c.getLogState(), answers, !slices.ContainsFunc(awaited, mayBeUp))
+	return isRecoveryQuorum(len(membership.Voters), c.getLogState(), answers, trustsUnconfirmed)
 }
 
 // isKnownMember is false for a new replica that the operator has not added yet, and for a replaced one.
@@ -95,7 +107,7 @@ func (c *Core) listAwaitedPeers() []uint64 {
 	case membership.Index == 0:
 		required = slices.Collect(maps.Keys(c.config.Peers))
 	case membership.Replacement == nil:
-	case membership.Replacement.NewID == c.config.ID:
+	case membership.Replacement.NewID == c.config.ID && len(membership.Voters) > 1:
 		// Every quorum that ever counted this replica also contains a voter that stays.
 		required = slices.DeleteFunc(required, func(id uint64) bool { return id == membership.Replacement.OldID })
 	case recovery.lastChangeIndex > membership.Index:

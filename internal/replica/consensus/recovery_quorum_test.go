@@ -217,7 +217,7 @@ func TestRecoveryNeedsEveryVoterWhileVotersChange(t *testing.T) {
 				return message.Raft.GetType() == raftpb.MsgAppResp && message.Raft.GetIndex() >= promotionIndex
 			}
 			s.runFor(time.Second)
-			require.Equal(t, promotionIndex, damaged.core.applied.lastChangeIndex)
+			require.Equal(t, promotionIndex, damaged.core.applied.getLastChangeIndex())
 			require.Equal(t, isPromotionApplied, len(damaged.core.applied.membership.OutgoingVoters) > 0)
 
 			s.isDropped = func(message Message) bool { return message.Raft != nil }

@@ -286,17 +286,21 @@ func TestLeaderWithHungDiskTransfersLeadership(t *testing.T) {
 }
 
 func TestStallOfSharedDiskCausesNoElection(t *testing.T) {
-	s := newSimulator(1, 3)
-	leader, _ := s.startCluster(t)
-	for range 2 * latencySampleCount {
-		s.requireCommit(t, leader)
+	const diskLatency = 6 * time.Second
+	for seed := range uint64(50) {
+		s := newSimulator(seed, 3)
+		leader, _ := s.startCluster(t)
+		for range 2 * latencySampleCount {
+			s.requireCommit(t, leader)
+		}
+		term := s.getLastTerm()
+		for _, replica := range s.replicas {
+			replica.diskLatency = diskLatency
+		}
+		// The command waits for its blob, a measurement of the disk, its entry and the state machine.
+		require.True(t, s.retryRequest(5*diskLatency, leader, s.submitCommand), "seed %d", seed)
+		require.Equal(t, term, s.getLastTerm(), "seed %d", seed)
 	}
-	term := s.getLastTerm()
-	for _, replica := range s.replicas {
-		replica.diskLatency = 6 * time.Second
-	}
-	s.requireCommit(t, leader)
-	require.Equal(t, term, s.getLastTerm())
 }
 
 // Heartbeats keep such a follower from campaigning, so its requests must fail for its clients to move on.

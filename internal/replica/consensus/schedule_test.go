@@ -166,14 +166,18 @@ func (s *schedule) cutPower(target *simulatedReplica, duration time.Duration) {
 	}
 }
 
-func (s *schedule) damageDisk(target *simulatedReplica, duration time.Duration) {
+func (s *schedule) canDamageDisk(target *simulatedReplica) bool {
 	damagedCount := 0
 	for _, replica := range s.replicas {
 		if replica.isDamaged && replica != target {
 			damagedCount++
 		}
 	}
-	if damagedCount >= len(s.peers)/2 {
+	return damagedCount < len(s.peers)/2
+}
+
+func (s *schedule) damageDisk(target *simulatedReplica, duration time.Duration) {
+	if !s.canDamageDisk(target) {
 		return
 	}
 	disk := newSimulatedDisk()
@@ -312,6 +316,9 @@ func TestRandomFaultSchedules(t *testing.T) {
 		{"1 voter", 1, runSchedule}, {"3 voters", 3, runSchedule}, {"5 voters", 5, runSchedule},
 		{"3 voters, outage", 3, runOutageSchedule}, {"5 voters, outage", 5, runOutageSchedule},
 		{"5 voters, permanent outage", 5, runPermanentOutageSchedule},
+		{"5 voters, reboots during a recovery", 5, runRecoveryRebootSchedule}, {"5 voters, failed disk", 5, runFailedDiskSchedule},
+		{"3 voters, earlier formation", 3, runEarlierFormationSchedule}, {"5 voters, earlier formation", 5, runEarlierFormationSchedule},
+		{"3 voters, overlapping replacements", 3, runReplacementSchedule},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			violations, acknowledgedCount := runSchedules(test.run, test.voterCount, mutation(*disabledRule))

@@ -34,7 +34,9 @@ type historyMachine struct {
 func (m *historyMachine) ApplyCommand(command []byte) []byte {
 	position := len(m.commands)
 	m.commands = append(m.commands, decodeNumber(command))
-	m.replica.simulator.observeApply(m.replica.id, position, m.commands[position])
+	if !m.replica.hasForeignDisk {
+		m.replica.simulator.observeApply(m.replica.id, position, m.commands[position])
+	}
 	return encodeNumber(uint64(position))
 }
 
@@ -88,15 +90,26 @@ type simulatedReplica struct {
 	simulator *simulator
 	id        uint64
 
-	disk         simulatedDisk
-	marker       *WriteID
-	diskLatency  time.Duration
-	isDiskFull   bool
-	isDown       bool // prevents a start
-	damageCount  int
-	isDamaged    bool // from the loss of the disk until the end of the recovery
-	pausedUntil  time.Duration
-	pausedEvents []func()
+	disk             simulatedDisk
+	marker           *WriteID
+	diskLatency      time.Duration
+	isDiskFull       bool
+	isBlobVolumeHung bool
+	isDown           bool // prevents a start
+	damageCount      int
+	isDamaged        bool // from the loss of the disk until the end of the recovery
+	pausedUntil      time.Duration
+	pausedEvents     []func()
+
+	// blobLimit, unless 0, is the number of blobs that fit on the disk.
+	blobLimit       int
+	supersededBlobs map[digest.Digest]bool
+	// configuredPeers, unless nil, replaces the initial voters in the configuration.
+	configuredPeers  map[uint64]string
+	isEarlierRelease bool
+	// hasForeignDisk marks a log of another history. The replica must stop with stopError, and then gets an empty disk.
+	hasForeignDisk bool
+	stopError      error
 
 	// These are lost in a crash. core is nil while the replica is down.
 	core      *Core
@@ -104,19 +117,28 @@ type simulatedReplica struct {
 	pinCounts map[digest.Digest]int
 	callbacks map[uint64]func(Result)
 	// bufferedBlobs are submitted here and in memory until their write ends.
-	bufferedBlobs map[digest.Digest]bool
-	currentWrite  *Write
-	taskDeadline  time.Duration
+	bufferedBlobs  map[digest.Digest]bool
+	hungBlobWrites []func()
+	currentWrite   *Write
+	taskDeadline   time.Duration
 }
 
 func (s *simulator) addReplica() *simulatedReplica {
 	replica := &simulatedReplica{simulator: s, id: uint64(len(s.replicas) + 1), disk: newSimulatedDisk(), diskLatency: 4 * time.Millisecond}
+	replica.supersededBlobs = map[digest.Digest]bool{}
 	s.replicas = append(s.replicas, replica)
 	return replica
 }
 
 func (r *simulatedReplica) HasBlob(name digest.Digest) bool { return r.disk.blobs[name] }
 func (r *simulatedReplica) GetSize(digest.Digest) int64     { return 1 }
+
+func (r *simulatedReplica) PollHealth() (oldestOperation uint64, err error) {
+	if len(r.hungBlobWrites) > 0 {
+		return 1, nil
+	}
+	return 0, nil
+}
 
 func (r *simulatedReplica) PinBlobs(names ...digest.Digest) func() {
 	for _, name := range names {
@@ -140,8 +162,12 @@ func (r *simulatedReplica) startProcess() {
 	}
 	r.machine, r.pinCounts, r.callbacks = &historyMachine{replica: r}, map[digest.Digest]int{}, map[uint64]func(Result){}
 	r.bufferedBlobs = map[digest.Digest]bool{}
+	peers := s.peers
+	if r.configuredPeers != nil {
+		peers = r.configuredPeers
+	}
 	core, err := NewCore(Config{
-		ID: r.id, Peers: s.peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
+		ID: r.id, Peers: peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
 		SnapshotEntryCount: simulatedSnapshotEntryCount, SnapshotBlobBytes: 1 << 30,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 	})
@@ -164,12 +190,12 @@ func (r *simulatedReplica) crashProcess(keepsWrite bool) {
 	if r.currentWrite != nil && keepsWrite && !r.isDiskFull {
 		r.disk.appendWrite(r.currentWrite)
 	}
-	r.core, r.currentWrite, r.pausedEvents, r.pausedUntil = nil, nil, nil, 0
+	r.core, r.currentWrite, r.pausedEvents, r.pausedUntil, r.hungBlobWrites = nil, nil, nil, 0, nil
 }
 
 func (r *simulatedReplica) replaceDisk(disk simulatedDisk) {
 	r.crashProcess(false)
-	r.disk, r.isDamaged = disk, true
+	r.disk, r.isDamaged, r.hasForeignDisk = disk, true, false
 	r.damageCount++
 }
 
@@ -203,13 +229,22 @@ func (r *simulatedReplica) processEvent(run func()) {
 	}
 	r.pausedEvents = r.pausedEvents[:0]
 	output := r.core.FlushOutput()
+	if r.hasForeignDisk && output.Err != nil {
+		r.stopError = output.Err
+		r.replaceDisk(newSimulatedDisk())
+		r.startProcess()
+		return
+	}
+	if r.hasForeignDisk && (r.core.reads.ready || r.core.IsLeader()) {
+		s.reportViolation(true, "replica %d serves with the log of another history", r.id)
+	}
 	if output.Err != nil {
 		s.reportViolation(errors.Is(output.Err, ErrDiverged), "replica %d stopped: %v", r.id, output.Err)
 	}
 	if r.core.IsLeader() {
 		s.observeLeader(r.id, r.core.term)
 	}
-	r.isDamaged = r.isDamaged && r.core.recovery != nil
+	r.isDamaged = r.isDamaged && r.core.recovery != nil || r.hasForeignDisk
 	for _, message := range output.Messages {
 		s.sendMessage(message)
 	}
@@ -238,16 +273,15 @@ func (r *simulatedReplica) drawDiskLatency() time.Duration {
 
 func (r *simulatedReplica) startWrite(write *Write) {
 	r.checkBlobs(write, "is writing")
-	if r.currentWrite = write; !write.Recovered {
-		r.marker = nil
-	}
+	r.currentWrite = write
 	latency := r.drawDiskLatency()
 	r.scheduleWhileRunning(latency, func() {
 		if r.currentWrite = nil; r.isDiskFull {
 			r.core.CompleteWrite(latency, ErrDiskFailed)
 			return
 		}
-		if r.disk.appendWrite(write); write.Recovered {
+		r.disk.appendWrite(write)
+		if r.marker = nil; write.Recovered {
 			r.marker = new(write.WriteID)
 		}
 		r.core.CompleteWrite(latency, nil)
@@ -263,7 +297,7 @@ func (r *simulatedReplica) checkBlobs(write *Write, action string) {
 		names = append(names, content.Blobs...)
 	}
 	for _, name := range names {
-		if !r.HasBlob(name) && !r.simulator.corruptBlobs[name] {
+		if !r.HasBlob(name) && !r.simulator.corruptBlobs[name] && !r.supersededBlobs[name] {
 			r.simulator.reportViolation(false, "replica %d %s a reference to the missing blob %d", r.id, action, decodeNumber(name[:]))
 		}
 	}
@@ -279,14 +313,28 @@ func (r *simulatedReplica) collectGarbage() {
 }
 
 func (r *simulatedReplica) storeBlob(name digest.Digest, onResult func(error)) {
+	if r.isBlobVolumeHung {
+		r.hungBlobWrites = append(r.hungBlobWrites, func() { r.storeBlob(name, onResult) })
+		return
+	}
 	r.scheduleWhileRunning(r.drawDiskLatency(), func() {
-		if r.isDiskFull {
+		if r.isDiskFull || r.blobLimit > 0 && len(r.disk.blobs) >= r.blobLimit {
+			r.recordSupersededBlobs()
 			onResult(ErrDiskFailed)
 			return
 		}
 		r.disk.blobs[name] = true
 		onResult(nil)
 	})
+}
+
+// recordSupersededBlobs lets a replica that has no space for a snapshot delete the blobs that the state no longer retains.
+func (r *simulatedReplica) recordSupersededBlobs() {
+	if history := r.simulator.history; r.core.isHoldingSnapshot() {
+		for _, command := range history[:max(0, len(history)-retainedBlobCount)] {
+			r.supersededBlobs[getCommandBlob(command)] = true
+		}
+	}
 }
 
 func (r *simulatedReplica) fetchBlob(name digest.Digest) {

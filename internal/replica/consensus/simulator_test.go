@@ -151,6 +151,9 @@ func (s *simulator) sendMessage(message Message) {
 	if s.blockedLinks[route] || s.isDropped != nil && s.isDropped(message) {
 		return
 	}
+	if s.getReplica(message.From).isEarlierRelease {
+		message.Formation = nil
+	}
 	key := laneKey{route, message.GetLane()}
 	s.laneDeadlines[key] = max(s.laneDeadlines[key], s.now+s.drawLinkDelay(route))
 	s.scheduleEvent(s.laneDeadlines[key]-s.now, func() {
@@ -262,10 +265,14 @@ func (s *simulator) submitRead(reader *simulatedReplica, onResult func(error)) {
 }
 
 func (s *simulator) submitReplacement(origin *simulatedReplica, oldID, newID uint64) {
+	s.requestReplacement(origin, oldID, newID, func(error) {})
+}
+
+func (s *simulator) requestReplacement(origin *simulatedReplica, oldID, newID uint64, onResult func(error)) {
 	s.lastRequestID++
 	proposal := &Proposal{RequestID: s.lastRequestID, Replacement: &Replacement{OldID: oldID, NewID: newID, Address: fmt.Sprint("host", newID)}}
 	origin.processEvent(func() {
-		origin.callbacks[proposal.RequestID] = func(Result) {}
+		origin.callbacks[proposal.RequestID] = func(result Result) { onResult(result.Err) }
 		origin.core.ProposeRequest(proposal)
 	})
 }

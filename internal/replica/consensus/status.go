@@ -34,6 +34,10 @@ type Status struct {
 	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
 	// DiskError is the current failure of the local disk.
 	DiskError string `json:"disk_error,omitempty"`
+	// MissingBlobCount counts the blobs that the log refers to and that are being fetched again.
+	// LostBlobCount counts those that no member has.
+	MissingBlobCount int `json:"missing_blob_count,omitempty"`
+	LostBlobCount    int `json:"lost_blob_count,omitempty"`
 }
 
 // Voter describes one member of the cluster.
@@ -65,6 +69,7 @@ func (c *Core) GetStatus() Status {
 		LastIndex: c.storage.lastIndex, CommitIndex: c.storage.hardState.GetCommit(),
 		AppliedIndex: c.applied.position.Index, SnapshotIndex: c.storage.snapshotIndex,
 		Ready: c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
+		MissingBlobCount: len(c.repairs.blobs) - c.repairs.lostCount, LostBlobCount: c.repairs.lostCount,
 	}
 	if c.recovery != nil {
 		status.AwaitedPeers = c.listAwaitedPeers()

@@ -77,9 +77,12 @@ func (c *Core) loadDisk() error {
 	c.installSnapshot(snapshot, content)
 	entries := disk.listEntriesAfter(0)
 	c.acceptEntries(entries)
-	for _, name := range slices.Concat(content.Blobs, listEntryBlobs(entries)) {
-		c.requestBlob(Fetch{Digest: name})
+	for _, entry := range entries {
+		if entry.GetIndex() <= c.storage.hardState.GetCommit() {
+			c.observeCommittedEntry(entry)
+		}
 	}
+	c.scheduleRepairs(listEntryBlobs(entries))
 	return nil
 }
 
@@ -123,9 +126,10 @@ func (c *Core) acceptEntries(entries []*raftpb.Entry) {
 	if names := listEntryBlobs(entries); len(names) > 0 {
 		c.storage.entryReferences = append(c.storage.entryReferences, reference{c.storage.lastIndex, c.config.Blobs.PinBlobs(names...)})
 	}
+	c.applied.changeIndices = slices.DeleteFunc(c.applied.changeIndices, func(index uint64) bool { return index >= entries[0].GetIndex() })
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			c.applied.lastChangeIndex = entry.GetIndex()
+			c.applied.changeIndices = append(c.applied.changeIndices, entry.GetIndex())
 		}
 	}
 }
@@ -135,7 +139,8 @@ func (c *Core) acceptSnapshot(snapshot *raftpb.Snapshot, content snapshotContent
 	c.pinSnapshot(snapshot.GetMetadata().GetIndex(), content.Blobs)
 	c.applied.restoredIndex = snapshot.GetMetadata().GetIndex()
 	c.applied.confState = snapshot.GetMetadata().GetConfState()
-	c.applied.lastChangeIndex = 0
+	c.applied.changeIndices = nil
+	c.formation.own = c.formation.own.mergeWith(content.Formation)
 	c.setMembership(content.Membership)
 }
 
@@ -147,7 +152,9 @@ func (c *Core) pinSnapshot(index uint64, names []digest.Digest) {
 func (c *Core) installSnapshot(snapshot *raftpb.Snapshot, content snapshotContent) {
 	metadata := snapshot.GetMetadata()
 	c.setDurableSnapshot(metadata.GetIndex(), content.Blobs, metadata.GetIndex())
-	c.output.Tasks = append(c.output.Tasks, &Task{restore: &Position{metadata.GetTerm(), metadata.GetIndex()}, state: content.State})
+	c.output.Tasks = append(c.output.Tasks, &Task{
+		restore: &Position{metadata.GetTerm(), metadata.GetIndex()}, state: content.State, termStarts: content.TermStarts,
+	})
 }
 
 // setDurableSnapshot unpins the blobs of older snapshots and of the entries up to compactedIndex.
@@ -156,6 +163,25 @@ func (c *Core) setDurableSnapshot(index uint64, names []digest.Digest, compacted
 	storage.snapshotIndex, storage.snapshotBlobs = index, names
 	storage.snapshotReferences = releaseReferences(storage.snapshotReferences, index-1)
 	storage.entryReferences = releaseReferences(storage.entryReferences, compactedIndex)
+	c.scheduleRepairs(names)
+}
+
+// releaseSupersededBlobs makes room for the blobs of the leader's snapshot. That snapshot is committed, so no replica
+// needs the blobs that only the durable snapshot refers to. Those of the entries stay, because a follower may need them.
+func (c *Core) releaseSupersededBlobs(snapshot *raftpb.Snapshot) {
+	storage := &c.storage
+	if snapshot.GetMetadata().GetIndex() <= storage.snapshotIndex {
+		return
+	}
+	content, err := decodeSnapshot(snapshot)
+	checkInvariant(err)
+	isRetained := make(map[digest.Digest]bool, len(content.Blobs))
+	for _, name := range content.Blobs {
+		isRetained[name] = true
+	}
+	storage.snapshotBlobs = slices.DeleteFunc(slices.Clone(storage.snapshotBlobs), func(name digest.Digest) bool { return !isRetained[name] })
+	retained := reference{storage.snapshotIndex, c.config.Blobs.PinBlobs(storage.snapshotBlobs...)}
+	storage.snapshotReferences = append(releaseReferences(storage.snapshotReferences, storage.snapshotIndex), retained)
 }
 
 func releaseReferences(references []reference, lastIndex uint64) []reference {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,10 +30,13 @@ const (
 	maximumIdlePollCount = 5
 )
 
-var errInFlight = errors.New("the blob is already on its way")
+var (
+	errInFlight  = errors.New("the blob is already on its way")
+	errNotOnPeer = errors.New("the peer lacks the blob")
+)
 
 // FetchBlob makes a blob durable on the local disk. The error wraps blob.ErrWriteFailed if the disk refused
-// it, and blob.ErrNotFound if no reachable peer supplied it.
+// it, and blob.ErrNotFound if no reachable peer supplied it. It also wraps consensus.ErrNoCopy if every member lacks it.
 func (t *Transport) FetchBlob(ctx context.Context, fetch consensus.Fetch) error {
 	results := t.fetches.DoChan(string(fetch.Digest[:]), func() (any, error) {
 		if !t.addWorker() {
@@ -53,6 +57,7 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 	t.waitForPush(fetch)
 	var delay time.Duration // before the pass
 	cause := errors.New("no peer is reachable")
+	isLacking := map[uint64]bool{t.config.ID: true}
 	for range fetchPassCount {
 		if t.waitForBlob(t.lifetime, fetch.Digest, delay) {
 			return nil
@@ -61,8 +66,14 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 			if cause = t.fetchFromPeer(source, fetch.Digest); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
 				return cause
 			}
+			isLacking[source.id] = errors.Is(cause, errNotOnPeer)
 		}
 		delay = fetchRetryInterval
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(t.addresses)), func(id uint64) bool { return !isLacking[id] }) {
+		cause = consensus.ErrNoCopy
 	}
 	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
 }

@@ -26,7 +26,7 @@ func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error
 			return fmt.Errorf("%w: %s has no content and is not in the local store", blob.ErrNotFound, name)
 		}
 	}
-	targets := t.listReachablePeers()
+	targets := t.listReachableMembers()
 	finished := make(chan struct{}, len(targets))
 	for _, target := range targets {
 		go func() {

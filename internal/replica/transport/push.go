@@ -108,7 +108,7 @@ func (t *Transport) DistributeBlob(ctx context.Context, name digest.Digest, cont
 		t.localWriteBytes.Release(weight)
 		return errClosed
 	}
-	for _, target := range t.listReachablePeers() {
+	for _, target := range t.listReachableMembers() {
 		target.pushes.addBlob(pushedBlob{name: name, content: content})
 	}
 	release := t.claimBlob(name, content)

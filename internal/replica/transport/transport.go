@@ -178,7 +178,11 @@ func (t *Transport) callPeer(ctx context.Context, target *peer, method, path str
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // the status is the error; the text only explains it
-		return nil, fmt.Errorf("replica %d replied %s: %q", target.id, response.Status, text)
+		err := fmt.Errorf("replica %d replied %s: %q", target.id, response.Status, text)
+		if response.StatusCode == http.StatusNotFound {
+			err = fmt.Errorf("%w: %w", errNotOnPeer, err)
+		}
+		return nil, err
 	}
 	return response, nil
 }
@@ -203,7 +207,7 @@ func (t *Transport) IsReachable(id uint64) bool {
 
 // HasReachablePeer reports whether this replica has a lease and IsReachable is true for any member.
 func (t *Transport) HasReachablePeer() bool {
-	return len(t.listReachablePeers()) > 0
+	return len(t.listReachableMembers()) > 0
 }
 
 func (t *Transport) findPeer(id uint64) *peer {
@@ -212,14 +216,21 @@ func (t *Transport) findPeer(id uint64) *peer {
 	return t.peers[id]
 }
 
-// listReachablePeers returns the members with which blobs may be exchanged.
+// listReachablePeers returns the replicas with which blobs may be exchanged. Their messages are obeyed too, whether or
+// not this replica's membership, which may be obsolete, lists them.
 func (t *Transport) listReachablePeers() []*peer {
 	if !t.config.HasLease() {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(t.peers)), func(candidate *peer) bool {
-		return t.addresses[candidate.id] == "" || candidate.getSession().Err() != nil
-	})
+	return slices.DeleteFunc(slices.Collect(maps.Values(t.peers)), func(candidate *peer) bool { return candidate.getSession().Err() != nil })
+}
+
+// listReachableMembers omits the peers that are not members, such as a replaced one.
+func (t *Transport) listReachableMembers() []*peer {
+	peers := t.listReachablePeers()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.DeleteFunc(peers, func(candidate *peer) bool { return t.addresses[candidate.id] == "" })
 }

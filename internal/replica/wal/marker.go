@@ -59,7 +59,7 @@ func (m *marker) writeFile(writeID consensus.WriteID) (err error) {
 	return nil
 }
 
-// removeFile is called only before the first write.
+// removeFile is called only before the first call of writeFile.
 func (m *marker) removeFile() error {
 	if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("remove the runtime marker: %w", err)

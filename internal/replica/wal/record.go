@@ -44,6 +44,20 @@ func encodeRecord(replicaID uint64, write *consensus.Write) ([]byte, error) {
 	return encoded, nil
 }
 
+// containsRecord reports whether a complete record of the replica starts at any offset of content.
+func containsRecord(content []byte, replicaID uint64) bool {
+	const replicaIDOffset = checksumSize + 8
+	for ; len(content) >= replicaIDOffset+8; content = content[1:] {
+		if binary.LittleEndian.Uint64(content[replicaIDOffset:]) != replicaID {
+			continue
+		}
+		if decoded, _ := decodeRecord(content); decoded != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // decodeRecord returns the record at the start of content and its size, or nil if it is incomplete or damaged.
 func decodeRecord(content []byte) (decoded *record, size int) {
 	if len(content) < checksumSize {

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/replica/consensus"
@@ -28,6 +29,9 @@ type Log struct {
 	marker *marker
 	// file is nil while the log does not exist or is being replaced.
 	file *os.File
+	// retained is the valid start of a damaged file. The next write replaces the file, and until then the damage
+	// remains as evidence that the log is old.
+	retained []byte
 	// size is the end of the last complete record.
 	size int64
 	// writeID is that of the last write that reached the disk.
@@ -39,17 +43,19 @@ type State struct {
 	Disk *consensus.Disk
 	// Marker is nil without a valid runtime marker.
 	Marker *consensus.WriteID
+	// IsTruncated reports that the log ends at damage which an interrupted write does not explain.
+	IsTruncated bool
 }
 
 // OpenLog reads the log of replica id. The caller must hold the lock of dataDirectory.
 //
 // A damaged record ends the log. That is normal for the last write before a power loss. Damage to an earlier
-// record leaves an old disk, which the marker exposes and the recovery protocol repairs.
+// record leaves an old disk, which the recovery protocol repairs.
 func OpenLog(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Logger) (*Log, State, error) {
 	log := &Log{path: filepath.Join(dataDirectory, "raft.log"), id: id}
 	state := State{Disk: consensus.NewDisk()}
 	if err := durable.RemoveTemporaries(dataDirectory); err != nil {
-		return nil, state, err
+		logger.Warn("deleting temporary files failed", "error", err)
 	}
 	var err error
 	if log.marker, state.Marker, err = openMarker(runtimeDirectory); err != nil {
@@ -59,11 +65,16 @@ func OpenLog(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Log
 	if errors.Is(err, fs.ErrNotExist) {
 		return log, state, nil
 	}
-	if err == nil {
-		err = log.replayRecords(content, state.Disk)
-	}
-	if err != nil {
+	if err != nil && len(content) == 0 {
 		return nil, state, fmt.Errorf("read %q: %w", log.path, err)
+	}
+	if replayError := log.replayRecords(content, state.Disk); replayError != nil {
+		return nil, state, fmt.Errorf("read %q: %w", log.path, errors.Join(err, replayError))
+	}
+	if state.IsTruncated = err != nil || containsRecord(content[log.size:], id); state.IsTruncated {
+		logger.Warn("the log is damaged before its end; recovering the remainder from the peers", "path", log.path, "offset", log.size, "error", err)
+		log.retained = content[:log.size]
+		return log, state, nil
 	}
 	if discardedBytes := int64(len(content)) - log.size; discardedBytes > 0 {
 		logger.Warn("discarding an incomplete or damaged end of the log", "path", log.path, "bytes", discardedBytes)
@@ -109,11 +120,6 @@ func (l *Log) openFile() (err error) {
 // PersistWrite makes write durable and updates the marker. After an error, the next call must repeat the same write.
 // It rewrites the same bytes, because a failed fsync may have marked the pages clean.
 func (l *Log) PersistWrite(write *consensus.Write) error {
-	if !write.Recovered {
-		if err := l.marker.removeFile(); err != nil {
-			return err
-		}
-	}
 	if write.WriteID != l.writeID { // equal if only the marker failed
 		if err := l.writeRecord(write); err != nil {
 			return err
@@ -121,7 +127,7 @@ func (l *Log) PersistWrite(write *consensus.Write) error {
 		l.writeID = write.WriteID
 	}
 	if !write.Recovered {
-		return nil
+		return l.marker.removeFile() // not earlier, because it may be the only evidence that the log is old
 	}
 	return l.marker.writeFile(write.WriteID)
 }
@@ -131,24 +137,26 @@ func (l *Log) writeRecord(write *consensus.Write) error {
 	switch {
 	case err != nil:
 		return err
+	case write.Snapshot == nil && l.retained != nil:
+		return l.replaceFile(slices.Concat(l.retained, record))
 	case write.Snapshot != nil || l.file == nil:
-		return l.replaceFile(record)
+		return l.replaceFile(append([]byte(versionLine), record...))
 	default:
 		return l.appendRecord(record)
 	}
 }
 
-func (l *Log) replaceFile(record []byte) error {
+func (l *Log) replaceFile(content []byte) error {
 	if l.file != nil {
 		_ = l.file.Close() // every write to it has been synced
 		l.file = nil
 	}
-	if err := durable.WriteFile(l.path, append([]byte(versionLine), record...)); err != nil {
+	if err := durable.WriteFile(l.path, content); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(l.path, os.O_WRONLY, 0)
 	if err == nil {
-		l.file, l.size = file, int64(len(versionLine)+len(record))
+		l.file, l.size, l.retained = file, int64(len(content)), nil
 	}
 	return err
 }
