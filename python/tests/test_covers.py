@@ -118,6 +118,13 @@ def test_only_a_black_rtf_background_hides_text(fill_color, expected):
     assert extract_office_text(content).text == expected
 
 
+def test_rtf_text_in_the_color_of_its_shape_is_skipped():
+    fill = rb"{\sp{\sn fillColor}{\sv 255}}{\sp{\sn fFilled}{\sv 1}}"
+    content = create_rtf_file(is_behind=True).replace(rb"{\sp{\sn fBehind", fill + rb"{\sp{\sn fBehind")
+    content = content.replace(b"Rent", rb"{\colortbl;\red255\green0\blue0;}\cf1 Rent")
+    assert extract_office_text(content).text == "Rent\nTax"
+
+
 def create_picture(color):
     Image.new("RGBA", (9, 9), color).save(output := io.BytesIO(), "PNG")
     return output.getvalue()

@@ -1,5 +1,7 @@
 """Text that is deleted, blacked out or hidden in a word-processor file is not read, and its neighbors are."""
 
+import re
+
 import pytest
 from document_files import OPEN_XML, create_open_document, create_word_file, format_paragraph
 
@@ -46,6 +48,25 @@ def format_styled_table(content):
 def test_rtf_deletion_is_accepted(deletion):
     content = rb"{\rtf1{\*\revtbl{Unknown;}{A;}}Pay %s{\revised\mvt now}.\par}" % deletion
     assert extract_office_text(content).text == "Pay now."
+
+
+@pytest.mark.parametrize("shading", [rb"\chshdng10000\chcfpat0\chcbpat0 ", rb"\cf1\cb1 ", rb"\cf1\shading10000 "])
+def test_rtf_text_on_solid_shading_is_skipped(shading):
+    content = rb"{\rtf1{\colortbl;\red0\green0\blue0;}{%ssecret\par}\pard Rent\par}" % shading
+    assert read_words(content) == ["Rent"]
+
+
+def test_deleted_part_of_a_field_result_in_a_binary_word_file_is_skipped():
+    """LibreOffice keeps the runs of a field that it does not know, so the field gets its type after the export."""
+    begin, separate, end = (f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end"))
+    instruction = "<w:r><w:instrText> UNKNOWNNAME Client </w:instrText></w:r>"
+    deletion = '<w:del w:id="1" w:author="A"><w:r><w:delText>secret</w:delText></w:r></w:del>'
+    body = format_paragraph("Pay ", begin, instruction, separate, "Ac", deletion, "me", end)
+    content = convert_with_libreoffice(create_word_file(body), "doc", "test")
+    old_name, new_name = "UNKNOWNNAME".encode("utf-16-le"), " MERGEFIELD".encode("utf-16-le")
+    content, count = re.subn(rb"\x13.(?=\x14.\x15)", b"\x13\x3b", content)  # The type in the table of fields.
+    assert (count, old_name in content) == (1, True)
+    assert read_words(content.replace(old_name, new_name)) == ["Pay", "Acme"]
 
 
 def test_paragraph_after_a_deleted_cell_mark_is_read():

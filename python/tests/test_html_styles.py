@@ -125,3 +125,13 @@ def test_column_markers_of_edgar_strike_nothing():
 @pytest.mark.parametrize("options", ["<option>kept<option>secret", "<option>secret<option selected>kept"])
 def test_only_the_displayed_option_is_read(options):
     assert extract_html_text(f"<select>{options}</select>").text == "kept"
+
+
+def test_displayed_input_value_is_read():
+    markup = "Rent <input value=410><input type=hidden value=secret><input type=password value=secret>"
+    assert extract_html_text(markup).text == "Rent 410"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text that only a script hides is read")
+def test_text_that_a_script_hides_is_skipped():
+    assert extract_html_text("<p id=note>secret<p>kept<script>note.hidden = true</script>").text == "kept"

@@ -119,3 +119,8 @@ def test_check_boxes_show_their_state():
         for state in ("", "<w:checked/>")
     )
     assert read_body(format_paragraph(first, " may ", second, " may not")).text == "☐ may ☒ may not"
+
+
+def test_part_of_a_text_box_outside_the_page_is_skipped():
+    box = format_text_box(format_paragraph("Rent" + " " * 30 + "secret")).replace("margin-left:0", "margin-left:460pt")
+    assert read_body(box + format_paragraph("Tax")).text == "Rent\nTax"

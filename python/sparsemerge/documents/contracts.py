@@ -5,15 +5,16 @@ import gzip
 import io
 import json
 import lzma
-import re
 import unicodedata
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from sparsemerge.documents.extraction import Extraction, Problem, decode_text, describe_hidden_text, detect_encoding
-from sparsemerge.documents.html import extract_html_text
+from sparsemerge.documents.decoding import detect_encoding, extract_decoded_text
+from sparsemerge.documents.extraction import Extraction, Problem
+from sparsemerge.documents.html import extract_html_file
 from sparsemerge.documents.listing import list_files
+from sparsemerge.documents.markdown import extract_markdown_text
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
 
@@ -26,27 +27,14 @@ JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
     ".jsonl.gz": gzip.open,
     ".jsonl.xz": lzma.open,
 }
-HIDDEN_MARKDOWN = re.compile(
-    r"<!--.*?(?:-->|$)|(?<!~)~~[^~\s][^~]*(?<=\S)~~(?!~)|(?m:^\[[^]\n]*\]: *(?:#|<>) +[^\n]*)"
-    r"|<(del|s|strike|\w+(?=[^<>]*(?:[ :]hidden\b|display: *none|line-through)))\b[^<>]*>.*?</\1>",
-    re.DOTALL,
-)
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
 RECORD_FORMS = 'a JSON object with "text", with "prompt" and "completion", or with "messages"'
 ROLE_SYNONYMS = {"human": "user", "developer": "system", **dict.fromkeys(["gpt", "model", "ai", "bot"], "assistant")}
-
-
-def _extract_markdown(content: bytes) -> Extraction:
-    text = decode_text(content)
-    visible_text = HIDDEN_MARKDOWN.sub("", text)
-    return Extraction(visible_text, describe_hidden_text(len(text) - len(visible_text)))
-
-
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
 EXTRACTORS: dict[str, Callable[[bytes, Path], Extraction]] = {
-    ".txt": lambda content, _: Extraction(decode_text(content)),
-    ".md": lambda content, _: _extract_markdown(content),
-    **dict.fromkeys([".html", ".htm", ".xhtml"], lambda content, path: extract_html_text(decode_text(content), path)),
+    ".txt": lambda content, _: extract_decoded_text(content, Extraction),
+    ".md": lambda content, _: extract_decoded_text(content, extract_markdown_text),
+    **dict.fromkeys([".html", ".htm", ".xhtml"], extract_html_file),
     **dict.fromkeys(OFFICE_SUFFIXES, extract_office_text),
     ".pdf": lambda content, _: extract_pdf_text(content),
 }
@@ -132,7 +120,11 @@ def _check_contract(location: str, contract: Contract) -> Contract | Problem:
 def _read_json_lines(path: Path) -> Iterator[Contract | Problem]:
     opener = next(opener for suffix, opener in JSON_LINES_OPENERS.items() if path.name.lower().endswith(suffix))
     with opener(path, "rb") as file:
-        encoding = detect_encoding(file.read(ENCODING_PREFIX_BYTES))
+        prefix = file.read(ENCODING_PREFIX_BYTES)
+        if prefix[-1:] >= b"\x80":  # The only character that is not ASCII may be incomplete.
+            prefix += file.read(4)
+    encoding, omissions = detect_encoding(prefix)
+    yield from (Problem(str(path), kind, detail) for kind, detail in omissions.items())
     is_empty = True
     with opener(path, "rt", encoding=encoding, errors="surrogateescape") as file:
         for line_number, line in enumerate(iter(lambda: file.readline(MAXIMUM_CONTRACT_BYTES), ""), start=1):
@@ -171,7 +163,11 @@ def _encode_record(record: Any) -> tuple[str, str]:
         case {"prompt": list() | str() as context, "completion": list() | str() as response}:
             return _encode_chat(_parse_messages(context, is_trained=False) + _parse_messages(response, "assistant"))
         case {"instruction": str(instruction), "output": str(completion)}:
-            prompt = "".join(f"{part}\n\n" for part in (record.get("system"), instruction, record.get("input")) if part)
+            turns = record["history"] if isinstance(record.get("history"), list) else []
+            history = [text for turn in turns if isinstance(turn, list) for text in turn]
+            prompt = "".join(
+                f"{part}\n\n" for part in (record.get("system"), *history, instruction, record.get("input")) if part
+            )
             return _encode_record({"prompt": prompt, "completion": completion})
     raise ValueError(f"expected {RECORD_FORMS}")
 

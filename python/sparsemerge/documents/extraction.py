@@ -3,14 +3,8 @@
 import dataclasses
 from pathlib import Path
 
-import chardet
 from tinycss2.color3 import RGBA, parse_color
 
-# DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
-TEXT_ENCODINGS = ["ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"]
-TEXT_ENCODINGS += ["cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"]
-# Otherwise the only £ of a short English text can be taken for the Ł of Windows-1250.
-PRIOR_CONFIDENCES: dict[str | None, float] = {"Windows-1252": 0.05}
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
 MINIMUM_CONTRAST = 40
@@ -50,18 +44,6 @@ def parse_opaque_color(value: str | None) -> list[float] | None:
     """Returns the levels, of 255, of a color of CSS, HTML or Word. A hexadecimal color needs no number sign."""
     color = parse_color(f"#{value}") or parse_color((value or "").replace("darkYellow", "olive"))
     return [255 * channel for channel in color[:3]] if isinstance(color, RGBA) and color.alpha == 1 else None
-
-
-def detect_encoding(content: bytes) -> str:
-    """Returns the name of the codec for `content`, which may be a prefix of a file."""
-    results = chardet.detect_all(content, ignore_threshold=True, include_encodings=TEXT_ENCODINGS, max_bytes=2**31)
-    name = max(results, key=lambda item: item["confidence"] + PRIOR_CONFIDENCES.get(item["encoding"], 0))["encoding"]
-    return name if name and name != "ascii" else "utf-8"
-
-
-def decode_text(content: bytes) -> str:
-    """Decodes a whole file."""
-    return content.decode(detect_encoding(content))
 
 
 def format_list_number(marker: str, number: int) -> str:

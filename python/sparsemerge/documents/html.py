@@ -12,6 +12,7 @@ from inscriptis.model.config import ParserConfig
 from lxml.html import HtmlElement, builder
 from turbohtml.etree import document_fromstring, to_lxml_html
 
+from sparsemerge.documents.decoding import extract_decoded_text
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_number
 from sparsemerge.documents.html_resources import OMITTED_WORD, ResourceEmbedder
 from sparsemerge.documents.html_styles import Styles, compute_styles
@@ -37,6 +38,11 @@ HIDING_DECLARATION = re.compile(
 PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
 * { print-color-adjust: exact !important; font-variant-ligatures: none !important; transition: none !important;
     animation-duration: 0s !important; animation-delay: 0s !important }"""
+
+
+def extract_html_file(content: bytes, path: Path | None) -> Extraction:
+    """Decodes the file `path`, and returns the result of extract_html_text."""
+    return extract_decoded_text(content, lambda markup: extract_html_text(markup, path), is_html=True)
 
 
 def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
@@ -100,6 +106,10 @@ def _convert_to_text(root: HtmlElement, styles: Styles) -> str:
         fonts[element] = font or fonts[element.getparent()]
         element.text = decode_symbols(fonts[element], element.text or "")
         element.tail = decode_symbols(fonts[element.getparent()], element.tail or "")
+    for field in root.xpath(
+        "//input[@value][not(@type) or contains(' text date number email tel ', concat(' ', @type, ' '))]"
+    ):
+        field.tag, field.text = "span", f" {field.get('value')} "
     for ordered_list in root.findall(".//ol"):
         number = int(start) if (start := ordered_list.get("start", "")).isdecimal() else 1
         list_style = styles[ordered_list].get("list-style", "").partition(" ")[0]

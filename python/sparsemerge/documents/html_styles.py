@@ -72,7 +72,9 @@ def compute_styles(root: HtmlElement) -> Styles | None:
         generated = [item[1:] for *_, pseudo_element, items in matches if pseudo_element for item in items]
         if any(OVERLAY_DECLARATION.match(":".join(item)) for item in [*values.items(), *generated]):
             return None
-        if any(_may_hide_text(*item) for item in values.items()) and element.text_content().strip():
+        if any(_may_hide_text(*item) for item in values.items()) and (
+            element.text_content().strip() or element.xpath("descendant-or-self::input[@value]")
+        ):
             return None
         styles[element] = values
     return styles

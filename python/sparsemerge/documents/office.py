@@ -5,8 +5,9 @@ from pathlib import Path
 
 from lxml import etree
 
-from sparsemerge.documents.extraction import Extraction, decode_text
-from sparsemerge.documents.html import extract_html_text
+from sparsemerge.documents.binary_word import erase_deleted_text
+from sparsemerge.documents.extraction import Extraction
+from sparsemerge.documents.html import extract_html_file
 from sparsemerge.documents.open_document import remove_undisplayed_content
 from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, compile_xpath, remove_elements
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -30,7 +31,7 @@ def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
             return WordReader(package).extract_text()
         content, hidden_count = remove_undisplayed_content(content)
     elif HTML_SIGNATURE.match(content):  # Many web applications export HTML with the suffix .doc.
-        return extract_html_text(decode_text(content), path)
+        return extract_html_file(content, path)
     elif not LEGACY_SIGNATURE.match(content):
         raise ValueError("it is damaged, or is not a Word, OpenDocument, RTF or WordPerfect file")
     elif match := RTF_SIGNATURE.match(content):
@@ -38,6 +39,7 @@ def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
     elif b"<?xml" in content[:16]:
         content, hidden_count = _prepare_word_2003_xml(content)
     else:  # Only LibreOffice's own format keeps all the deletions that it imports.
+        content = erase_deleted_text(content) if content.startswith(b"\xd0") else content
         content, hidden_count = remove_undisplayed_content(convert_with_libreoffice(content, "odt", "read it"), content)
     return WordReader(Package(convert_with_libreoffice(content, "docx", "read it")), hidden_count).extract_text(content)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import logging
 import math
 import re
 import statistics
@@ -16,7 +17,7 @@ from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
 from sparsemerge.documents.pdf_forms import FlattenedForm, list_text_fields
-from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each
+from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
 from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
@@ -28,35 +29,52 @@ MINIMUM_FRAGMENT_GAP = 0.9
 MAXIMUM_SKEW_RADIANS = math.radians(15)
 # In characters. The text on a scan is a signature stamp, fax header or Bates number.
 MAXIMUM_STAMP_LENGTH = 400
+# In square points. The images of a page without text are a scan unless they are an icon.
+MAXIMUM_ICON_AREA = 1000
+# The codes of a font without Unicode values are often those of ASCII, but not if this share are control characters.
+MAXIMUM_CONTROL_SHARE = 0.1
+
+# It would advise another build of PDFium for each form with XFA data.
+logging.getLogger("pypdfium2").setLevel(logging.ERROR)
 
 
 def extract_pdf_text(content: bytes) -> Extraction:
     """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
     pages, scanned_indices, words_on_images, hidden_count = [], set(), set(), 0
+    omissions, unmapped_count = {}, 0
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
-        if document.get_formtype() == raw.FORMTYPE_ACRO_FORM:
+        if document.get_formtype() == raw.FORMTYPE_XFA_FULL:
+            return Extraction("", {"unsupported": "it is a dynamic XFA form; print it to PDF in Adobe Reader"})
+        if count := document.count_attachments():
+            omissions["partly unsupported"] = f"its {count} embedded files are not read; save each as a file"
+        if document.get_formtype() != raw.FORMTYPE_NONE:
             document.init_forms()
             raw.FPDF_RemoveFormFieldHighlight(document.formenv)
         for index in range(len(document)):
             with contextlib.closing(document[index]) as pdf_page:
-                objects, text, direction = _load_page(pdf_page)
+                objects, text = _load_page(pdf_page)
                 if _is_image_without_ocr(pdf_page, objects, text.text):
                     words_on_images.update(re.findall(r"[^\W\d]+", text.text))
                     if len(text.text) <= MAXIMUM_STAMP_LENGTH:
                         scanned_indices.add(index)
                 hidden = find_hidden_characters(pdf_page, objects, text)
                 hidden_count += len(hidden)
-                pages.append(_read_page(pdf_page, text, direction, hidden))
+                unmapped = _find_unmapped_characters(text) - hidden
+                unmapped_count += len(unmapped)
+                control_count = sum(not text.text[position].isprintable() for position in unmapped)
+                garbled = unmapped if control_count > MAXIMUM_CONTROL_SHARE * len(unmapped) else set()
+                pages.append(_read_page(pdf_page, text, direction := text.direction, hidden | garbled))
                 if not (fields := list_text_fields(pdf_page)):
                     continue
                 form = FlattenedForm(pdf_page, fields)
             with contextlib.closing(document[index]) as pdf_page:
-                objects, text, _ = _load_page(pdf_page)
+                objects, text = _load_page(pdf_page)
                 own, hidden = form.classify_characters(pdf_page, objects, text)
                 hidden_count += len(hidden - own)
                 for fragment in _read_page(pdf_page, text, direction, own | hidden).fragments:
                     pages[-1].insert_fragment(fragment)
-    omissions = {}
+    if unmapped_count:
+        omissions["possibly garbled"] = f"{unmapped_count} characters have no Unicode value; run OCR on it"
     if scanned_indices:
         omissions["scanned"] = f"{len(scanned_indices)} of {len(pages)} pages are images; run OCR on it"
     if hidden_count:
@@ -74,17 +92,22 @@ def iterate_words(content: bytes, pattern: str) -> Iterator[tuple[str, bool]]:
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         for page in document:
             with contextlib.closing(page):
-                objects, text, _ = _load_page(page)
+                objects, text = _load_page(page)
                 hidden_indices = find_hidden_characters(page, objects, text)
             for match in re.finditer(pattern, text.text):
                 yield match[0], not hidden_indices.isdisjoint(range(*match.span()))
 
 
-def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText, complex]:
-    """Returns the objects, the text and the direction of the text."""
+def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText]:
     remove_undisplayed_actual_text(page, objects := PageObjects(page))
     text_page, direction = _load_upright_text(page)
-    return objects, PageText(text_page, _get_characters(text_page)), direction
+    return objects, PageText(text_page, _get_characters(text_page), direction)
+
+
+def _find_unmapped_characters(text: PageText) -> set[int]:
+    """Returns the indices of the characters for which PDFium returns the font's own code."""
+    errors = call_for_each(raw.FPDFText_HasUnicodeMapError, *text.create_arguments(text.glyph_indices))
+    return set(text.glyph_indices[numpy.array(errors) == 1].tolist())
 
 
 def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> numpy.ndarray:
@@ -126,26 +149,23 @@ def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: s
     if text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes:
         return False  # That mode marks the result of OCR.
     boxes = objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
-    return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (math.prod(page.get_size()) / 2 if text.strip() else 0)
-
-
-def _rotate_boxes(boxes: numpy.ndarray, direction: complex) -> numpy.ndarray:
-    """Returns the boxes in coordinates in which `direction` points to the right."""
-    return boxes if direction == 1 else _rotate_boxes(boxes[..., [1, 2, 3, 0]] * [1, -1, 1, -1], direction / 1j)
+    return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (
+        math.prod(page.get_size()) / 2 if text.strip() else MAXIMUM_ICON_AREA
+    )
 
 
 def _read_page(page: pypdfium2.PdfPage, text: PageText, direction: complex, skipped_indices: set[int]) -> Page:
     if skipped_indices:
         characters = (" " if index in skipped_indices else item for index, item in enumerate(text.text))
-        text = PageText(text.text_page, "".join(characters))
-    bounds = Fragment("", *_rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
+        text = PageText(text.text_page, "".join(characters), direction)
+    bounds = Fragment("", *rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
     fragments = _split_fragments(text, direction) if len(text.starts) else ()
     return Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
 
 
 def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
     """Splits lines at wide gaps. Lines in another direction are watermarks or stamps in the margin, and are skipped."""
-    start_boxes, end_boxes = _rotate_boxes(text.start_boxes, direction), _rotate_boxes(text.end_boxes, direction)
+    start_boxes, end_boxes = rotate_boxes(text.start_boxes, direction), rotate_boxes(text.end_boxes, direction)
     lines = text.line_indices[text.starts]
     is_boundary = numpy.ones(len(lines) + 1, bool)
     is_boundary[1:-1] = lines[1:] != lines[:-1]

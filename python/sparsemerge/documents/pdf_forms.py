@@ -1,4 +1,6 @@
-"""Reads what the text fields of a PDF form display, which can differ from their values."""
+"""Reads what the text fields and typewriter annotations of a PDF file display, which can differ from their values."""
+
+import ctypes
 
 import pypdfium2
 from pypdfium2 import raw
@@ -12,16 +14,31 @@ TEXT_FIELD_TYPES = (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX)
 
 
 def list_text_fields(page: pypdfium2.PdfPage) -> dict[int, int]:
-    """Returns the flags of each text field's annotation, by the annotation's index.
+    """Returns the flags of the annotation of each text field or typed text, by the annotation's index.
 
     A field in a layer (/OC) is omitted, because PDFium draws it even if the layer is hidden.
     """
     return {
         index: raw.FPDFAnnot_GetFlags(annotation)
-        for index, (annotation, _, _) in enumerate(iterate_annotations(page) if page.formenv else ())
-        if raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation) in TEXT_FIELD_TYPES
-        and not raw.FPDFAnnot_HasKey(annotation, b"OC")
+        for index, (annotation, subtype, _) in enumerate(iterate_annotations(page))
+        if _is_text_field(page, annotation, subtype) and not raw.FPDFAnnot_HasKey(annotation, b"OC")
     }
+
+
+def _is_text_field(page: pypdfium2.PdfPage, annotation: raw.FPDF_ANNOTATION, subtype: int) -> bool:
+    if subtype == raw.FPDF_ANNOT_FREETEXT:  # The others are comments.
+        return _get_name(annotation, b"IT").lower() == "freetexttypewriter"
+    if subtype != raw.FPDF_ANNOT_WIDGET:
+        return False
+    if page.formenv and (kind := raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation)) >= 0:
+        return kind in TEXT_FIELD_TYPES
+    # A merge has dropped the field from the catalog. Its type may be inherited, but a check box has a state.
+    return _get_name(annotation, b"FT") in ("Tx", "") and not raw.FPDFAnnot_HasKey(annotation, b"AS")
+
+
+def _get_name(annotation: raw.FPDF_ANNOTATION, key: bytes) -> str:
+    raw.FPDFAnnot_GetStringValue(annotation, key, buffer := (ctypes.c_ushort * 32)(), ctypes.sizeof(buffer))
+    return bytes(buffer).decode("utf-16-le", "replace").rstrip("\0")
 
 
 class FlattenedForm:
@@ -42,7 +59,8 @@ class FlattenedForm:
         for index in reversed(range(raw.FPDFPage_GetAnnotCount(page))):
             if index not in fields or fields[index] & raw.FPDF_ANNOT_FLAG_NOVIEW:
                 raw.FPDFPage_RemoveAnnot(page, index)
-        page.flatten()
+        if raw.FPDFPage_Flatten(page, raw.FLAT_NORMALDISPLAY) == raw.FLATTEN_FAIL:
+            raise ValueError("its form fields cannot be read; print it to PDF")
 
     def classify_characters(
         self, page: pypdfium2.PdfPage, objects: PageObjects, text: PageText

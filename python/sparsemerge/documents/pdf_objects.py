@@ -63,11 +63,19 @@ def has_overlap(boxes: ndarray, box: Iterable[float]) -> ndarray:
     return (boxes[:, 0] <= right) & (boxes[:, 1] <= top) & (boxes[:, -2] >= left) & (boxes[:, -1] >= bottom)
 
 
-class PageText:
-    """The characters of a page, indexed as in PDFium, and the indices and boxes of each word's first and last one."""
+def rotate_boxes(boxes: ndarray, direction: complex) -> ndarray:
+    """Returns the boxes in coordinates in which `direction` points to the right."""
+    return boxes if direction == 1 else rotate_boxes(boxes[..., [1, 2, 3, 0]] * [1, -1, 1, -1], direction / 1j)
 
-    def __init__(self, text_page: pypdfium2.PdfTextPage, text: str) -> None:
-        self.text_page, self.text = text_page, text
+
+class PageText:
+    """The characters of a page, indexed as in PDFium, and the indices and boxes of each word's first and last one.
+
+    `direction` is that of most baselines: 1, 1j, -1 or -1j.
+    """
+
+    def __init__(self, text_page: pypdfium2.PdfTextPage, text: str, direction: complex) -> None:
+        self.text_page, self.text, self.direction = text_page, text, direction
         codes = numpy.frombuffer(text.encode("utf-32-le", "surrogatepass"), "<u4")
         is_hyphen = (codes == 0xFFFE) | (codes == 2)  # These stand for a hyphen and the line break after it.
         self.line_indices = numpy.cumsum((codes == ord("\r")) | (codes == ord("\n")) | is_hyphen) - is_hyphen
@@ -138,6 +146,14 @@ class PageObjects:
         owners = numpy.arange(len(counts)).repeat(counts).tolist()
         indices = itertools.chain.from_iterable(map(range, filter(None, counts)))
         return owners, call_for_each(raw.FPDFPageObj_GetMark, map(self.handles.__getitem__, owners), indices)
+
+    def compute_matrix(self, index: int) -> ndarray:
+        """Returns the three rows that map the coordinates of an object to those of the page."""
+        matrix = read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, [self.handles[index]]).reshape(3, 2)
+        for span, outer in self._forms if self.is_in_form[index] else ():
+            if span.start <= index < span.stop:
+                matrix = matrix @ outer[:2] + outer * [[0], [0], [1]]
+        return matrix
 
     def find_owners(self, text: PageText) -> ndarray:
         """Returns the index of the object that draws each of `text.glyph_indices`, or -1."""

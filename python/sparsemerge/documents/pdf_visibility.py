@@ -11,7 +11,15 @@ from pypdfium2 import raw
 from scipy.spatial import KDTree
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
-from sparsemerge.documents.pdf_objects import OUTWARD, PageObjects, PageText, call_for_each, has_overlap, read_for_each
+from sparsemerge.documents.pdf_objects import (
+    OUTWARD,
+    PageObjects,
+    PageText,
+    call_for_each,
+    has_overlap,
+    read_for_each,
+    rotate_boxes,
+)
 
 # In points. Lower shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 3
@@ -23,6 +31,12 @@ SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
 MAXIMUM_DARK_LEVEL = 80
 # Text that overlaps more text objects than this counts as invisible.
 MAXIMUM_GROUP_COUNT = 8
+# Of a shape and a text object, in one array.
+MAXIMUM_PAIR_COUNT = 1 << 20
+# A scan has at least this many times as much ink in the boxes of its OCR text as half a line above or below them.
+MINIMUM_INK_RATIO = 1.3
+# Of the glyphs of a scanned page. A stamp in the margin may precede the image.
+MAXIMUM_UNCOVERED_SHARE = 0.05
 
 
 def select_invisible_glyphs(
@@ -43,27 +57,33 @@ def select_invisible_glyphs(
     scan_index = is_scan.nonzero()[0].max(initial=-1)
     is_recognized = is_tested & (is_undrawn | (owners < scan_index)) & text.select_glyphs(objects.boxes[is_image])
 
-    def render_glyphs(is_drawn: ndarray, glyph_mask: ndarray) -> ndarray:
+    def render_objects(is_drawn: ndarray) -> ndarray:
         call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
-        return sample_pixels(page, render_page(page), text.glyph_boxes[glyph_mask])
+        return render_page(page)
 
     def average_over_word(values: ndarray) -> ndarray:
         words = text.is_boundary[:-1].cumsum()
         return numpy.bincount(words, values)[words] / numpy.bincount(words)[words]
 
-    background = render_glyphs(~objects.is_text, is_tested)
+    background = sample_pixels(page, pixels := render_objects(~objects.is_text), text.glyph_boxes[is_tested])
     groups = _separate_overlapping_objects(text.glyph_boxes[is_tested], owners[is_tested], len(is_candidate))
     extents = numpy.where(is_tested, 0.0, 1.0)
     for group in numpy.unique(groups[owners[is_tested & ~is_undrawn]])[:MAXIMUM_GROUP_COUNT]:
         is_member = is_tested & (groups[owners] == group)
         is_drawn = ~objects.is_text
         is_drawn[owners[is_member]] = True
-        changes = abs(render_glyphs(is_drawn, is_member) - background[:, is_member[is_tested]])
+        foreground = sample_pixels(page, render_objects(is_drawn), text.glyph_boxes[is_member])
+        changes = abs(foreground - background[:, is_member[is_tested]])
         is_marked = changes.max(axis=0) >= MINIMUM_CONTRAST
         extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
     # A glyph that only protrudes from a cover is hidden with the rest of its word.
     is_alphanumeric = numpy.array([text.text[index].isalnum() for index in text.glyph_indices.tolist()])
     is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & is_alphanumeric) > 0))
+    # Drawn text is no OCR if the image is pasted over a part of it, or shows something else.
+    if (is_under_image := is_recognized & is_invisible & ~is_undrawn).any():
+        is_pasted = (~is_invisible & ~is_undrawn & (owners < scan_index)).mean() > MAXIMUM_UNCOVERED_SHARE
+        if is_pasted or not _matches_image(page, pixels, text, is_under_image):
+            is_recognized &= is_undrawn
     if is_recognized.any():
         levels = background[:, is_recognized[is_tested]].min(axis=0)
         is_cover[: max(scan_index, is_image.argmax()) + 1] = False
@@ -73,6 +93,17 @@ def select_invisible_glyphs(
         is_blank[is_recognized] &= (brightest <= MAXIMUM_DARK_LEVEL) | is_covered[is_recognized]
         is_invisible &= ~is_recognized | (average_over_word(is_blank) >= 0.5)
     return is_invisible
+
+
+def _matches_image(page: pypdfium2.PdfPage, pixels: ndarray, text: PageText, glyph_mask: ndarray) -> bool:
+    """Reports whether the ink of `pixels` follows the lines of the glyphs."""
+    lines = rotate_boxes(text.read_line_boxes(text.glyph_indices[glyph_mask]), text.direction)
+    offsets = (lines[:, 3:] - lines[:, 1:2]) / 2 * ([0, 1, 0, 1] if text.direction.real else [1, 0, 1, 0])
+    levels = numpy.array(
+        [sample_pixels(page, pixels, text.glyph_boxes[glyph_mask] + sign * offsets).min(axis=0) for sign in (0, -1, 1)]
+    )
+    own_ink, *neighboring_ink = abs(levels - numpy.median(levels)).mean(axis=(1, 2, 3))
+    return bool(own_ink > MINIMUM_INK_RATIO * min(neighboring_ink))
 
 
 def _select_covers(objects: PageObjects) -> ndarray:
@@ -98,14 +129,19 @@ def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes
     is_candidate |= (modes != raw.FPDF_TEXTRENDERMODE_FILL) & (modes != raw.FPDF_TEXTRENDERMODE_FILL_STROKE)
     is_candidate[[owner for owner, mark in zip(*objects.marks, strict=True) if _is_layer(mark)]] = True
     fill_modes = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, objects.select_handles(is_cover))[:, 0]
-    for index, is_filled in zip(is_cover.nonzero()[0], fill_modes, strict=True):
-        is_affected = objects.is_text.copy()
-        if is_filled and colors[3, index] == 255:
-            is_affected[index:] &= abs(colors[:3, index:] - colors[:3, index, None]).max(axis=0) < MINIMUM_CONTRAST
-        if is_affected.any():
-            is_candidate |= is_affected & has_overlap(objects.boxes, objects.boxes[index] - OUTWARD)
+    (cover_indices,), (text_indices,) = is_cover.nonzero(), (objects.is_text & ~is_candidate).nonzero()
+    is_opaque = (fill_modes != 0) & (colors[3, cover_indices] == 255)
+    batch_size = MAXIMUM_PAIR_COUNT // (len(text_indices) + 1) + 1
+    for start in range(0, len(cover_indices), batch_size):
+        batch = slice(start, start + batch_size)
+        areas, boxes = objects.boxes[cover_indices[batch]] - OUTWARD, objects.boxes[text_indices]
+        is_touching = (boxes[:, :2] <= areas[:, None, 2:]) & (boxes[:, 2:] >= areas[:, None, :2])
+        rows, columns = (is_touching[..., 0] & is_touching[..., 1]).nonzero()
+        covers, texts = cover_indices[batch][rows], text_indices[columns]
+        has_contrast = abs(colors[:3, texts] - colors[:3, covers]).max(axis=0, initial=0) >= MINIMUM_CONTRAST
+        is_candidate[texts[~(is_opaque[batch][rows] & (covers < texts) & has_contrast)]] = True
     for box in annotation_boxes:
-        is_candidate |= has_overlap(objects.boxes, box)
+        is_candidate[text_indices] |= has_overlap(objects.boxes[text_indices], box)
     return is_candidate & objects.is_text
 
 

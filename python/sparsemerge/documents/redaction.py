@@ -1,21 +1,18 @@
-"""Finds the characters of a PDF page that are redacted, struck through, or invisible."""
+"""Finds the characters of a PDF page that are redacted, struck through, cropped or invisible."""
 
-import ctypes
 from collections.abc import Iterator
 
 import numpy
-from pypdfium2 import PdfPage, PdfTextPage, raw
+from pypdfium2 import PdfPage, raw
 
 from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS
 from sparsemerge.documents.page_layout import Fragment
-from sparsemerge.documents.pdf_objects import PageObjects, PageText
+from sparsemerge.documents.pdf_objects import OUTWARD, PageObjects, PageText
+from sparsemerge.documents.pdf_strikes import find_struck_areas, list_annotation_strokes
 from sparsemerge.documents.pdf_visibility import select_invisible_glyphs
 
 # In points.
-MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_OVERHANG = 3, 4, 8
 MAXIMUM_TINY_LINE_HEIGHT = 1.25 * MAXIMUM_TINY_POINTS
-# Above the baseline, as fractions of the line height.
-MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.12, 0.5
 
 
 def iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, int, Fragment]]:
@@ -32,10 +29,17 @@ def iterate_annotations(page: PdfPage) -> Iterator[tuple[raw.FPDF_ANNOTATION, in
 
 def find_hidden_characters(page: PdfPage, objects: PageObjects, text: PageText) -> set[int]:
     """Returns indices into `text.text`."""
-    areas = [*find_marked_areas(page), *_find_struck_areas(objects, text.text_page)]
+    if not len(text.glyph_indices):
+        return set()
+    strokes = [
+        points for annotation, _, _ in iterate_annotations(page) for points in list_annotation_strokes(annotation)
+    ]
     undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
     annotations = [box[1:] for _, subtype, box in iterate_annotations(page) if subtype not in undrawn_subtypes]
-    is_hidden = text.select_glyphs(area[1:] for area in areas)
+    is_hidden = text.select_glyphs(area[1:] for area in find_marked_areas(page))
+    is_hidden |= text.select_glyphs(find_struck_areas(objects, text.text_page, text.direction, strokes))
+    if (numpy.vstack([text.start_boxes, text.end_boxes]) * OUTWARD > page.get_bbox() * OUTWARD).any():
+        is_hidden |= ~text.select_glyphs([page.get_bbox()])
     is_hidden |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
     if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
         is_hidden |= _is_tiny(text.read_line_boxes(text.glyph_indices))
@@ -57,21 +61,3 @@ def find_marked_areas(page: PdfPage) -> Iterator[Fragment]:
                 yield Fragment("", *corners.min(axis=0), *corners.max(axis=0))
             if not count:
                 yield box
-
-
-def _find_struck_areas(objects: PageObjects, text_page: PdfTextPage) -> Iterator[Fragment]:
-    """Yields the areas of rules that begin and end in the middle of a line of text."""
-    x, baseline = ctypes.c_double(), ctypes.c_double()
-    for left, bottom, right, top in objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_PATH).tolist():
-        if top - bottom >= MAXIMUM_RULE_HEIGHT or right - left <= MINIMUM_RULE_WIDTH:
-            continue
-        y = (bottom + top) / 2
-        for end in (left, right):
-            index = raw.FPDFText_GetCharIndexAtPos(text_page, end, y, 2 * MAXIMUM_OVERHANG, 2 * MAXIMUM_RULE_HEIGHT)
-            if not raw.FPDFText_GetCharOrigin(text_page, index, x, baseline):
-                break
-            line = Fragment("", *text_page.get_charbox(index, loose=True))
-            if not MINIMUM_STRIKE_HEIGHT < (y - baseline.value) / (line.height_points or 1e-9) < MAXIMUM_STRIKE_HEIGHT:
-                break
-        else:
-            yield line._replace(left=left, right=right)

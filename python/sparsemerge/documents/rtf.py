@@ -3,6 +3,8 @@
 import re
 from collections.abc import Iterator
 
+from sparsemerge.documents.extraction import MINIMUM_CONTRAST
+
 # A control word with its parameter, a control symbol, a brace, or text.
 TOKEN = re.compile(rb"(?s)\\([a-zA-Z]+)(-?\d+)? ?|\\'..|\\.|[{}]|[^\\{}]+")
 DELETION_WORDS = (b"deleted", b"mvf")
@@ -13,8 +15,12 @@ CHARACTER_WORD = re.compile(rb"u|par|line|tab|bin|bullet|chftn|e[mn](dash|space)
 OBJECT_START = re.compile(rb"\{\s*(\\\*)?\\(shp|shpgrp|shppict|pict|object|footnote|do)(?![a-z])")
 # RTF stores each displayed number as a label. Without these control words it is text, and is not counted again.
 LIST_WORD = re.compile(rb"(?<!\\)\\(listtext|ls\d+)\b ?")
-# LibreOffice draws these shapes in front of the text, so their fill is removed, unless it is black (group 1).
-BACKGROUND_SHAPE = re.compile(rb"(?s)(fillColor\W+sv 0\}(?:(?!\\shpinst).)*+)|fBehindDocument\W+sv 1")
+# LibreOffice draws these shapes in front of the text. Group 1 is the color of the fill.
+BACKGROUND_SHAPE = re.compile(rb"(?s)(?:fillColor\W+sv (\d+)\}(?:(?!\\shpinst).)*?)?fBehindDocument\W+sv 1")
+COLOR_TABLE = re.compile(rb"\{\\colortbl((?:[^{}]|\{[^{}]*\})*)\}")
+# The shading of characters (with "ch") or of a paragraph, whose pattern LibreOffice ignores.
+SHADING = re.compile(rb"(?<!\\)(?:\\(?:chshdng|chc[fb]pat)\d+\s*)+|(?<!\\)(?:\\(?:shading|c[fb]pat)\d+\s*)+")
+MINIMUM_SOLID_SHADING = 8500
 
 
 def prepare_rtf(content: bytes) -> bytes:
@@ -25,7 +31,50 @@ def prepare_rtf(content: bytes) -> bytes:
         content = LIST_WORD.sub(b"{}", content)
     # LibreOffice keeps an unknown field, but turns each kind of AUTONUM into SEQ AutoNr.
     content = re.sub(rb"AUTONUM(?=LGL|OUT)", b"_AUTONUM", content)
-    return BACKGROUND_SHAPE.sub(lambda match: match[1] or match[0] + rb"}}{\sp{\sn fFilled}{\sv 0", content)
+    table = COLOR_TABLE.search(content)
+    colors = [
+        list(map(int, re.findall(rb"\\(?:red|green|blue)(\d+)", item)))
+        for item in (table[1] if table else b";").split(b";")[:-1]
+    ]
+    return _remove_background_fills(_replace_solid_shading(content, len(colors)), colors)
+
+
+def _replace_solid_shading(content: bytes, color_count: int) -> bytes:
+    """Turns a nearly solid pattern, and the highlight of macOS, into a background color."""
+
+    def replace_pattern(match: re.Match[bytes]) -> bytes:
+        values = {word: int(number) for word, number in re.findall(rb"\\(?:ch)?([a-z]+)(\d+)", match[0])}
+        if values.get(b"shdng", values.get(b"shading", 0)) < MINIMUM_SOLID_SHADING:
+            return match[0]
+        return rb"\%scbpat%d " % (b"ch" * match[0].startswith(rb"\ch"), values.get(b"cfpat") or color_count)
+
+    content = re.sub(rb"(?<!\\)\\cb(?=\d)", rb"\\chcbpat", content)
+    if (new_content := SHADING.sub(replace_pattern, content)) == content:
+        return content
+    black = rb"\red0\green0\blue0;}"  # It is the automatic color of a pattern.
+    if table := COLOR_TABLE.search(new_content):
+        return new_content[: table.end() - 1] + black + new_content[table.end() :]
+    return re.sub(rb"^\{\\rtf?\d*", lambda match: match[0] + rb"{\colortbl;" + black, new_content)
+
+
+def _remove_background_fills(content: bytes, colors: list[list[int]]) -> bytes:
+    """A fill stays, and so covers its text, if some text of the file would be illegible on it but not on white."""
+    indices = {int(index) for index in re.findall(rb"\\cf(\d+)", content)}
+    text_colors = [
+        color
+        for index, color in enumerate(colors)
+        if index in indices and min(color, default=255) <= 255 - MINIMUM_CONTRAST
+    ]
+
+    def remove_fill(match: re.Match[bytes]) -> bytes:
+        fill = (int(match[1] or 0xFFFFFF) & 0xFFFFFF).to_bytes(3, "little")
+        contrasts = (
+            max(abs(first - second) for first, second in zip(fill, color, strict=False))
+            for color in [[0, 0, 0], *text_colors]
+        )
+        return match[0] if min(contrasts) < MINIMUM_CONTRAST else match[0] + rb"}}{\sp{\sn fFilled}{\sv 0"
+
+    return BACKGROUND_SHAPE.sub(remove_fill, content)
 
 
 def _accept_changes(content: bytes) -> Iterator[bytes]:

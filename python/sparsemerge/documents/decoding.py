@@ -1,0 +1,84 @@
+"""Turns the bytes of a text file or web page into text, and reports an encoding that is in doubt."""
+
+import codecs
+import contextlib
+import dataclasses
+import re
+from collections.abc import Callable
+
+import chardet
+import webencodings
+
+from sparsemerge.documents.extraction import Extraction
+
+# DOS, Macintosh and ISO code pages are absent, because the detector confuses them with Windows-1252.
+TEXT_ENCODINGS = ["ascii", "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"]
+TEXT_ENCODINGS += ["cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "cp949", "gb18030"]
+# Otherwise the only £ of a short English text can be taken for the Ł of Windows-1250.
+PRIOR_CONFIDENCES: dict[str | None, float] = {"Windows-1252": 0.05}
+# A file is refused if an encoding outside TEXT_ENCODINGS has this much more confidence.
+MAXIMUM_CONFIDENCE_DEFICIT = 0.15
+DECLARATION = re.compile(
+    rb"(?is)<!--.*?(?:-->|\Z)|<(?:meta\s[^<>]*?charset|\?xml\s[^<>]*?encoding)\s*=[\s\"']*([\w.:-]+)"
+)
+DECLARATION_PREFIX_BYTES = 64 << 10
+REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
+
+
+def detect_encoding(content: bytes) -> tuple[str, dict[str, str]]:
+    """Returns the name of the codec for `content`, which may be a prefix of a file, and omissions that report a doubt.
+
+    Raises ValueError if the encoding is clearly none of TEXT_ENCODINGS.
+    """
+    if _is_utf_8(content):
+        return "utf-8-sig", {}
+    results = chardet.detect_all(content, ignore_threshold=True, include_encodings=TEXT_ENCODINGS, max_bytes=2**31)
+    scores = {item["encoding"]: item["confidence"] + PRIOR_CONFIDENCES.get(item["encoding"], 0) for item in results}
+    if not (name := max(scores, key=scores.__getitem__)) or name == "ascii":
+        return "utf-8", {}
+    rival = chardet.detect(content, max_bytes=2**31)
+    rival_name, deficit = rival["encoding"] or name, rival["confidence"] - scores[name]
+    if deficit <= 0 or content.decode(rival_name, "replace") == content.decode(name, "replace"):
+        return name, {}
+    if deficit > MAXIMUM_CONFIDENCE_DEFICIT:
+        raise ValueError(f"its encoding seems to be {rival_name}, which is not supported; save it as UTF-8")
+    return name, {"possibly garbled": f"it is read as {name}, but may be {rival_name}; save it as UTF-8"}
+
+
+def extract_decoded_text(content: bytes, extract: Callable[[str], Extraction], is_html: bool = False) -> Extraction:
+    """Decodes a whole file, and returns the result of `extract` with the problems of the decoding."""
+    name, omissions = (
+        (declared, {}) if is_html and (declared := _get_declared_encoding(content)) else detect_encoding(content)
+    )
+    try:
+        text, is_damaged = content.decode(name), False
+    except UnicodeDecodeError:
+        if name != "utf-8-sig":
+            raise
+        text, is_damaged = content.decode(name, "replace"), True
+    extraction = extract(text)
+    if is_damaged and (count := extraction.text.count(REPLACEMENT)):
+        omissions = {"possibly garbled": f"{count} characters are not UTF-8, unlike the rest; correct them"}
+    return dataclasses.replace(extraction, omissions=extraction.omissions | omissions)
+
+
+def _is_utf_8(content: bytes) -> bool:
+    """Reports whether there are multibyte sequences, and at least two of them for each invalid one."""
+    text = codecs.getincrementaldecoder("utf-8")("replace").decode(content)
+    invalid_count = text.count(REPLACEMENT) - content.count(REPLACEMENT.encode())
+    valid_count = len(text) - len(text.encode("ascii", "ignore")) - invalid_count
+    return content.startswith(codecs.BOM_UTF8) or (valid_count >= max(1, 2 * invalid_count) and b"\0" not in content)
+
+
+def _get_declared_encoding(content: bytes) -> str | None:
+    """Ignores a declaration that the bytes contradict, as after an editor has saved the page in another encoding."""
+    label = next(filter(None, DECLARATION.findall(content, 0, DECLARATION_PREFIX_BYTES)), b"")
+    if (
+        (encoding := webencodings.lookup(label.decode()))
+        and not encoding.name.startswith("utf")
+        and not _is_utf_8(content)
+    ):
+        with contextlib.suppress(UnicodeDecodeError, LookupError):
+            content.decode(encoding.codec_info.name)
+            return encoding.codec_info.name
+    return None

@@ -1,0 +1,90 @@
+"""Markdown loses only what a viewer hides, and a wrong encoding is never silent."""
+
+import json
+
+import pytest
+
+from sparsemerge.documents.contracts import ENCODING_PREFIX_BYTES, read_file
+
+FRENCH = "Le fournisseur s\N{RIGHT SINGLE QUOTATION MARK}engage à livrer dans un délai de trente jours."
+POLISH = "Wykonawca zobowiązuje się świadczyć usługi zgodnie z umową."
+HEBREW = "הספק יספק את הסחורה בתוך שלושים ימים ממועד חתימת ההסכם."
+
+
+def read_content(path, content):
+    """Returns the kind of each problem and the text of each contract."""
+    path.write_bytes(content)
+    return [getattr(result, "kind", None) or result.text for result in read_file(path)]
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("Pay ~~secret ~5%~~ now", "Pay  now"),
+        ("Pay ~~5%~~ten", "Pay ten"),
+        ("> 1. Pay *1* `~~` ~~secret\n>    secret~~now", "> 1. Pay *1* `~~` now"),
+        ("Pay <DEL>secret</DEL><Company Name>", "Pay <Company Name>"),
+        ("<div hidden><div>secret</div>\n\nsecret\n\n</div>Pay", "Pay"),
+        ("[note]: # (secret\nsecret)\n\nPay", "Pay"),
+        ("Pay\r\n\r\n<!-- secret\r\n\r\nsecret", "Pay"),
+        ("| a | b |\n|---|---|\n| ~~secret~~5 | \\~ &amp; |", "| a | b |\n|---|---|\n| 5 | \\~ &amp; |"),
+        ("Pay " + "<s>secret " * 30_000, "Pay"),
+    ],
+    ids=range(9),
+)
+def test_hidden_markdown_is_skipped(tmp_path, source, expected):
+    assert read_content(tmp_path / "a.md", source.encode()) == ["partly hidden", expected]
+
+
+@pytest.mark.parametrize(
+    "source", ["Notes begin with `<!--`.\n\nPay", "a ~~b\n\nc~~ d", "```\n~~a~~\n```\n<br hidden>b"]
+)
+def test_displayed_markdown_is_kept(tmp_path, source):
+    assert read_content(tmp_path / "a.md", source.encode()) == [source]
+
+
+@pytest.mark.parametrize(
+    ("text", "declared", "actual"),
+    [
+        (POLISH, "iso-8859-2", "iso-8859-2"),
+        ("Prix : 500 €", "iso-8859-15", "iso-8859-15"),
+        (HEBREW, "windows-1255", "cp1255"),
+        ("供應商應交付貨物", "big5", "big5"),
+        (FRENCH, "iso-8859-1", "utf-8"),
+        (FRENCH, "utf-8", "cp1252"),
+    ],
+)
+def test_declared_encoding_is_obeyed_unless_the_bytes_contradict_it(tmp_path, text, declared, actual):
+    markup = f'<!-- <meta charset="koi8-r"> --><meta charset="{declared}"><p>{text}'
+    assert read_content(tmp_path / "a.html", markup.encode(actual)) == [text]
+
+
+def test_stray_byte_affects_only_its_own_character(tmp_path):
+    record = json.dumps({"text": FRENCH}, ensure_ascii=False).encode()
+    assert read_content(tmp_path / "a.html", b"<!-- \xa9 -->" + FRENCH.encode()) == [FRENCH]
+    assert read_content(tmp_path / "a.txt", b"\xa9" + FRENCH.encode()) == ["possibly garbled", f"\ufffd{FRENCH}"]
+    assert read_content(tmp_path / "a.jsonl", b'{"text": "\xa9"}\n' + record) == ["unreadable", FRENCH]
+
+
+def test_character_at_the_end_of_the_prefix_is_utf_8(tmp_path):
+    line = '{"text": "é"}'.encode()
+    assert read_content(tmp_path / "a.jsonl", b"\n" * (ENCODING_PREFIX_BYTES - line.index(b"\xa9")) + line) == ["é"]
+
+
+@pytest.mark.parametrize(
+    ("text", "encoding", "expected_kind"),
+    [(HEBREW, "cp1255", "unreadable"), (POLISH, "iso-8859-2", "possibly garbled")],
+)
+def test_undeclared_other_encoding_is_reported(tmp_path, text, encoding, expected_kind):
+    assert read_content(tmp_path / "a.txt", text.encode(encoding))[0] == expected_kind
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a very short text file is silently read as Windows-1252")
+def test_very_short_file_in_another_code_page_is_right_or_reported(tmp_path):
+    assert read_content(tmp_path / "a.txt", "Fee: 5 zł".encode("cp1250"))[0] in ("Fee: 5 zł", "possibly garbled")
+
+
+def test_history_of_an_alpaca_record_precedes_its_instruction(tmp_path):
+    record = {"history": [["Rent?", "410"]], "instruction": "Tax?", "output": "5"}
+    (text,) = read_content(tmp_path / "a.jsonl", json.dumps(record).encode())
+    assert json.loads(text) == {"prompt": "Rent?\n\n410\n\nTax?\n\n", "completion": "5"}
