@@ -127,3 +127,8 @@ def test_font_without_unicode_values_is_reported():
 def test_icon_on_a_blank_page_is_no_scan():
     icon = "9 0 0 9 20 770 cm BI /W 1 /H 1 /CS /G /BPC 8 ID a EI"
     assert extract_pdf_text(create_pdf(draw_lines("Rent"), icon)).omissions == {}
+
+
+def test_outline_of_a_glyph_strikes_nothing():
+    outline = "0.3 w 60 739 m 60 749 67 749 67 739 c 60.5 743 m 62 744 64 744 66 743 c S"
+    assert extract_pdf_text(create_pdf(draw_lines("each") + outline)).text == "each"

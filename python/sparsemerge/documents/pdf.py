@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import logging
 import math
 import re
 import statistics
@@ -16,7 +15,7 @@ from sparsemerge.documents.extraction import Extraction
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
-from sparsemerge.documents.pdf_forms import FlattenedForm, list_text_fields
+from sparsemerge.documents.pdf_forms import FlattenedForm, FormDocument, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
 from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
@@ -34,22 +33,16 @@ MAXIMUM_ICON_AREA = 1000
 # The codes of a font without Unicode values are often those of ASCII, but not if this share are control characters.
 MAXIMUM_CONTROL_SHARE = 0.1
 
-# It would advise another build of PDFium for each form with XFA data.
-logging.getLogger("pypdfium2").setLevel(logging.ERROR)
-
 
 def extract_pdf_text(content: bytes) -> Extraction:
     """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
     pages, scanned_indices, words_on_images, hidden_count = [], set(), set(), 0
     omissions, unmapped_count = {}, 0
-    with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
-        if document.get_formtype() == raw.FORMTYPE_XFA_FULL:
+    with contextlib.closing(FormDocument(content)) as document:
+        if document.is_dynamic_form:
             return Extraction("", {"unsupported": "it is a dynamic XFA form; print it to PDF in Adobe Reader"})
         if count := document.count_attachments():
             omissions["partly unsupported"] = f"its {count} embedded files are not read; save each as a file"
-        if document.get_formtype() != raw.FORMTYPE_NONE:
-            document.init_forms()
-            raw.FPDF_RemoveFormFieldHighlight(document.formenv)
         for index in range(len(document)):
             with contextlib.closing(document[index]) as pdf_page:
                 objects, text = _load_page(pdf_page)

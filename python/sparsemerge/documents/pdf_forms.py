@@ -13,6 +13,20 @@ from sparsemerge.documents.redaction import find_hidden_characters, find_marked_
 TEXT_FIELD_TYPES = (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX)
 
 
+class FormDocument(pypdfium2.PdfDocument):
+    """A document whose fields are loaded, also beside XFA data or if a merge has dropped them from its catalog."""
+
+    def __init__(self, content: bytes) -> None:
+        super().__init__(content)
+        self.is_dynamic_form = super().get_formtype() == raw.FORMTYPE_XFA_FULL
+        self.init_forms()
+        raw.FPDF_RemoveFormFieldHighlight(self.formenv)
+
+    def get_formtype(self) -> int:
+        """init_forms loads only this type."""
+        return raw.FORMTYPE_ACRO_FORM
+
+
 def list_text_fields(page: pypdfium2.PdfPage) -> dict[int, int]:
     """Returns the flags of the annotation of each text field or typed text, by the annotation's index.
 
@@ -28,12 +42,7 @@ def list_text_fields(page: pypdfium2.PdfPage) -> dict[int, int]:
 def _is_text_field(page: pypdfium2.PdfPage, annotation: raw.FPDF_ANNOTATION, subtype: int) -> bool:
     if subtype == raw.FPDF_ANNOT_FREETEXT:  # The others are comments.
         return _get_name(annotation, b"IT").lower() == "freetexttypewriter"
-    if subtype != raw.FPDF_ANNOT_WIDGET:
-        return False
-    if page.formenv and (kind := raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation)) >= 0:
-        return kind in TEXT_FIELD_TYPES
-    # A merge has dropped the field from the catalog. Its type may be inherited, but a check box has a state.
-    return _get_name(annotation, b"FT") in ("Tx", "") and not raw.FPDFAnnot_HasKey(annotation, b"AS")
+    return raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation) in TEXT_FIELD_TYPES
 
 
 def _get_name(annotation: raw.FPDF_ANNOTATION, key: bytes) -> str:
@@ -59,8 +68,7 @@ class FlattenedForm:
         for index in reversed(range(raw.FPDFPage_GetAnnotCount(page))):
             if index not in fields or fields[index] & raw.FPDF_ANNOT_FLAG_NOVIEW:
                 raw.FPDFPage_RemoveAnnot(page, index)
-        if raw.FPDFPage_Flatten(page, raw.FLAT_NORMALDISPLAY) == raw.FLATTEN_FAIL:
-            raise ValueError("its form fields cannot be read; print it to PDF")
+        page.flatten()
 
     def classify_characters(
         self, page: pypdfium2.PdfPage, objects: PageObjects, text: PageText

@@ -82,12 +82,15 @@ def _list_rule_boxes(objects: PageObjects) -> Iterator[ndarray]:
                 read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, segments),
                 objects.compute_matrix(index),
             )
-            if (is_filled and raw.FPDF_SEGMENT_BEZIERTO in kinds) or not numpy.isfinite([*points, *matrix]).all():
-                yield box  # The parts of outlined glyphs are no rules.
+            is_curved = raw.FPDF_SEGMENT_BEZIERTO in kinds  # The parts of outlined glyphs are no rules.
+            if (is_filled and is_curved) or not numpy.isfinite([*points, *matrix]).all():
+                yield box
                 continue
             points, is_start = points @ matrix[:2] + matrix[2], kinds == raw.FPDF_SEGMENT_MOVETO
             width = is_stroked and read_for_each(raw.FPDFPageObj_GetStrokeWidth, "f4", 1, [handle])[0, 0]
             for part in numpy.split(points, is_start[1:].nonzero()[0] + 1):
+                if is_curved and numpy.ptp(part, axis=0).max() < 2 * MAXIMUM_OVERHANG:
+                    continue
                 yield _enclose_points(part, width * abs(matrix[:2]).max() / 2)
 
 
