@@ -37,9 +37,9 @@ type AgentOptions struct {
 	OnStep func(name string)
 }
 
-// agent has six activities: watchView follows the cluster's view, followCluster reacts to it once for uploads and once
-// for downloads, recordMarks reports the state's mark, enforceLedgerLimit deletes old records, and the socket's handlers
-// issue tasks and accept deltas. None of them holds transitionMutex during a network call.
+// agent has seven activities: watchView follows the cluster's view, followCluster reacts to it once for uploads and once
+// for downloads, recordMarks reports the state's mark, watchRestrictions records restrictions, enforceLedgerLimit deletes
+// old records, and the socket's handlers issue tasks and accept deltas. None holds transitionMutex during a network call.
 type agent struct {
 	directory, tensorDirectory string
 	config                     Config
@@ -139,6 +139,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	group.Go(func() { a.followCluster(agentContext, a.applyView) })
 	group.Go(func() { a.followCluster(agentContext, a.downloadView) })
 	group.Go(func() { a.recordMarks(agentContext) })
+	group.Go(func() { a.watchRestrictions(agentContext) })
 	group.Go(func() { a.enforceLedgerLimit(agentContext) })
 	stop(a.serveTrainer(agentContext, options.OnListen))
 	group.Wait()

@@ -1,11 +1,14 @@
 package member
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
@@ -18,47 +21,93 @@ import (
 // The trainer creates this file when a contract is withdrawn. Its content is ignored.
 const discardRequestFileName = "discard-residual"
 
-// readRestrictions returns the current exclusions, and why the residual must be discarded, or "".
-func readRestrictions(directory string, current *state) (history exclusionHistory, discardReason string, err error) {
-	if history, err = checkExclusions(directory, current); err != nil {
-		return history, "", err
+const restrictionRecordInterval = time.Second
+
+// getDiscardReason returns why the residual must be discarded, or "".
+func getDiscardReason(directory string, history exclusionHistory) (string, error) {
+	if history.IsDiscardDue {
+		return "an exclusion pattern or a privacy budget was added", nil
 	}
-	if history.AddedCount > current.Exclusions.AddedCount {
-		return history, "an exclusion pattern or a privacy budget was added", nil
+	_, err := os.Stat(filepath.Join(directory, discardRequestFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
-	if _, err = os.Stat(filepath.Join(directory, discardRequestFileName)); errors.Is(err, fs.ErrNotExist) {
-		return history, "", nil
-	}
-	return history, "a contract was withdrawn", err
+	return "a contract was withdrawn", err
 }
 
 // isOutboxWithheld reports whether the outbox may predate a restriction. The cluster may have saved it already, so it
 // is not dropped: its round's manifest resolves it, and the next task discards what has returned to the residual.
 func isOutboxWithheld(directory string, current *state) bool {
-	_, discardReason, err := readRestrictions(directory, current)
-	return discardReason != "" || err != nil
+	history, err := checkExclusions(directory, current)
+	if err != nil {
+		return true
+	}
+	discardReason, _ := getDiscardReason(directory, history) // It has a reason with each error.
+	return discardReason != ""
+}
+
+// watchRestrictions records each restriction until ctx ends, also while there is no run or task.
+func (a *agent) watchRestrictions(ctx context.Context) {
+	for {
+		changed := a.changes.GetChannel()
+		a.transitionMutex.Lock()
+		err := a.recordRestrictions()
+		a.transitionMutex.Unlock()
+		if err != nil && protocol.GetCode(err) == "" { // The trainer gets a refusal with its next request.
+			a.reportError(fmt.Errorf("record the restrictions: %w", err))
+		}
+		select {
+		case <-changed:
+		case <-time.After(restrictionRecordInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// recordRestrictions stores the restrictions in the state and its mark, so that a later loss of their files is
+// detected. It refuses a directory that has lost one. The caller holds transitionMutex.
+func (a *agent) recordRestrictions() error {
+	current := a.state.Load()
+	found, err := compareRestrictions(a.directory, current, a.key)
+	if err != nil {
+		return err
+	}
+	next := *current
+	next.Exclusions = found.history
+	// Only a mark that the cluster has recorded may advance, or an old copy could overtake the original's generation.
+	if found.tag != found.history.Tag || (!found.history.IsTagUnverified && found.history.AddedCount > current.ExclusionCount) {
+		if a.view.Load() != nil && !a.isMarkUnrecorded(current) && a.listMissingMarks() == nil {
+			next.advanceMark(protocol.StateMark{ExclusionCount: found.history.AddedCount})
+			next.Exclusions.Tag = found.tag
+		}
+	}
+	if next.Generation != current.Generation || !reflect.DeepEqual(next.Exclusions, current.Exclusions) {
+		if err := a.commitState("exclusions", next); err != nil {
+			return err
+		}
+	}
+	return found.loss
 }
 
 // applyRestrictions precedes each task and delta. After a new restriction it discards the residual, and the task, whose
 // start point contains that residual. The caller holds transitionMutex.
 func (a *agent) applyRestrictions() error {
-	next := *a.state.Load()
-	history, discardReason, err := readRestrictions(a.directory, &next)
-	isUnchanged := discardReason == "" && slices.Equal(history.PatternDigests, next.Exclusions.PatternDigests)
-	if err != nil || isUnchanged || next.Run.getOutbox() != nil {
+	if err := a.recordRestrictions(); err != nil {
 		return err
 	}
-	next.Exclusions = history
-	if discardReason == "" {
-		return a.commitState("exclusions", next)
+	next := *a.state.Load()
+	discardReason, err := getDiscardReason(a.directory, next.Exclusions)
+	if err != nil || discardReason == "" || next.Run.getOutbox() != nil {
+		return err
 	}
 	var records []LedgerRecord
 	if next.Run.Residual != nil {
 		a.logger.Warn("the residual is discarded; saved updates are not affected", "reason", discardReason)
 		records = append(records, LedgerRecord{Event: EventDiscarded, Run: next.Run.ID, Reason: discardReason})
 	}
-	next.Run.Residual, next.Run.Update, next.Run.Task = nil, nil, nil
-	next.advanceMark(protocol.StateMark{ExclusionCount: history.AddedCount}) // A restore cannot bring the residual back.
+	next.Run.Residual, next.Run.Update, next.Run.Task, next.Exclusions.IsDiscardDue = nil, nil, nil, false
+	next.advanceMark() // A restore cannot bring the residual back.
 	a.discardCount.Add(1)
 	if err := a.commitState("discard", next, records...); err != nil {
 		return err

@@ -38,7 +38,7 @@ func TestWithdrawalDiscardsTheResidualAndTheOpenTask(t *testing.T) {
 		m.checkConservation()
 		require.Equal(t, index+1, m.countEvents(member.EventDiscarded))
 	}
-	m.writeMemberFile("exclusions.txt", "") // Deleting a pattern discards nothing.
+	m.writeMemberFile("exclusions.txt", "lifted: acme") // Lifting a pattern discards nothing.
 	m.trainRounds(1)
 	m.checkConservation()
 	require.Zero(t, m.countEvents(member.EventLost))

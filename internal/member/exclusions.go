@@ -2,56 +2,192 @@ package member
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
-// The trainer writes one pattern per line: see python/sparsemerge/commands/scan.py.
-const exclusionsFileName = "exclusions.txt"
+// The trainer writes one pattern per line: see python/sparsemerge/documents/exclusion_store.py. A deleted line looks
+// like a restored file, so only a line with liftedPrefix, or one with confirmedPrefix and a code, ends a restriction.
+const (
+	exclusionsFileName = "exclusions.txt"
+	liftedPrefix       = "lifted:"
+	confirmedPrefix    = "confirmed:"
+)
 
 // exclusionHistory describes the patterns with which a member withholds contracts from training.
 type exclusionHistory struct {
 	PatternDigests []digest.Digest `json:"pattern_digests"`
-	// AddedCount also counts the patterns that the member has deleted since.
+	// AddedCount also counts the patterns that the member has lifted since.
 	AddedCount uint64 `json:"added_count"`
 	// HasOwnBudget counts as one pattern: it withholds every contract from training without privacy.
 	HasOwnBudget bool `json:"has_own_budget,omitempty"`
+	// IsDiscardDue holds from an added pattern until the residual is discarded.
+	IsDiscardDue bool `json:"is_discard_due,omitzero"`
+	// Tag is the RestrictionTag of the state's mark.
+	Tag digest.Digest `json:"tag,omitzero"`
+	// IsTagUnverified holds from a rollback until the directory has the restrictions of Tag.
+	IsTagUnverified bool `json:"is_tag_unverified,omitzero"`
 }
 
-// checkExclusions returns the history with the current patterns. It refuses a directory to which fewer patterns were
-// added than its mark states, because a trainer would then read withheld contracts.
-func checkExclusions(directory string, current *state) (exclusionHistory, error) {
-	path := filepath.Join(directory, exclusionsFileName)
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return exclusionHistory{}, err
+func (h *exclusionHistory) countAddition() {
+	h.AddedCount, h.IsDiscardDue = max(h.AddedCount, h.AddedCount+1), true // A stolen key can store the largest count.
+}
+
+// exclusionFile is the content of exclusionsFileName.
+type exclusionFile struct {
+	path      string
+	isMissing bool
+	// patterns has the digests of those that apply, and namedPatterns also of the lifted ones, in the file's order.
+	patterns, namedPatterns []digest.Digest
+	// knownDigests has namedPatterns, and the digests of untrimmed lines, which releases before 0.5.0 stored.
+	knownDigests map[digest.Digest]bool
+	codes        []string
+}
+
+func readExclusionFile(directory string) (*exclusionFile, error) {
+	file := &exclusionFile{path: filepath.Join(directory, exclusionsFileName), knownDigests: map[digest.Digest]bool{}}
+	content, err := os.ReadFile(file.path)
+	if file.isMissing = errors.Is(err, fs.ErrNotExist); err != nil && !file.isMissing {
+		return nil, err
 	}
-	if err != nil && len(current.Exclusions.PatternDigests) > 0 {
-		return exclusionHistory{}, protocol.NewRefusal(protocol.CodeMalformed, "%s is missing, so training would use withheld contracts; "+
-			"pass its %d --exclude pattern(s) again, or create it empty if none applies", path, len(current.Exclusions.PatternDigests))
+	if bytes.IndexByte(content, 0) >= 0 {
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "%s contains NUL characters; save it as UTF-8", file.path)
 	}
-	history := exclusionHistory{AddedCount: current.Exclusions.AddedCount, HasOwnBudget: current.Exclusions.HasOwnBudget}
-	if privacy := readPrivacyStatus(directory, current); privacy != nil && privacy.BudgetSource == budgetSourceMember && !history.HasOwnBudget {
-		history.HasOwnBudget = true
-		history.AddedCount++
+	for line := range strings.FieldsFuncSeq(string(content), func(character rune) bool { return character == '\n' || character == '\r' }) {
+		text := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
+		if code, isCode := strings.CutPrefix(text, confirmedPrefix); isCode || text == "" {
+			file.codes = append(file.codes, strings.TrimSpace(code))
+			continue
+		}
+		pattern, isLifted := strings.CutPrefix(text, liftedPrefix)
+		patternDigest := digest.ComputeSHA256([]byte(strings.TrimSpace(pattern)))
+		if !isLifted {
+			file.patterns = append(file.patterns, patternDigest)
+		}
+		if !file.knownDigests[patternDigest] {
+			file.namedPatterns = append(file.namedPatterns, patternDigest)
+		}
+		file.knownDigests[patternDigest], file.knownDigests[digest.ComputeSHA256([]byte(line))] = true, true
 	}
-	for pattern := range bytes.FieldsFuncSeq(content, func(character rune) bool { return character == '\n' || character == '\r' }) {
-		patternDigest := digest.ComputeSHA256(pattern)
-		history.PatternDigests = append(history.PatternDigests, patternDigest)
-		if !slices.Contains(current.Exclusions.PatternDigests, patternDigest) {
-			history.AddedCount++
+	return file, nil
+}
+
+// checkConfirmation refuses with problem, unless the file has the code that identifies this loss.
+func (f *exclusionFile) checkConfirmation(problem string, count uint64, digests ...digest.Digest) error {
+	code := digest.ComputeSHA256(fmt.Append(nil, count, digests)).String()[:8]
+	if slices.Contains(f.codes, code) {
+		return nil
+	}
+	return protocol.NewRefusal(protocol.CodeMalformed, "%s, so training would use withheld contracts; pass them again, or, "+
+		"once you have checked that all that still apply are there, add the line `%s %s` to %s", problem, confirmedPrefix, code, f.path)
+}
+
+// restrictions is what a member directory withholds now.
+type restrictions struct {
+	history exclusionHistory
+	// tag is the RestrictionTag for the next mark. Without a key, and while a rollback has lost restrictions, it is history.Tag.
+	tag digest.Digest
+	// loss is the refusal to train while a restriction is missing. history retains that restriction.
+	loss error
+}
+
+// compareRestrictions compares the files of directory with current. Only a caller with the key can verify a tag.
+func compareRestrictions(directory string, current *state, key ed25519.PrivateKey) (restrictions, error) {
+	file, err := readExclusionFile(directory)
+	if err != nil {
+		return restrictions{}, err
+	}
+	result := restrictions{history: current.Exclusions, tag: current.Exclusions.Tag}
+	history, storedDigests := &result.history, map[digest.Digest]bool{}
+	var lostDigests []digest.Digest
+	for _, patternDigest := range history.PatternDigests {
+		if storedDigests[patternDigest] = true; !file.knownDigests[patternDigest] {
+			lostDigests = append(lostDigests, patternDigest)
 		}
 	}
-	if history.AddedCount < current.ExclusionCount {
-		return exclusionHistory{}, protocol.NewRefusal(protocol.CodeMalformed, "the member directory was lost or restored and lacks %d "+
-			"--exclude pattern(s) or --epsilon, so training would use withheld contracts; pass them again, or add a line such as `unused` to %s "+
-			"for each that no longer applies", current.ExclusionCount-history.AddedCount, path)
+	for _, patternDigest := range file.patterns {
+		if !storedDigests[patternDigest] {
+			storedDigests[patternDigest] = true
+			history.countAddition()
+		}
 	}
-	return history, nil
+	if privacy := readPrivacyStatus(directory, current); privacy != nil && privacy.BudgetSource == budgetSourceMember && !history.HasOwnBudget {
+		history.HasOwnBudget = true
+		history.countAddition()
+	}
+	if lostDigests != nil {
+		problem := fmt.Sprintf("%s lacks %d --exclude pattern(s)", exclusionsFileName, len(lostDigests))
+		if file.isMissing {
+			problem = fmt.Sprintf("%s is missing, and had %d --exclude pattern(s)", exclusionsFileName, len(lostDigests))
+		}
+		if result.loss = file.checkConfirmation(problem, history.AddedCount, lostDigests...); result.loss == nil {
+			lostDigests = nil
+		}
+	}
+	history.PatternDigests = slices.Concat(file.patterns, lostDigests)
+	namedPatterns := slices.Concat(file.namedPatterns, lostDigests)
+
+	// A mark of a release before 0.5.0 has no tag, and only its count reveals a lost pattern.
+	if history.IsTagUnverified || history.AddedCount < current.ExclusionCount {
+		if !history.IsTagUnverified || key == nil || !includesTag(key, namedPatterns, history.HasOwnBudget, history.Tag) {
+			problem := "the member directory was lost or restored, and its --exclude patterns and --epsilon are not known to be the earlier ones"
+			if loss := file.checkConfirmation(problem, current.ExclusionCount, history.Tag); loss != nil {
+				result.loss = loss
+				return result, nil
+			}
+		}
+		history.IsTagUnverified, history.AddedCount = false, max(history.AddedCount, current.ExclusionCount)
+	}
+	if key != nil && history.AddedCount > 0 {
+		result.tag = computeTag(key, sumDigests(namedPatterns), history.HasOwnBudget)
+	}
+	return result, nil
+}
+
+// checkExclusions returns the history with the current patterns. It refuses a directory that has lost a restriction.
+func checkExclusions(directory string, current *state) (exclusionHistory, error) {
+	result, err := compareRestrictions(directory, current, nil)
+	if err != nil {
+		return exclusionHistory{}, err
+	}
+	return result.history, result.loss
+}
+
+// sumDigests identifies a set of digests, in any order.
+func sumDigests(digests []digest.Digest) (sum digest.Digest) {
+	for _, item := range digests {
+		subtle.XORBytes(sum[:], sum[:], item[:])
+	}
+	return sum
+}
+
+// computeTag is keyed, so that the cluster cannot test a guess of the patterns.
+func computeTag(key ed25519.PrivateKey, patternSum digest.Digest, hasOwnBudget bool) digest.Digest {
+	mac := hmac.New(sha256.New, key.Seed())
+	mac.Write(fmt.Appendf(nil, "sparsemerge restriction tag 1 %s %t", patternSum, hasOwnBudget))
+	return digest.Digest(mac.Sum(nil))
+}
+
+// includesTag reports whether the restrictions are those of tag, apart from later patterns and an added budget.
+func includesTag(key ed25519.PrivateKey, patterns []digest.Digest, hasOwnBudget bool, tag digest.Digest) bool {
+	var sum digest.Digest
+	for _, pattern := range slices.Concat([]digest.Digest{{}}, patterns) {
+		subtle.XORBytes(sum[:], sum[:], pattern[:])
+		if computeTag(key, sum, hasOwnBudget) == tag || computeTag(key, sum, false) == tag {
+			return true
+		}
+	}
+	return false
 }

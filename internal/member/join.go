@@ -145,7 +145,7 @@ func submitOutbox(ctx context.Context, cluster *client.Client, directory string,
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	view, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
-	if mark := view.Member.StateMark; current.PrivacySequence > 0 && mark != nil && *mark != current.getMark() {
+	if mark := view.Member.StateMark; current.PrivacySequence > 0 && mark != nil && !mark.IsSameState(current.getMark()) {
 		return // See uploadOutbox.
 	}
 	if outbox := current.Run.getDueUpdate(view.View, key); err == nil && outbox != nil {

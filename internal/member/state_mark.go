@@ -14,14 +14,24 @@ import (
 // delta is accepted only once its mark is there. See journal/state-marks.md.
 
 func (s *state) getMark() protocol.StateMark {
-	return protocol.StateMark{Generation: s.Generation, Nonce: s.Nonce, PrivacySequence: s.PrivacySequence, ExclusionCount: s.ExclusionCount}
+	return protocol.StateMark{
+		Generation: s.Generation, Nonce: s.Nonce, PrivacySequence: s.PrivacySequence, ExclusionCount: s.ExclusionCount, RestrictionTag: s.Exclusions.Tag,
+	}
 }
 
-// advanceMark gives the state a new mark that includes its current one and others.
+// advanceMark gives the state a new mark that includes its current one and others. It adopts the tag of the newest
+// of those that have a generation, which only the cluster's marks do.
 func (s *state) advanceMark(others ...protocol.StateMark) {
+	var newest protocol.StateMark
 	for _, other := range others {
+		if other.Generation > newest.Generation {
+			newest = other
+		}
 		s.Generation, s.PrivacySequence = max(s.Generation, other.Generation), max(s.PrivacySequence, other.PrivacySequence)
 		s.ExclusionCount = max(s.ExclusionCount, other.ExclusionCount)
+	}
+	if newest.Generation > 0 {
+		s.Exclusions.Tag, s.Exclusions.IsTagUnverified = newest.RestrictionTag, !newest.RestrictionTag.IsZero()
 	}
 	s.Generation, s.Nonce = s.Generation+1, rand.Uint32()
 }
@@ -54,7 +64,7 @@ func (a *agent) listMissingMarks() []protocol.StateMark {
 func (a *agent) isMarkUnrecorded(current *state) bool {
 	marks := a.listClusterMarks()
 	return marks != nil && marks[0] != nil &&
-		!slices.ContainsFunc(marks, func(mark *protocol.StateMark) bool { return mark != nil && *mark == current.getMark() })
+		!slices.ContainsFunc(marks, func(mark *protocol.StateMark) bool { return mark != nil && mark.IsSameState(current.getMark()) })
 }
 
 // recordMarks sends each new mark to the cluster until ctx ends. It runs beside the upload, which it would otherwise delay.

@@ -137,3 +137,10 @@ def test_review_below_the_data_path_does_not_read_itself(tmp_path):
         )
     assert (tmp_path / "review.jsonl").read_text() == '{"path": "a.txt", "text": "contract"}\n'
     assert result.returncode == 0 and b"'review.jsonl' is skipped" in result.stderr
+
+
+def test_scan_refuses_a_privacy_budget_that_it_would_not_store(tmp_path):
+    (tmp_path / "a.txt").write_text("contract")
+    command = [sys.executable, "-m", "sparsemerge.commands.train", "--data=.", "--scan-only", "--epsilon=3"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True)
+    assert result.returncode == 1 and b"does not store --epsilon" in result.stderr

@@ -1,12 +1,17 @@
 package round
 
-import "sparsemerge/internal/format/protocol"
+import (
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
 
 const (
 	// stateMarkLimit bounds the log entries that one member's marks add per round. An agent sends one.
 	stateMarkLimit = 32
 	// generationLimit keeps the successor of a stored generation from overflowing.
 	generationLimit = 1 << 53
+	// generationStepLimit is the largest increase above generationLimit. With it, every stored mark has a valid successor.
+	generationStepLimit = 1 << 16
 )
 
 // RecordStateMark advances Member.StateMark, unless Mark is from an older copy of the member's disk.
@@ -16,17 +21,22 @@ type RecordStateMark struct {
 }
 
 func (c *RecordStateMark) computeDecision(s *State, _ *Command) (decision, error) {
-	member := s.GetMember(c.Member)
+	member, mark, limit := s.GetMember(c.Member), c.Mark, uint64(generationLimit)
+	if s.HasFormat(ResultFormatVersion) {
+		limit = max(limit, member.StateMark.Generation+generationStepLimit)
+	} else {
+		mark.RestrictionTag = digest.Digest{}
+	}
 	switch {
-	case c.Mark.Generation > generationLimit:
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "generation is %d, above the limit of 2^53", c.Mark.Generation)
-	case c.Mark == member.StateMark || !c.Mark.IncludesMark(member.StateMark):
+	case mark.Generation > limit:
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "generation is %d, above the limit of 2^53", mark.Generation)
+	case mark == member.StateMark || !mark.IncludesMark(member.StateMark):
 		return decision{}, nil
 	case member.Logged.StateMarks >= stateMarkLimit:
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the state mark changed %d times since the last version; wait for the next", stateMarkLimit)
 	}
 	return newEffect(func(auditor) {
-		member.StateMark = c.Mark
+		member.StateMark = mark
 		member.Logged.StateMarks++
 	}), nil
 }

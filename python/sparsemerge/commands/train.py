@@ -99,6 +99,8 @@ def run_trainer() -> None:
     arguments = create_parser().parse_args()
     os.umask(0o077)
     if arguments.scan_only or arguments.print_text:
+        if arguments.epsilon is not None or arguments.no_epsilon:
+            raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
         run_scan(arguments)
         return
     is_main_process = os.environ.get("RANK", "0") == "0"
