@@ -5,9 +5,9 @@
 **A revoked and uninformed majority: no fix is possible.** The argument in [revocation.md](revocation.md#what-cannot-be-achieved) was checked by
 another model and holds. It assumes that a majority must serve without any outside party. `TestUninformedReplicaDoesNotObeyRevokedMajority` is expected to fail.
 
-**A revoked coordinator during an override: fixed for `cluster revoke`.** That argument does not cover an override, because the operator is an informed
+**A revoked coordinator during an override: fixed.** That argument does not cover an override, because the operator is an informed
 outside party. The command now sends the revocations that are stored in the cluster directory, and the coordinator applies them before it gives up its lease.
-`TestOverrideBringsTheRevocations` fails without that. The leader revokes replaced coordinators itself, so the directory need not know of those. Deriving them
+`TestOverrideBringsTheRevocations` fails without that. The leader revokes replaced coordinators itself, so the directory learns of those only from `cluster wait`. Deriving them
 from the ids that `cluster.toml` lacks was rejected: the voter of an unfinished replacement is among those, and may hold the only copy of saved updates.
 
 **False revocations: open.** A node must adopt a revocation from a single coordinator, because a lease has only one informed confirmation. Two coordinators

@@ -22,7 +22,7 @@ func newClusterRevokeCommand() *cobra.Command {
 		Long: "Issue a new key and certificate for NAME, and revoke all its earlier certificates. Coordinators and aggregators\n" +
 			"close their connections with those and refuse new ones. A node is unavailable until it has the new identity.pem,\n" +
 			"so revoke one coordinator at a time. The command needs the authority/ directory, and a majority of the\n" +
-			"coordinators without counting NAME.",
+			"coordinators without counting NAME. A replaced coordinator gets no new certificate.",
 		Example: "  sparsemerge cluster revoke operator\n  sparsemerge cluster revoke monitor\n  sparsemerge cluster revoke aggregator-2",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -31,6 +31,9 @@ func newClusterRevokeCommand() *cobra.Command {
 		revocations, err := cluster.RevokeCertificates(ctx, name)
 		if err != nil {
 			return err
+		}
+		if cluster.IsFormerCoordinator(name) {
+			return printMessage(command, revocations, "Revoked the certificates of the replaced %s.", name)
 		}
 		return printMessage(command, revocations, "Revoked the earlier certificates of %s. Copy %s to each machine that uses it.",
 			name, filepath.Join(cluster.Directory, name, identity.IdentityFile))

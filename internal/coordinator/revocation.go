@@ -55,8 +55,16 @@ func (c *coordinator) listUnrevokedIDs(retiredIDs []uint64) (ids []uint64) {
 }
 
 // revokeRetiredReplicas completes a replacement. Until a replica is retired, a quorum may need it.
+// It also commits again the stored revocations that the state has lost in a restore.
 func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 	due := protocol.Revocations{}
+	c.machine.readState(func(state *round.State) {
+		for name, cutoff := range c.Credentials.GetCommittedRevocations() {
+			if state.HasFormat(round.ReservationFormatVersion) && state.Revocations[name].Before(cutoff) {
+				due[name] = cutoff
+			}
+		}
+	})
 	for _, id := range c.listUnrevokedIDs(c.node.GetStatus().RetiredIDs) {
 		due[identity.FormatNodeName(identity.RoleCoordinator, id)] = identity.PermanentCutoff
 	}

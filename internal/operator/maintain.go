@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,26 +91,12 @@ func (o *Operator) OverrideRecovery(ctx context.Context, id uint64) error {
 	tlsConfig := o.Credentials.GetClientTLSForRole(identity.RoleCoordinator)
 	tlsConfig.GetClientCertificate, tlsConfig.Certificates = nil, []tls.Certificate{certificate}
 	httpClient := client.NewHTTPClient(tlsConfig, client.TransportOptions{UseEnvironmentProxy: true})
-	revocations, err := o.encodeStoredRevocations()
+	revocations, err := json.Marshal(o.Credentials.GetRevocations())
 	if err != nil {
 		return err
 	}
-	httpClient.Transport = revocationSender{httpClient.Transport, revocations}
+	httpClient.Transport = revocationSender{httpClient.Transport, string(revocations)}
 	return client.NewClient(client.Config{HTTP: httpClient}).OverrideRecovery(ctx, server.Address)
-}
-
-// encodeStoredRevocations returns what addRevocations has stored, as the value of protocol.HeaderRevocations.
-func (o *Operator) encodeStoredRevocations() (string, error) {
-	var union protocol.Revocations
-	for _, node := range o.ListNodes()[:len(o.Cluster.Coordinators)] {
-		stored, err := identity.ReadRevocations(node.Directory)
-		if err != nil {
-			return "", err
-		}
-		union, _ = union.ComputeUnion(stored)
-	}
-	content, err := json.Marshal(union)
-	return string(content), err
 }
 
 // revocationSender informs a coordinator that cannot ask a majority for the revocations.
@@ -124,18 +111,56 @@ func (s revocationSender) RoundTrip(request *http.Request) (*http.Response, erro
 	return s.transport.RoundTrip(request)
 }
 
-// addRevocations commits revocations, and stores them in the directories from which coordinators are installed again.
+// addRevocations commits revocations, and stores them in the cluster directory.
 func (o *Operator) addRevocations(ctx context.Context, revocations protocol.Revocations) error {
 	if err := o.Client.AddRevocations(ctx, revocations); err != nil {
 		return err
 	}
 	o.Credentials.AddRevocations(revocations) // The response has supplied the earlier ones.
-	for _, node := range o.ListNodes()[:len(o.Cluster.Coordinators)] {
-		if err := identity.StoreRevocations(node.Directory, o.Credentials.GetRevocations()); err != nil {
+	return o.storeRevocations(o.Credentials.GetRevocations())
+}
+
+func (o *Operator) storeRevocations(revocations protocol.Revocations) error {
+	for _, directory := range listRevocationDirectories(o.Directory, o.Cluster) {
+		if err := identity.StoreRevocations(directory, revocations); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listRevocationDirectories returns the operator's directory and those from which coordinators are installed again.
+func listRevocationDirectories(directory string, cluster config.Cluster) []string {
+	directories := []string{filepath.Join(directory, provision.OperatorDirectory)}
+	for _, node := range provision.ListNodes(directory, cluster)[:len(cluster.Coordinators)] {
+		directories = append(directories, node.Directory)
+	}
+	return directories
+}
+
+// IsFormerCoordinator reports whether name is that of a coordinator which the cluster file no longer lists.
+func (o *Operator) IsFormerCoordinator(name string) bool {
+	id, err := strconv.ParseUint(strings.TrimPrefix(name, string(identity.RoleCoordinator)+"-"), 10, 64)
+	return err == nil && name == identity.FormatNodeName(identity.RoleCoordinator, id) &&
+		!slices.ContainsFunc(o.Cluster.Coordinators, func(server config.Server) bool { return server.ID == id }) &&
+		slices.ContainsFunc(o.Cluster.Coordinators, func(server config.Server) bool { return server.ID > id })
+}
+
+// prepareRevocation returns the cutoff for name. It issues a new certificate unless name is a former coordinator.
+func (o *Operator) prepareRevocation(ctx context.Context, name string) (time.Time, error) {
+	if !o.IsFormerCoordinator(name) {
+		return provision.ReissueCertificate(o.Directory, o.Cluster, name)
+	}
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	for _, replica := range status.Replicas {
+		if identity.FormatNodeName(identity.RoleCoordinator, replica.ID) == name {
+			return time.Time{}, fmt.Errorf("a quorum may still need %s; it is revoked as soon as its replacement votes", name)
+		}
+	}
+	return provision.GetNextValidityStart(o.Directory)
 }
 
 // RemoveAggregator revokes the certificates of an aggregator and removes it from the cluster file.
@@ -145,9 +170,9 @@ func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.N
 	})
 }
 
-// RevokeCertificates issues a new certificate for name and revokes all earlier ones.
+// RevokeCertificates revokes all certificates of name. It first issues a new one unless name is a former coordinator.
 func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protocol.Revocations, error) {
-	cutoff, err := provision.ReissueCertificate(o.Directory, o.Cluster, name)
+	cutoff, err := o.prepareRevocation(ctx, name)
 	if err != nil {
 		return nil, err
 	}

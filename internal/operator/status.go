@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/wait"
@@ -59,19 +61,33 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 }
 
 // WaitUntilHealthy waits until every coordinator of the cluster file serves linearizable reads and knows every
-// aggregator as healthy. The cluster then tolerates the loss of a node.
+// aggregator as healthy from a heartbeat after this call. The cluster then tolerates the loss of a node.
+// It stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
-	return waitUntilSuccess(ctx, func() error {
+	start := time.Now()
+	err := waitUntilSuccess(ctx, func() error {
+		elapsed := time.Since(start)
 		for _, report := range o.probeReplicas(ctx) {
-			if err := o.checkReplica(ctx, report); err != nil {
+			if err := o.checkReplica(ctx, report, elapsed); err != nil {
 				return fmt.Errorf("coordinator %d at %s: %w", report.Replica.ID, report.Replica.Address, err)
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	revocations, err := o.Client.GetRevocations(ctx)
+	if err == nil {
+		err = o.storeRevocations(revocations)
+	}
+	if err != nil && !errors.Is(err, client.ErrUnknownRoute) { // 0.1.0 has no revocations
+		slog.Warn("the revocations are not stored in the cluster directory", "error", err)
+	}
+	return nil
 }
 
-func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaReport) error {
+func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaReport, maximumSilence time.Duration) error {
 	switch replica := report.Replica; {
 	case replica.Error != "":
 		return errors.New(replica.Error)
@@ -85,7 +101,9 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		return errors.New("no leader is known")
 	}
 	for _, server := range o.Cluster.Aggregators {
-		isHealthy := func(status protocol.AggregatorStatus) bool { return status.Address == server.Address && status.Healthy }
+		isHealthy := func(status protocol.AggregatorStatus) bool {
+			return status.Address == server.Address && status.Healthy && status.SilenceSeconds <= maximumSilence.Seconds()
+		}
 		if !slices.ContainsFunc(report.Aggregators, isHealthy) {
 			return fmt.Errorf("no heartbeat from aggregator %d at %s", server.ID, server.Address)
 		}

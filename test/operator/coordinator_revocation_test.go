@@ -73,7 +73,8 @@ func TestReplicaThatMissedRevocationDoesNotObeyOldCopyOfCoordinator(t *testing.T
 	require.NoError(t, os.RemoveAll(c.getPath("runtime-old-copy")))
 	oldCopy := c.startProcess("old-copy", "coordinator", "--directory", c.getPath("old-copy"))
 	expectedTerm, copiedTerm := c.getTerm(lagging), c.getTerm(subject)
-	c.runCommand("cluster", "override-recovery", fmt.Sprint(subject.ID))
+	c.expectError(3, "is revoked", "cluster", "override-recovery", fmt.Sprint(subject.ID))
+	require.NoError(t, cluster.Operator.OverrideRecovery(t.Context(), subject.ID)) // It was opened before the revocation.
 	c.waitUntil(func(t *assert.CollectT) { require.Greater(t, c.getTerm(subject), copiedTerm) })
 	assert.Equal(t, expectedTerm, c.getTerm(lagging))
 	blobs, err := filepath.Glob(filepath.Join(lagging.DataDirectory, "blobs", "?", "*"))

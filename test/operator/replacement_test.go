@@ -1,17 +1,23 @@
 package operator_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/identity"
 )
 
 func (c *consortium) replaceCoordinator(id uint64, address string) provision.Node {
@@ -69,4 +75,51 @@ func TestOverrideBringsTheRevocations(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(revoked, waiting, route))
 	c.runCommand("cluster", "override-recovery", "1")
 	require.Equal(t, http.StatusUnauthorized, c.getStatusCode(revoked, waiting, route))
+}
+
+func TestRevocationOfReplacedCoordinatorOutlastsRestore(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.runCommand("cluster", "backup", "backup")
+	c.expectError(1, "expected operator, monitor or a node", "cluster", "revoke", "coordinator-9")
+	c.eraseNode(c.cluster.Coordinators[1])
+	c.replaceCoordinator(2, c.reserveAddress())
+	c.expectError(1, "a quorum may still need coordinator-2", "cluster", "revoke", "coordinator-2")
+	require.NoError(t, c.cluster.ReloadDefinition())
+	clustertest.StartNodes(t, c.cluster)
+
+	for _, node := range c.cluster.Coordinators {
+		c.eraseNode(node)
+	}
+	reopened, err := operator.OpenDirectory(c.cluster.Directory)
+	require.NoError(t, err)
+	require.Contains(t, reopened.Credentials.GetRevocations(), "coordinator-2")
+	require.FileExists(t, c.getPath("cluster", provision.OperatorDirectory, identity.RevocationFile))
+
+	definition, err := os.ReadFile(c.getPath("cluster", provision.ClusterFile))
+	require.NoError(t, err)
+	c.writeFile(filepath.Join("cluster", provision.ClusterFile), strings.ReplaceAll(string(definition), "join = true", ""))
+	c.runCommand("cluster", "renew")
+	clustertest.StartNodes(t, c.cluster)
+	c.runCommand("cluster", "restore", "backup")
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, c.runCommand("cluster", "revocations"), "coordinator-2") })
+	require.Contains(t, c.runCommand("cluster", "revoke", "coordinator-2"), "the replaced coordinator-2")
+}
+
+func TestRestartStopsAtAggregatorThatDoesNotReturn(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stoppedCount := 0
+	_, err := c.cluster.Operator.RestartNodes(ctx, func(node provision.Node) error {
+		if node.Role == identity.RoleAggregator {
+			c.cluster.Aggregators[stoppedCount].KillProcess()
+			stoppedCount++
+			time.AfterFunc(2*time.Second, cancel) // only bounds a wait that cannot succeed
+		}
+		return nil
+	})
+	require.ErrorContains(t, err, "not healthy after the restart of aggregator-1")
+	require.Equal(t, 1, stoppedCount)
 }

@@ -78,7 +78,9 @@ func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus
 	list := make([]protocol.AggregatorStatus, 0, len(r.records))
 	for address, record := range r.records {
 		problem := record.getProblem(timeout)
-		list = append(list, protocol.AggregatorStatus{Address: address, Healthy: problem == "", Problem: problem})
+		list = append(list, protocol.AggregatorStatus{
+			Address: address, Healthy: problem == "", Problem: problem, SilenceSeconds: time.Since(record.lastHeartbeat).Seconds(),
+		})
 	}
 	slices.SortFunc(list, func(left, right protocol.AggregatorStatus) int { return cmp.Compare(left.Address, right.Address) })
 	return list

@@ -224,6 +224,8 @@ type AggregatorStatus struct {
 	Address string `json:"address"`
 	Healthy bool   `json:"healthy"`
 	Problem string `json:"problem,omitempty"`
+	// SilenceSeconds is the age of the aggregator's last heartbeat at the reporting coordinator.
+	SilenceSeconds float64 `json:"silence_seconds,omitempty"`
 }
 
 // ReplicaReport is what one replica knows without a quorum.

@@ -32,6 +32,11 @@ func ReadRevocations(directory string) (protocol.Revocations, error) {
 	return stored.Revocations, err
 }
 
+// GetCommittedRevocations returns those of the RevocationFile and of CommitRevocations.
+func (c *Credentials) GetCommittedRevocations() protocol.Revocations {
+	return *c.committedRevocations.Load()
+}
+
 // CommitRevocations enforces, publishes and stores the revocations of the replicated state. Calls must not overlap.
 func (c *Credentials) CommitRevocations(revocations protocol.Revocations) {
 	union, isChanged := c.committedRevocations.Load().ComputeUnion(revocations)
