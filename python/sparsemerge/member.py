@@ -14,6 +14,7 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import ObsoleteTaskError, Run, Task
+from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.progress import format_counters
 from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError
 from sparsemerge.privacy.requirement import check_training_without_privacy
@@ -27,7 +28,7 @@ from sparsemerge.training.precision import MasterWeights, check_precision
 from sparsemerge.training.processes import run_on_main
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
-from sparsemerge.training.shared_agent import SharedAgent
+from sparsemerge.training.shared_agent import ContractMonitor, SharedAgent
 from sparsemerge.training.validation import check_initialization, check_model, check_private_tensors, watch_labels
 
 if TYPE_CHECKING:  # Importing Opacus takes a second and configures logging.
@@ -80,6 +81,10 @@ class Member:
         """Returns the fields of `sparsemerge member status --json`."""
         return self._agent.get_status()
 
+    def get_connection(self) -> AgentConnection:
+        """Returns the connection to the agent, which only the main process has."""
+        return self._agent.get_connection()
+
     def announce_preparation(self) -> None:
         """Starts the agent's downloads and makes a run's first round wait, as get_run does, but returns at once."""
         self._agent.announce_preparation()
@@ -87,7 +92,7 @@ class Member:
     def discard_residual(self) -> None:
         """Discards all training that has not been sent, after a contract was withdrawn.
 
-        Call it before the other methods, which start the agent's upload, and train with a new optimizer.
+        Call it before iterate_rounds, which starts the agent's upload, and train with a new optimizer.
         """
         run_on_main(lambda: request_discard(self.directory))
 
@@ -118,6 +123,8 @@ class Member:
         *,
         objective: str = "text",
         privacy: "PrivateTraining | None" = None,
+        run: Run | None = None,
+        monitor: ContractMonitor | None = None,
     ) -> Iterator[Round]:
         """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
@@ -131,11 +138,16 @@ class Member:
                 with as many versions as fit in 2% of the time. The operator receives these numbers.
             objective: The name of what the loop trains. It must be the one that the run declares.
             privacy: Takes every step, with differential privacy. The operator then receives no held-out losses.
+            run: The run for which `model` was prepared, from get_run. A replacement raises RunReplacedError.
+            monitor: Detects withdrawn contracts. Only the main process needs it.
         """
         self._model_changes.close()
         if privacy:
             privacy.store_budget(self.directory)
-        run = self.get_run()
+        current_run, self._agent.monitor = self.get_run(), monitor
+        if run and run.run_id != current_run.run_id:
+            raise RunReplacedBeforeTrainingError
+        run = current_run
         if not privacy:
             check_training_without_privacy(run, self.get_status())
         specification = _read_specification(run)
@@ -163,30 +175,46 @@ class Member:
                 self._model_changes.enter_context(hook)
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
             self.losses = rounds.losses
-            with contextlib.suppress(RunReplacedError):  # A run finishes before the next one is created.
-                yield from rounds
-            self.final_task = self._load_result(rounds.task, layout)
+            yield from self._iterate_until_result(rounds, layout)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor
             self.final_tensors = {
                 name: map_tensor(name, tensor.detach()).to("cpu", copy=True)
                 for name, tensor in zip(layout.names, layout.tensors, strict=True)
             }
+        assert self.final_task
         logger.info("the run finished at version %d; %s", self.final_task.version, format_counters(self.get_status()))
 
-    def _load_result(self, task: Task, layout: AdapterLayout) -> Task:
-        """Loads the result of the run whose newest task was `task`, and returns the description of its last version."""
+    def _iterate_until_result(self, rounds: RoundLoop, layout: AdapterLayout) -> Iterator[Round]:
+        """Continues the rounds if the run is extended before its result is known."""
+        run_id = rounds.task.run_id
+        while True:
+            with contextlib.suppress(RunReplacedError):  # A run finishes before the next one is created.
+                yield from rounds
+            if self._load_result(rounds, layout):
+                return
+            if self.get_run().run_id == run_id and (task := self._agent.wait_for_task()).run_id == run_id:
+                rounds.start_from_task(task)
+            elif self._load_result(rounds, layout):  # The extension has ended too.
+                return
+            else:
+                raise RunReplacedError(f"the operator has replaced run {run_id}, and the cluster has no result of it")
+
+    def _load_result(self, rounds: RoundLoop, layout: AdapterLayout) -> bool:
+        """Loads the run's result, and returns False if it has none, or one that the loop must fetch."""
         try:
-            result = self._agent.wait_for_result(task.run_id)
+            result = self._agent.wait_for_result(rounds.task.run_id)
         except ObsoleteTaskError:
-            raise RunReplacedError from None
-        if not result["version_path"]:
-            self.result_version = task.version
-            return task
-        layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
+            return False
+        if result["version_path"]:
+            layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
+        elif result["version"] != rounds.final_version:
+            return False
         self.result_version = result["version"]
+        self.final_task = dataclasses.replace(rounds.task, state="finished", version=result["last_version"])
         if result["version"] != result["last_version"]:
-            logger.warning("the result is version %(version)d; version %(last_version)d is clearly worse", result)
-        return dataclasses.replace(task, state="finished", version=result["last_version"])
+            reason = "has too few evaluations" if result.get("is_last_unconfirmed") else "is clearly worse"
+            logger.warning("the result is version %d; version %d %s", result["version"], result["last_version"], reason)
+        return True
 
 
 def _read_specification(run: Run) -> dict[str, Any]:

@@ -278,11 +278,15 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     min(data_directory.rglob("*.txt")).unlink()
     assert consortium.start_trainer("firm", data_directory, "--scan-only").wait(TIMEOUT_SECONDS) == 0
     start_trainer_without_pytorch(consortium, data_directory)  # It exits before it starts the agent.
-    assert (tmp_path / "firm" / DISCARD_REQUEST_FILE_NAME).exists()
+    consortium.start_process("agent", consortium.binary, "member", "agent", "--directory=firm", "--exit-with-stdin")
+    consortium.run_command("run", "update", "--set=minimum_updates=1")
+    wait_until(lambda: not consortium.run_command("member", "status", "--directory=firm")["outbox_round"])
+    assert consortium.run_command("member", "status", "--directory=firm")["saved_count"] == 0
+    assert (tmp_path / "firm" / "scan-pending").exists()
 
     consortium.run_command("run", "update", "--set=minimum_updates=1", "--set=deadline_seconds=60")
     assert consortium.start_trainer("firm", data_directory).wait(TIMEOUT_SECONDS) == 0
-    assert consortium.read_log("firm").count("the residual is discarded") == 1
+    assert consortium.read_log("agent").count("the residual is discarded") == 1
 
 
 @pytest.mark.parametrize("is_discarded", [False, True])

@@ -194,6 +194,8 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 	require.Equal(t, original.Version, restored.Version)
 	c.expectExit(4, "run", "resume")
 	c.expectError(4, "no run", "member", "evidence", "older", "--directory", "first")
+	_, err = firms[0].trainer.GetResult(t.Context(), original.ID)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "members have seen newer versions than its result")
 
 	c.runCommand("export", "restored-adapter")
 	require.Equal(t, backedUp, c.readAdapter("restored-adapter"))

@@ -113,6 +113,11 @@ class AgentClient:
         """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
         return self._send_request("GET", "/v1/result", query={"run_id": run_id}, timeout=None)
 
+    def get_adapter(self, run_id: str, held_version: int | None) -> dict[str, Any]:
+        """Waits for the `version` that the run delivers and, unless that is `held_version`, for its `adapter_path`."""
+        query = {"run_id": run_id} | ({} if held_version is None else {"held_version": held_version})
+        return self._send_request("GET", "/v1/adapter", query=query, timeout=None)
+
     def get_status(self) -> dict[str, Any]:
         """Returns the agent's view of the round, and its counters."""
         return self._send_request("GET", "/v1/status")
@@ -187,7 +192,7 @@ class AgentClient:
                     refusal = response.read()
         except (OSError, HTTPException) as error:
             raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
-        if response.status == HTTPStatus.NOT_FOUND:
+        if response.status == HTTPStatus.NOT_FOUND and response.headers.get_content_type() != "application/json":
             raise SparsemergeError(f"the agent of {self.member_directory} is of an older release; restart it")
         message = f"the agent of {self.member_directory} refused {path}: {json.loads(refusal)['message']}"
         if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:

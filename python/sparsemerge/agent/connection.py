@@ -88,9 +88,14 @@ class AgentConnection:
             logger.info("%s", format_wait(self.repeat_request(self.client.get_status)))
         return result
 
-    def wait_for_task(self, previous: Task | None) -> Task:
+    def wait_for_task(self, previous: Task | None, before_poll: Callable[[], None] = lambda: None) -> Task:
         """Returns a task other than `previous`. The request tells the cluster that this member is ready to train."""
-        return self.repeat_poll(lambda: self.client.get_task(previous, "pipelined"))
+
+        def send_poll() -> Task | None:
+            before_poll()
+            return self.client.get_task(previous, "pipelined")
+
+        return self.repeat_poll(send_poll)
 
     def _is_agent_running(self) -> bool:
         return run_command("member", "status", "--directory", self.client.member_directory)["agent_running"]

@@ -1,43 +1,105 @@
 """Detects contracts that are removed, changed or excluded while the trainer runs."""
 
 import argparse
+import contextlib
+import logging
+import threading
 import time
+from collections.abc import Iterator
 
-from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, scan_contracts
+from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, scan_contracts
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
 
-# One call checks files for this share of the time since the previous call, and the next call continues from there.
-CHECK_TIME_SHARE, MINIMUM_CHECK_SECONDS = 0.01, 0.02
+logger = logging.getLogger(__name__)
+
+# The thread pauses for this multiple of its last check's duration, which bounds the load on the file server.
+PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
+
+
+@contextlib.contextmanager
+def monitor_corpus(arguments: argparse.Namespace, hold: UpdateHold, adds_files: bool) -> Iterator["CorpusMonitor"]:
+    """Scans the contracts and records withdrawals. The corpus stays locked and monitored until the context ends."""
+    hold.begin_scan()
+    exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
+    with open_corpus(arguments, adds_files=adds_files, waits=True) as corpus:
+        record_contracts(arguments.directory, corpus.list_digests())
+        with contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, hold)) as monitor:
+            monitor.end_scan()
+            yield monitor
 
 
 class CorpusMonitor:
-    """Compares `corpus`, which was scanned with `exclusions`, with the files and the stored exclusions."""
+    """Compares `corpus`, which was scanned with `exclusions`, with the files and the stored exclusions.
 
-    def __init__(self, arguments: argparse.Namespace, corpus: Corpus, exclusions: list[str]) -> None:
+    The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `hold` at a
+    change. Only the trainer's thread scans, because it reads the corpus.
+    """
+
+    def __init__(self, arguments: argparse.Namespace, corpus: Corpus, exclusions: list[str], hold: UpdateHold) -> None:
         self._arguments = arguments
         self._corpus = corpus
         self._exclusions = exclusions
-        self._file_checks = corpus.iterate_file_checks()
-        self._check_time = time.monotonic()
+        self._hold = hold
+        self._thread: threading.Thread | None = None
+        self._stop_request = threading.Event()
+
+    def close(self) -> None:
+        """Stops the thread. A hold that it has started lasts until the next scan."""
+        self._stop_request.set()
+        if self._thread:
+            self._thread.join()
+        self._thread = None
+        self._stop_request.clear()
 
     def check_contracts(self) -> None:
-        """Scans again after a change. If a contract is gone, requests a discard and raises ContractWithdrawnError."""
-        directory, exclusions = self._arguments.directory, list_exclusions(self._arguments)
-        if set(exclusions) - set(self._exclusions) or self._find_changed_file():
-            # A deleted pattern applies until the next start, at which the agent detects a lost file.
-            self._exclusions = list(dict.fromkeys(self._exclusions + exclusions))
-            scan_contracts(self._corpus, self._arguments.data, self._exclusions, directory / PROBLEMS_FILE_NAME)
-            if record_contracts(directory, self._corpus.list_digests()):
-                raise ContractWithdrawnError
-        self._check_time = time.monotonic()
+        """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
+        if self._find_change(self._corpus):
+            self._scan_again()
+        self.resolve_change()
 
-    def _find_changed_file(self) -> bool:
-        start_time = time.monotonic()
-        deadline = start_time + max(MINIMUM_CHECK_SECONDS, CHECK_TIME_SHARE * (start_time - self._check_time))
-        for is_changed in self._file_checks:
-            if is_changed or time.monotonic() > deadline:
+    def resolve_change(self) -> None:
+        """Is check_contracts if the thread has found a change, and otherwise returns at once."""
+        if self._thread and not self._thread.is_alive():
+            self._scan_again()
+
+    def end_scan(self) -> None:
+        """Ends the hold, unless a file has changed during the scan, and starts the thread."""
+        if not self._find_change(self._corpus):
+            self._hold.end_scan()
+        self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
+        self._thread.start()
+
+    def _scan_again(self) -> None:
+        self.close()
+        self._hold.begin_scan()
+        directory = self._arguments.directory
+        # A deleted pattern applies until the next start, at which the agent detects a lost file.
+        self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
+        problems_path = directory / PROBLEMS_FILE_NAME
+        scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, adds_files=False)
+        if record_contracts(directory, self._corpus.list_digests()):
+            raise ContractWithdrawnError
+        self.end_scan()
+
+    def _find_change(self, corpus: Corpus) -> bool:
+        for is_changed in corpus.iterate_file_checks():
+            if is_changed or self._stop_request.is_set():
                 return is_changed
-        self._file_checks = self._corpus.iterate_file_checks()
-        return False
+        return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
+
+    def _wait_for_change(self) -> None:
+        try:
+            with contextlib.closing(Corpus(self._arguments.directory / "corpus.sqlite")) as corpus:
+                while True:
+                    start_time = time.monotonic()
+                    if self._find_change(corpus):
+                        break
+                    pause_seconds = max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * (time.monotonic() - start_time))
+                    if self._stop_request.wait(pause_seconds):
+                        return
+        except Exception as error:  # The scan raises it again if it lasts.
+            logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)
+        self._hold.begin_scan()

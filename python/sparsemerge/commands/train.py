@@ -7,21 +7,19 @@ import logging
 import os
 from pathlib import Path
 
-from sparsemerge.agent.binary import run_command
 from sparsemerge.agent.connection import acquire_trainer_lock
-from sparsemerge.commands.corpus_monitor import CorpusMonitor
+from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.commands.corpus_monitor import CorpusMonitor, monitor_corpus
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
-from sparsemerge.commands.scan import add_scan_arguments, list_exclusions, open_corpus, run_scan, store_exclusions
+from sparsemerge.commands.scan import add_scan_arguments, run_scan, store_exclusions
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import (
     ContractWithdrawnError,
     RunReplacedBeforeTrainingError,
     RunReplacedError,
-    SparsemergeError,
 )
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import release_unknown_budget, store_own_budget
-from sparsemerge.privacy.withdrawal import record_contracts
 
 logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
 
@@ -37,6 +35,11 @@ def create_parser() -> argparse.ArgumentParser:
     add_scan_arguments(parser)
     add_directory_argument(parser)
     parser.add_argument("--follow", action="store_true", help="when a run ends, wait for the next one and join it")
+    parser.add_argument(
+        "--resume",
+        action="store_true",
+        help="for a service: stay with the run of the previous start even after it has ended, unless --follow is given",
+    )
     budget = parser.add_mutually_exclusive_group()
     budget.add_argument(
         "--epsilon", type=float, help="train with differential privacy, within this budget over all runs"
@@ -103,73 +106,75 @@ def run_trainer() -> None:
             raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
         run_scan(arguments)
         return
+    hold = UpdateHold(arguments.directory)
     is_main_process = os.environ.get("RANK", "0") == "0"
     if is_main_process and (arguments.directory / "member.toml").exists():  # Otherwise Member reports the cause.
-        _store_restrictions(arguments)
-    _train_in_runs(arguments)
+        _store_restrictions(arguments, hold)
+    _train_in_runs(arguments, hold)
 
 
-def _store_restrictions(arguments: argparse.Namespace) -> None:
+def _store_restrictions(arguments: argparse.Namespace, hold: UpdateHold) -> None:
     """Precedes the import of PyTorch, during which the trainer may be killed, and the start of the agent."""
     with contextlib.ExitStack() as resources:
         resources.callback(acquire_trainer_lock(arguments.directory).release)
+        hold.begin_scan()  # A contract may have been withdrawn since the last start.
         if arguments.epsilon is not None:
             store_own_budget(arguments.directory, Budget(arguments.epsilon))
         elif arguments.no_epsilon:
             release_unknown_budget(arguments.directory)
         store_exclusions(arguments)
-        # A starting agent uploads its outbox at once, so a withdrawal must be known by then.
-        if run_command("member", "status", "--directory", arguments.directory)["outbox_round"]:
-            _update_corpus(arguments, resources)
 
 
-def _update_corpus(arguments: argparse.Namespace, resources: contextlib.ExitStack) -> CorpusMonitor:
-    """Scans the contracts and records withdrawals. The corpus stays locked until `resources` closes."""
-    exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
-    corpus = resources.enter_context(open_corpus(arguments))
-    record_contracts(arguments.directory, corpus.list_digests())
-    return CorpusMonitor(arguments, corpus, exclusions)
-
-
-def _train_in_runs(arguments: argparse.Namespace) -> None:
+def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
     # A scan does not need PyTorch, whose import takes seconds.
+    from sparsemerge.commands.run_selection import RunSelection
     from sparsemerge.member import Member
     from sparsemerge.training import processes
     from sparsemerge.training.contract_training import train_on_corpus
     from sparsemerge.training.language_model import ModelOptions
 
-    required_privacy = None
+    # Only the main process has a selection and a monitor.
+    selections: list[RunSelection] = []
+    run_id = ""
 
     def train_in_run(member: Member) -> None:
-        nonlocal required_privacy
+        nonlocal run_id
         with contextlib.ExitStack() as resources:
             member.announce_preparation()
-            monitors: list[CorpusMonitor] = []  # Only the main process has one.
-            processes.run_on_main(lambda: monitors.append(_update_corpus(arguments, resources)))
-            privacy = member.get_run().privacy
-            if required_privacy not in (None, privacy) and not arguments.follow:
-                raise SparsemergeError("the run was replaced by one whose privacy settings differ; restart to join it")
-            required_privacy = privacy
-            corpus = resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite")))
-            options = ModelOptions.from_arguments(arguments)
+            adds_files = not run_id or member.get_status().get("run_id", run_id) != run_id
+            monitors: list[CorpusMonitor] = []
+            processes.run_on_main(
+                lambda: monitors.append(resources.enter_context(monitor_corpus(arguments, hold, adds_files)))
+            )
+            run = member.get_run()
+            if not processes.run_on_main(lambda: selections[0].join_run(run)):
+                return
+            if run.run_id != run_id and not adds_files:
+                raise RunReplacedBeforeTrainingError
+            run_id = run.run_id
             train_on_corpus(
                 member,
-                corpus,
-                lambda: monitors[0].check_contracts(),
-                options,
+                run,
+                resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite"))),
+                monitors[0] if monitors else None,
+                lambda: selections[0].record_training(),
+                ModelOptions.from_arguments(arguments),
                 arguments.batch_size,
                 arguments.gradient_accumulation_steps,
                 arguments.epsilon,
                 arguments.distinct_contracts,
             )
+            processes.run_on_main(lambda: selections[0].record_result())
 
     with processes.join_process_group():
         if processes.get_rank():
             logging.getLogger("sparsemerge").setLevel(logging.ERROR)
         with Member(arguments.directory) as member:
-            replacement_error = RunReplacedError if arguments.follow else RunReplacedBeforeTrainingError
+            processes.run_on_main(
+                lambda: selections.append(RunSelection(member.get_connection(), arguments.follow, arguments.resume))
+            )
             while True:
-                with contextlib.suppress(replacement_error, ContractWithdrawnError):
+                with contextlib.suppress(RunReplacedError, ContractWithdrawnError):  # join_run decides what follows.
                     train_in_run(member)
                     if not arguments.follow:
                         return

@@ -2,11 +2,11 @@
 
 import contextlib
 import dataclasses
+import functools
 import itertools
 import logging
 import random
 import shutil
-import time
 from collections.abc import Callable, Iterator
 
 import torch
@@ -14,6 +14,7 @@ from peft import PeftModel
 from safetensors.torch import save_file
 from torch.utils.tensorboard import SummaryWriter
 
+from sparsemerge.agent.client import Run
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import RunReplacedBeforeTrainingError, SparsemergeError
 from sparsemerge.member import Member
@@ -21,10 +22,12 @@ from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
-from sparsemerge.training.passage_order import estimate_passage_count, iterate_passage_keys
+from sparsemerge.training.passage_order import PositionCheckpoint, estimate_passage_count, iterate_passage_keys
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main
+from sparsemerge.training.result_directory import STAGING_NAME, install_adapter
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
+from sparsemerge.training.shared_agent import ContractMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -39,26 +42,33 @@ DENSE_CURVE_LENGTH = 4096
 
 def train_on_corpus(
     member: Member,
+    run: Run,
     corpus: Corpus,
-    check_contracts: Callable[[], None],
+    monitor: ContractMonitor | None,
+    record_training: Callable[[], None],
     options: ModelOptions,
     batch_size: int | None = None,
     accumulation_steps: int = 1,
     epsilon: float | None = None,
     are_distinct: bool = False,
 ) -> None:
-    """Trains until the run finishes, and saves its result in the member's directory.
+    """Trains until `run` finishes, and saves its result in the member's directory.
 
     A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
-    member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`. The main process calls
-    `check_contracts` before each submission, which an exception prevents.
+    member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`. The main process has
+    the `monitor`, and calls `record_training` before the first step.
     """
-    run, config, settings = member.get_run(), member.get_adapter_config(), member.get_trainer_settings()
+    config, settings = member.get_adapter_config(), member.get_trainer_settings()
+    if member.get_run().run_id != run.run_id:  # These may be of the replacement.
+        raise RunReplacedBeforeTrainingError
     objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
     _check_corpus(corpus, objective, run.contract_count)
     trainer, tokenizer = load_trainer(config, dataclasses.replace(settings, batch_size=batch_size), options)
     encoder = ExampleEncoder(tokenizer, settings.sequence_length)
-    examples = iterate_training_examples(corpus, encoder, objective, f"{objective}.position")
+    position_path = corpus.directory / f"{objective}.position"
+    checkpoint = PositionCheckpoint(position_path)
+    run_on_main(functools.partial(checkpoint.restore_position, member.get_status()))
+    examples = iterate_training_examples(corpus, encoder, objective, position_path.name)
     held_out = sample_held_out_examples(corpus, encoder, objective, _count_evaluation_tokens(trainer))
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
@@ -75,15 +85,16 @@ def train_on_corpus(
         examples_per_step = batch_size * accumulation_steps * count_processes()
         privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)
         next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
-    if member.get_run().run_id != run.run_id:
-        raise RunReplacedBeforeTrainingError
     record = RunRecord.resume_run(member.directory, run.run_id)
     encoder.passage_count, epoch_length = record.passage_count, estimate_passage_count(corpus, objective)
+    evaluate = compute_held_out_loss if held_out else None
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
         rounds = member.iterate_rounds(
-            trainer.model, tokenizer, compute_held_out_loss if held_out else None, objective=objective, privacy=privacy
+            trainer.model, tokenizer, evaluate, objective=objective, privacy=privacy, run=run, monitor=monitor
         )
         for round_index, current_round in enumerate(rounds):
+            if not round_index:
+                run_on_main(record_training)
             if not round_index and member.coordinate_map:  # The check of load_trainer preceded the map.
                 trainer.check_gradients(tokenizer, settings.sequence_length)
             token_count, losses = 0, []
@@ -95,7 +106,7 @@ def train_on_corpus(
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
-            run_on_main(check_contracts)
+            run_on_main(functools.partial(checkpoint.record_round, member.get_status()))
             record.passage_count = encoder.passage_count
             current_round.epoch_count = record.passage_count * count_processes() / epoch_length
             record.step_count += current_round.step_count
@@ -189,23 +200,11 @@ class _Curves:
 
 
 def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member: Member) -> None:
-    """Writes `adapter`, and moves the result of an earlier run from there to `adapters`."""
-    directory, staging_directory = member.directory / "adapter", member.directory / "adapter.new"
+    staging_directory = member.directory / STAGING_NAME
     shutil.rmtree(staging_directory, ignore_errors=True)
     model.save_pretrained(staging_directory, save_embedding_layers=False)
     save_file(member.final_tensors, staging_directory / "adapter_model.safetensors", {"format": "pt"})
     settings.write_file(staging_directory)
-    record.version = member.result_version
-    record.write_file(staging_directory)
     if member.coordinate_map:
         member.coordinate_map.write_file(staging_directory / coordinate_map.FILE_NAME)
-    if directory.exists():
-        previous = RunRecord.read_file(directory)
-        if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
-            shutil.rmtree(directory)
-        else:
-            saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
-            name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
-            (member.directory / "adapters").mkdir(exist_ok=True)
-            logger.info("the previous adapter is now in %s", directory.rename(member.directory / "adapters" / name))
-    logger.info("the final adapter is in %s (version %d)", staging_directory.rename(directory), record.version)
+    install_adapter(member.directory, dataclasses.replace(record, version=member.result_version))

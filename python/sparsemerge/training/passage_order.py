@@ -1,9 +1,12 @@
 """Draws a corpus's passages without replacement, across restarts, runs and the processes of torchrun."""
 
+import contextlib
+import json
 import random
 import struct
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import filelock
 
@@ -39,3 +42,35 @@ def estimate_passage_count(corpus: Corpus, objective: str) -> float:
     """Returns the number of training passages, at least 1. A large one follows from the density of the first keys."""
     keys = corpus.list_passages(False, objective, limit=SAMPLE_SIZE)
     return max(1, len(keys)) if len(keys) < SAMPLE_SIZE else SAMPLE_SIZE * 2**KEY_BITS / keys[-1]
+
+
+class PositionCheckpoint:
+    """Makes the passages of a round that the agent never accepted unused again. Only the main process needs one.
+
+    Each method takes the agent's current status. Like the position, the checkpoint may be lost.
+    """
+
+    def __init__(self, position_path: Path) -> None:
+        self._position_path = position_path
+        self._path = position_path.with_suffix(".round.position")
+        self._start = ""
+
+    def restore_position(self, status: dict[str, Any]) -> None:
+        """Precedes the first passage, and rewinds the position to the end of the last accepted round."""
+        self._position_path.touch(0o600)
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            fields = json.loads(self._path.read_bytes())
+            if fields["format_version"] == FORMAT_VERSION:
+                is_lost = fields["previous_delta"] == [status.get("run_id"), status["accepted_sequence"]]
+                self._position_path.write_bytes(bytes.fromhex(fields["start" if is_lost else "end"]))
+        self._start = self._position_path.read_bytes().hex()
+        self.record_round(status)
+
+    def record_round(self, status: dict[str, Any]) -> None:
+        """Follows the last step of a round, and precedes its submission."""
+        end = self._position_path.read_bytes().hex()
+        previous_delta = [status.get("run_id"), status["accepted_sequence"]]
+        fields = {"format_version": FORMAT_VERSION, "previous_delta": previous_delta, "start": self._start, "end": end}
+        self._path.touch(0o600)
+        self._path.write_text(json.dumps(fields))
+        self._start = end

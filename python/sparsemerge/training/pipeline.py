@@ -4,7 +4,7 @@ import concurrent.futures
 import logging
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import CancelledError, Future
 from typing import Any
 
 import torch
@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 # A loop that is left waits this long for the agent to accept its last delta, which needs the cluster.
 CLOSE_TIMEOUT_SECONDS = 30
+MONITOR_POLL_SECONDS = 0.1
 
 
 class Pipeline:
@@ -45,6 +46,7 @@ class Pipeline:
         self._prefetcher: Prefetcher | None = None
         self._acceptance: Future[bool] | None = None
         self._next_task: Future[tuple[Task, float, bool]] = Future()
+        self._is_closed = False
 
     def __enter__(self) -> None:
         pass
@@ -55,6 +57,7 @@ class Pipeline:
             self._prefetcher.stop_fetching()
         if self._acceptance and exception_type is not KeyboardInterrupt:
             concurrent.futures.wait([self._acceptance], CLOSE_TIMEOUT_SECONDS)
+        self._is_closed = True
 
     def get_remaining_seconds(self) -> float:
         """Returns the time until the task's submission or, without a task, until training must pause."""
@@ -71,9 +74,17 @@ class Pipeline:
             return
         connection, prefetcher = self._agent.get_connection(), self._replace_prefetcher()
 
+        def check_open() -> None:
+            if self._is_closed:  # The next Pipeline can get the same task, and write another delta to its file.
+                raise CancelledError
+
+        def send_request() -> None:
+            check_open()
+            connection.client.submit_delta(task, **fields)
+
         def send_delta() -> bool:
             try:
-                connection.repeat_request(lambda: connection.client.submit_delta(task, **fields))
+                connection.repeat_request(send_request)
             except ObsoleteTaskError as error:
                 logger.warning("round %d is discarded: %s", task.round, error)
                 return False
@@ -85,7 +96,7 @@ class Pipeline:
 
         def get_task() -> tuple[Task, float, bool]:
             is_discarded = not acceptance.result()
-            next_task = connection.wait_for_task(None if is_discarded else task)
+            next_task = connection.wait_for_task(None if is_discarded else task, check_open)
             return next_task, time.monotonic() + next_task.training_seconds, is_discarded
 
         self._acceptance = acceptance = run_in_background(send_delta)
@@ -98,6 +109,8 @@ class Pipeline:
             if not (is_required or self._next_task.done()):
                 return None
             with show_downloads(self._agent.get_connection().client):
+                while concurrent.futures.wait([self._next_task], MONITOR_POLL_SECONDS).not_done:
+                    self._agent.resolve_change()
                 return self._next_task.result()
 
         if outcome := run_on_main(get_outcome):

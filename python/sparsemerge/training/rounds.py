@@ -98,11 +98,19 @@ class RoundLoop:
         self._monitor = ModelMonitor(model, layout)
         self._controller = RateController()
         self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
+        self._unchanged_round_count = self._token_count = 0
+        self._write_seconds = self._check_seconds = 0.0
+        self.start_from_task(task)
+
+    def start_from_task(self, task: Task) -> None:
+        """Makes the next iteration begin with `task`. An extension of the run can follow a finished task."""
         self._pipeline = Pipeline(
-            agent, task, lambda version: self.task.state != "train" or self._evaluator.is_due(version)
+            self._agent, task, lambda version: self.task.state != "train" or self._evaluator.is_due(version)
         )
-        self._newest_version = self._unchanged_round_count = self._token_count = 0
-        self._write_seconds = 0.0
+        self._newest_version = 0
+        self._versions.clear()
+        # The version in the model, once an iteration has ended without an exception.
+        self.final_version: int | None = None
 
     @property
     def task(self) -> Task:
@@ -137,6 +145,7 @@ class RoundLoop:
                 yield current_round
                 self._receive_task(current_round, is_required=True)
                 if self.task.state == "train":
+                    self._follow_version()  # The loop body need not resume iterate_steps.
                     self._finish_round(current_round)
             bar.n = self.task.version
             bar.set_postfix_str("")
@@ -145,13 +154,13 @@ class RoundLoop:
         self._layout.load_values(values)
         self._agent.announce_preparation()  # The cluster then waits for this report before it selects the result.
         self._evaluator.evaluate_version(version, is_last=True)
+        self.final_version = version
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
         """Returns whether the round takes another step."""
         bar.set_postfix(steps=str(current_round.step_count))
         self._receive_task(current_round, is_required=self._pipeline.get_remaining_seconds() <= 0)
-        if (start := self._take_start_point()) is not None and not self._privacy:
-            self._layout.rebase_changes(self._reference, start)
+        self._follow_version()
         if self._pipeline.has_task and not self._has_budget(current_round):
             return False
         self._report_tokens()
@@ -173,6 +182,11 @@ class RoundLoop:
         assert start is not None
         self._layout.load_values(start)
         self._layout.store_values(self._reference)
+
+    def _follow_version(self) -> None:
+        """Moves the unsubmitted change onto the start point of a new version, if there is one."""
+        if (start := self._take_start_point()) is not None and not self._privacy:
+            self._layout.rebase_changes(self._reference, start)
 
     def _take_start_point(self) -> torch.Tensor | None:
         """Returns the start point of a new version, if there is one."""
@@ -208,7 +222,9 @@ class RoundLoop:
             return False
         if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
             return self._privacy.has_steps_left()
-        seconds = run_on_main(lambda: current_round.training_seconds / step_count + self._write_seconds)
+        # With a longer check of the contracts, a late delta is better than one of a single step.
+        submission_seconds = min(self._check_seconds, self.task.training_seconds / 2) + self._write_seconds
+        seconds = run_on_main(lambda: current_round.training_seconds / step_count + submission_seconds)
         return self._newest_version < self.task.round and seconds <= self._pipeline.get_remaining_seconds()
 
     def _start_step_control(self) -> None:
@@ -221,6 +237,9 @@ class RoundLoop:
         if not is_pipelined:
             release_memory()  # The probes, the evaluation and the agent need it next.
         self._monitor.check_model()
+        start_time = time.monotonic()
+        self._agent.check_contracts()  # It precedes the ledger's entry, so a withdrawn round spends no budget.
+        self._check_seconds = time.monotonic() - start_time
         if self._privacy:
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
@@ -238,6 +257,7 @@ class RoundLoop:
             self._pipeline.receive_task()
 
     def _submit_zero_delta(self) -> None:
+        self._agent.check_contracts()
         run_on_main(lambda: write_tensors(Path(self.task.result_path), [torch.zeros_like(self._reference)]))
         self._pipeline.submit_delta({"step_count": 0}, None)
         self._pipeline.receive_task()

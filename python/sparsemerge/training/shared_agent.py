@@ -1,33 +1,65 @@
 """The requests of all of a member's processes to its one agent."""
 
 import contextlib
+import logging
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from sparsemerge.agent.client import AgentClient, ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
 from sparsemerge.agent.progress import show_downloads
+from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.errors import RevokedError
 from sparsemerge.training.processes import run_on_main
+
+logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 
 
+class ContractMonitor(Protocol):
+    """Raises from either method if what was trained or evaluated so far must not be sent."""
+
+    def check_contracts(self) -> None:
+        """Precedes each delta and each loss."""
+
+    def resolve_change(self) -> None:
+        """Is called repeatedly during a wait for a task."""
+
+
 class SharedAgent:
-    """Every process makes the same calls. The main process sends the requests, and repeats them through outages."""
+    """Every process makes the same calls. The main process sends the requests, and repeats them through outages.
+
+    Until the first request for a task the agent sends nothing, because the caller may still add a restriction.
+
+    Attributes:
+        monitor: The main process's monitor of the contracts, if there is one.
+    """
 
     def __init__(self, member_directory: Path) -> None:
         self._client = AgentClient(member_directory)
         self._connection: AgentConnection | None = None
+        self._hold = UpdateHold(member_directory)
+        self.monitor: ContractMonitor | None = None
         run_on_main(self._open_connection)
 
     def close(self) -> None:
         """Stops the agent if this process started it."""
         if self._connection:
             self._connection.close()
+        self._hold.release()
+
+    def check_contracts(self) -> None:
+        """Calls the monitor's method of this name."""
+        run_on_main(lambda: self.monitor.check_contracts() if self.monitor else None)
+
+    def resolve_change(self) -> None:
+        """Calls the monitor's method of this name. Only the main process calls it."""
+        if self.monitor:
+            self.monitor.resolve_change()
 
     def get_status(self) -> dict[str, Any]:
         """Returns the agent's status."""
@@ -58,25 +90,39 @@ class SharedAgent:
             status = self.get_status()
             if status["member_state"] == "revoked":
                 raise RevokedError
-            if status["run_id"] != final_task.run_id or status["run_state"] not in ("finished", ""):
+            # A recreated state has no run at first. An extension may have begun and ended during an outage.
+            is_replaced = status.get("run_id", final_task.run_id) != final_task.run_id
+            if is_replaced or status["version"] > final_task.version or status["run_state"] not in ("finished", ""):
                 return
             time.sleep(1)
 
     def wait_for_task(self) -> Task:
         """Returns the first task. training.pipeline gets the later ones."""
-        return self._wait_on_main(lambda: self.get_connection().wait_for_task(None))
+        self._hold.release()
+        return self._wait_on_main(lambda: self.get_connection().wait_for_task(None, self.resolve_change))
 
     def send_losses(self, task: Task, loss: float, base_loss: float, is_awaited: bool) -> None:
         """Sends the losses of `task.version` and of the base model to the operator."""
 
         def send_request() -> None:
             with contextlib.suppress(ObsoleteTaskError):
-                self._repeat_request(lambda: self._client.report_evaluation(task, loss, base_loss))
+                self._client.report_evaluation(task, loss, base_loss)
 
-        if is_awaited:
-            run_on_main(send_request)
-        elif self._connection:
-            run_in_background(send_request)
+        def check_and_send() -> None:
+            if self.monitor:
+                self.monitor.check_contracts()
+            if is_awaited:
+                send_request()
+            else:  # It is not repeated, because a contract could be withdrawn meanwhile.
+                run_in_background(send_request)
+
+        def send_valid_losses() -> None:
+            if min(loss, base_loss) < 0:
+                logger.warning("the losses of version %d are not reported, because one is negative", task.version)
+            else:
+                self._repeat_request(check_and_send)
+
+        run_on_main(send_valid_losses)
 
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Takes the member out of the roster of the run's later rounds."""
@@ -85,6 +131,7 @@ class SharedAgent:
 
     def _open_connection(self) -> None:
         self._connection = AgentConnection(self._client.member_directory)
+        self._hold.acquire()
 
     def _repeat_request(self, send_request: Callable[[], Result]) -> Result:
         return self.get_connection().repeat_request(send_request)

@@ -1,0 +1,110 @@
+"""Decides in which runs `sparsemerge-train` trains, also across restarts."""
+
+import dataclasses
+import json
+import logging
+import threading
+from typing import Any
+
+from sparsemerge.agent.client import Run
+from sparsemerge.agent.connection import AgentConnection
+from sparsemerge.agent.prefetch import run_in_background
+from sparsemerge.durable import replace_file
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.result_directory import deliver_result
+from sparsemerge.training.run_record import RunRecord
+
+logger = logging.getLogger(__name__)
+
+FILE_NAME = "joined-run.json"
+FORMAT_VERSION = 1
+
+
+@dataclasses.dataclass(frozen=True)
+class JoinedRun:
+    """The run for which the trainer was started, and its privacy settings.
+
+    `trained_run_id` is the run whose result the member expects. `is_finished` holds once the trainer has delivered the
+    result of `run_id`.
+    """
+
+    run_id: str = ""
+    privacy: dict[str, float] | None = None
+    trained_run_id: str = ""
+    is_finished: bool = False
+    format_version: int = FORMAT_VERSION
+
+
+class RunSelection:
+    """A start after a failure or a signal continues the previous one. Any other start joins the first run that it sees.
+
+    Args:
+        connection: The connection to the member's agent.
+        follows: Joins every later run.
+        resumes: Continues the previous start even if that has finished its run.
+    """
+
+    def __init__(self, connection: AgentConnection, follows: bool, resumes: bool) -> None:
+        self._connection = connection
+        self._follows = follows
+        self._path = connection.client.member_directory / FILE_NAME
+        self._joined = self._read_file()
+        self._is_undecided = not self._joined.run_id or (self._joined.is_finished and not resumes)
+        self._lock = threading.Lock()
+        run_in_background(self._watch_first_run)  # The run can be replaced during the scan.
+
+    def join_run(self, run: Run) -> bool:
+        """Returns whether to train in `run`, the current one, after delivering the result of the previous run."""
+        self._store_first_run(run)
+        joined, remedy = self._joined, f"to join run {run.run_id}, delete {self._path} or pass --follow"
+        has_result = joined.trained_run_id in ("", run.run_id) or deliver_result(
+            self._connection, joined.trained_run_id
+        )
+        if joined.run_id != run.run_id and not self._follows:
+            if joined.trained_run_id == joined.run_id:
+                if not (has_result or joined.is_finished):
+                    raise SparsemergeError(f"the operator has replaced the run, which has no result; {remedy}")
+                self.record_result()
+                logger.info("the run has ended; a new start without --resume joins run %s", run.run_id)
+                return False
+            if joined.privacy not in (None, run.privacy):
+                raise SparsemergeError(f"the run was replaced by one whose privacy settings differ; {remedy}")
+        trained_run_id = run.run_id if joined.trained_run_id == run.run_id else ""
+        self._write_file(run_id=run.run_id, privacy=run.privacy, trained_run_id=trained_run_id, is_finished=False)
+        return True
+
+    def record_training(self) -> None:
+        """Precedes the first step in the joined run, after which no replacement is joined without `follows`."""
+        self._write_file(trained_run_id=self._joined.run_id)
+
+    def record_result(self) -> None:
+        """Follows the delivery of the joined run's result."""
+        self._write_file(trained_run_id=self._joined.run_id, is_finished=True)
+
+    def _watch_first_run(self) -> None:
+        while self._is_undecided:
+            if run := self._connection.repeat_request(self._connection.client.get_run):
+                self._store_first_run(run)
+
+    def _store_first_run(self, run: Run) -> None:
+        with self._lock:
+            if self._is_undecided:
+                self._write_file(run_id=run.run_id, privacy=run.privacy, is_finished=False)
+                self._is_undecided = False
+
+    def _read_file(self) -> JoinedRun:
+        try:
+            joined = JoinedRun(**json.loads(self._path.read_bytes()))
+        except FileNotFoundError:
+            record = RunRecord.read_file(self._path.parent)
+            return JoinedRun(trained_run_id=record.run_id if record else "")
+        except (ValueError, TypeError):
+            joined = None
+        if not joined or joined.format_version != FORMAT_VERSION:
+            raise SparsemergeError(f"{self._path} is damaged or of a newer release; delete it to join the current run")
+        return joined
+
+    def _write_file(self, **fields: Any) -> None:
+        joined = dataclasses.replace(self._joined, **fields)
+        replace_file(self._path, json.dumps(dataclasses.asdict(joined)).encode())
+        self._joined = joined

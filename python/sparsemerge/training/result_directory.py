@@ -1,0 +1,56 @@
+"""`adapter` and `adapters` in the member directory: the newest result, and the earlier ones."""
+
+import logging
+import shutil
+import time
+from pathlib import Path
+
+from sparsemerge.agent.client import ObsoleteTaskError
+from sparsemerge.agent.connection import AgentConnection
+from sparsemerge.durable import sync_path
+from sparsemerge.training.run_record import RunRecord
+
+logger = logging.getLogger(__name__)
+
+ADAPTER_NAME, STAGING_NAME = "adapter", "adapter.new"
+
+
+def install_adapter(member_directory: Path, record: RunRecord) -> None:
+    """Labels the staged adapter with `record` and makes it `adapter`, durably. Another result moves to `adapters`."""
+    directory, staging_directory = member_directory / ADAPTER_NAME, member_directory / STAGING_NAME
+    record.write_file(staging_directory)
+    for path in (*staging_directory.iterdir(), staging_directory):
+        sync_path(path)
+    obsolete_directory = member_directory / "adapter.old"
+    shutil.rmtree(obsolete_directory, ignore_errors=True)
+    if directory.exists():
+        previous = RunRecord.read_file(directory)
+        if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
+            directory.rename(obsolete_directory)
+        else:
+            saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
+            name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
+            (member_directory / "adapters").mkdir(exist_ok=True)
+            logger.info("the previous adapter is now in %s", directory.rename(member_directory / "adapters" / name))
+            sync_path(member_directory / "adapters")
+    staging_directory.rename(directory)
+    sync_path(member_directory)
+    shutil.rmtree(obsolete_directory, ignore_errors=True)
+    logger.info("the final adapter is in %s (version %d)", directory, record.version)
+
+
+def deliver_result(connection: AgentConnection, run_id: str) -> bool:
+    """Makes `adapter` the result of a replaced run. Returns False, after a warning, if the cluster lacks it."""
+    member_directory = connection.client.member_directory
+    held = RunRecord.read_file(member_directory / ADAPTER_NAME)
+    held_version = held.version if held and held.run_id == run_id else None
+    try:
+        result = connection.repeat_request(lambda: connection.client.get_adapter(run_id, held_version))
+    except ObsoleteTaskError as error:
+        logger.warning("the result of run %s is not delivered: %s", run_id, error)
+        return False
+    if result["adapter_path"]:
+        record = RunRecord.resume_run(member_directory, run_id)
+        record.version = result["version"]
+        install_adapter(member_directory, record)
+    return True

@@ -1,0 +1,186 @@
+"""Which runs `sparsemerge-train` joins, which results it delivers, and what it sends after a withdrawal."""
+
+import json
+import shutil
+
+import filelock
+import pytest
+import safetensors.torch
+import torch
+from consortium import TIMEOUT_SECONDS, wait_until
+from tiny_models import create_model
+from transformers import AutoTokenizer
+
+import sparsemerge
+from sparsemerge.training.passage_order import PositionCheckpoint
+
+# Calls `interrupt` instead of a function, which is `original`.
+PATCHING_PROGRAM = """
+import os, pathlib, subprocess, time
+import sparsemerge.{module} as module
+from sparsemerge.commands.train import main
+
+original = module.{function}
+{interrupt}
+module.{function} = interrupt
+main()
+"""
+
+
+@pytest.fixture(scope="module")
+def adapter_directory(base_directory, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("initial")
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, directory, sequence_length=32)
+    return directory
+
+
+def start_patched_trainer(consortium, data_directory, module, function, interrupt):
+    program = PATCHING_PROGRAM.format(module=module, function=function, interrupt=interrupt)
+    return consortium.start_process("firm", "python", "-c", program, "--data", data_directory, "--directory=firm")
+
+
+def get_status(consortium):
+    return consortium.run_command("member", "status", "--directory=firm")
+
+
+def wait_for_trainer(trainer, condition):
+    wait_until(lambda: trainer.poll() is not None or condition())
+    assert trainer.poll() is None
+
+
+def read_label(directory):
+    record = json.loads((directory / "training.json").read_text())
+    return record["run_id"], record["version"]
+
+
+def check_result(directory, export_directory):
+    assert read_label(directory) == read_label(export_directory)
+    paths = (path / "adapter_model.safetensors" for path in (directory, export_directory))
+    torch.testing.assert_close(*map(safetensors.torch.load_file, paths))
+
+
+def test_restart_delivers_the_replaced_run_and_only_a_new_start_joins_the_next(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=10_000)
+    trainer = consortium.start_trainer("firm", contracts_directory)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
+    trainer.kill()
+    consortium.run_command("run", "stop")
+    export_directory = consortium.export_adapter()
+    consortium.create_run(adapter_directory, rounds=2)
+
+    for flags in ([], ["--resume"]):
+        assert consortium.start_trainer("firm", contracts_directory, *flags).wait(TIMEOUT_SECONDS) == 0
+        assert consortium.get_run()["version"] == 0
+        check_result(directory / "adapter", export_directory)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert read_label(directory / "adapter") == (consortium.get_run()["id"], 2)
+    (archived_directory,) = (directory / "adapters").iterdir()
+    check_result(archived_directory, export_directory)
+
+
+def test_withdrawal_does_not_move_the_trainer_to_the_next_run(consortium, adapter_directory, contracts_directory):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=2)
+    first_run_id = consortium.get_run()["id"]
+    interrupt = f"""
+def interrupt(agent, run_id):
+    module.SharedAgent.wait_for_result = original
+    subprocess.run(["{consortium.binary}", "run", "continue"], check=True)
+    while agent.get_status()["run_id"] == run_id:
+        time.sleep(0.1)
+    from sparsemerge.errors import ContractWithdrawnError
+    raise ContractWithdrawnError
+"""
+    target = ("training.shared_agent", "SharedAgent.wait_for_result")
+    assert start_patched_trainer(consortium, contracts_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == 0
+    assert consortium.get_run()["version"] == 0
+    assert read_label(directory / "adapter") == (first_run_id, 2)
+
+
+def test_private_run_that_is_replaced_during_the_scan_is_refused_at_every_start(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, **{"privacy.epsilon": 8})
+    with filelock.FileLock(directory / "corpus.lock"):  # The scan waits, as it does for sparsemerge-adapt.
+        trainer = consortium.start_trainer("firm", contracts_directory)
+        wait_for_trainer(trainer, lambda: "to release the corpus" in consortium.read_log("firm"))
+        wait_for_trainer(trainer, (directory / "joined-run.json").exists)
+        next_run = consortium.run_command("run", "continue", "--rounds=2", "--set=privacy.epsilon=0")
+        wait_until(lambda: get_status(consortium)["run_id"] == next_run["id"])
+    assert trainer.wait(TIMEOUT_SECONDS) == 1
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 1
+    assert consortium.read_log("firm").count("privacy settings differ") == 2
+    assert consortium.get_run()["version"] == 0
+
+
+def test_waiting_trainer_notices_removed_contracts(consortium, adapter_directory, contracts_directory, tmp_path):
+    data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=10_000)
+    trainer = consortium.start_trainer("firm", data_directory)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
+    consortium.run_command("run", "pause")
+    wait_for_trainer(trainer, lambda: get_status(consortium)["round"] == 0)
+    min(data_directory.rglob("*.txt")).unlink()
+    wait_for_trainer(trainer, (directory / "discard-residual").exists)
+
+    shutil.rmtree(data_directory)
+    assert trainer.wait(TIMEOUT_SECONDS) == 1
+    assert (directory / "scan-pending").exists()
+
+
+def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluation(
+    consortium, adapter_directory, contracts_directory, tmp_path
+):
+    data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
+    consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=2)
+    interrupt = """
+def interrupt(evaluator, version, is_last=False):
+    if is_last:
+        module.VersionEvaluator.evaluate_version = original
+        min(pathlib.Path("data").rglob("*.txt")).unlink()
+        evaluator._evaluate = lambda: 1000.0
+    original(evaluator, version, is_last)
+"""
+    target = ("training.version_evaluation", "VersionEvaluator.evaluate_version")
+    assert start_patched_trainer(consortium, data_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == 0
+    last_point = consortium.get_run()["losses"][-1]
+    assert last_point["version"] == 2
+    assert last_point["loss"] < 100
+
+
+def test_private_trainer_that_dies_after_charging_the_last_round_finishes_the_run(
+    consortium, adapter_directory, contracts_directory
+):
+    consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=2, **{"privacy.epsilon": 8})
+    interrupt = """
+def interrupt(account, task, plan):
+    original(account, task, plan)
+    if task.round == 2:
+        os._exit(9)
+"""
+    target = ("privacy.spending", "BudgetAccount.record_round")
+    assert start_patched_trainer(consortium, contracts_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == 9
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert consortium.get_run()["state"] == "finished"
+
+
+@pytest.mark.parametrize(("accepted_sequence", "expected"), [(1, b"round 1"), (2, b"round 2")])
+def test_restart_continues_after_the_last_accepted_round(tmp_path, accepted_sequence, expected):
+    path = tmp_path / "text.position"
+    checkpoint = PositionCheckpoint(path)
+    checkpoint.restore_position({"run_id": "run", "accepted_sequence": 0})
+    for sequence in range(2):
+        path.write_text(f"round {sequence + 1}")
+        checkpoint.record_round({"run_id": "run", "accepted_sequence": sequence})
+    for _ in range(2):
+        path.write_text("unfinished round")
+        PositionCheckpoint(path).restore_position({"run_id": "run", "accepted_sequence": accepted_sequence})
+        assert path.read_bytes() == expected
