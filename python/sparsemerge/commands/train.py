@@ -17,6 +17,7 @@ from sparsemerge.errors import (
     ContractWithdrawnError,
     RunReplacedBeforeTrainingError,
     RunReplacedError,
+    SparsemergeError,
 )
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import release_unknown_budget, store_own_budget
