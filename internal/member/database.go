@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -35,6 +36,7 @@ var (
 const (
 	// stateFormatVersion covers the database and the tensor files. Version 1 has no logs, and one update per delta.
 	stateFormatVersion  = "3"
+	checksumPrefix      = `{"checksum":`
 	databaseLockTimeout = 30 * time.Second
 )
 
@@ -113,8 +115,8 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 		if !slices.Contains([]string{"1", "2", stateFormatVersion}, version) {
 			return fmt.Errorf("format_version is %q, but this release reads only 1 to %s", version, stateFormatVersion)
 		}
-		current := new(state)
-		if err := json.Unmarshal(bucket.Get(currentKey), current); err != nil {
+		current, err := decodeState(bucket.Get(currentKey))
+		if err != nil {
 			return err
 		}
 		if run, update := &current.Run, current.Run.Update; update != nil {
@@ -161,7 +163,7 @@ func isCommitAbsent(directory string, next *state, cause error) bool {
 	}
 	isStored := false
 	err := readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
-		content, err := json.Marshal(next)
+		content, err := encodeState(next)
 		isStored = bytes.Equal(content, transaction.Bucket(stateBucket).Get(currentKey))
 		return err
 	})
@@ -187,8 +189,31 @@ func (a *agent) runLedgerTransaction(isWritable bool, run func(ledger *bbolt.Buc
 }
 
 func putState(transaction *bbolt.Tx, current *state) error {
+	content, err := encodeState(current)
+	if err != nil {
+		return err
+	}
 	bucket := transaction.Bucket(stateBucket)
-	return errors.Join(bucket.Put(formatKey, []byte(stateFormatVersion)), putJSON(bucket, currentKey, current))
+	return errors.Join(bucket.Put(formatKey, []byte(stateFormatVersion)), bucket.Put(currentKey, content))
+}
+
+// addChecksum makes the checksum of a JSON object's other members its first member. bbolt has none for data pages.
+func addChecksum(members []byte) []byte {
+	return fmt.Appendf(nil, `%s%d,%s`, checksumPrefix, crc32.ChecksumIEEE(members), members)
+}
+
+func encodeState(current *state) ([]byte, error) {
+	content, err := json.Marshal(current)
+	return addChecksum(bytes.TrimPrefix(content, []byte("{"))), err
+}
+
+// decodeState also reads the state of a release before 0.5.0, which has no checksum.
+func decodeState(content []byte) (*state, error) {
+	if _, members, _ := bytes.Cut(content, []byte(",")); bytes.HasPrefix(content, []byte(checksumPrefix)) && !bytes.Equal(content, addChecksum(members)) {
+		return nil, errors.New("the file is damaged: the state does not match its checksum")
+	}
+	current := new(state)
+	return current, json.Unmarshal(content, current)
 }
 
 func putJSON(bucket *bbolt.Bucket, key []byte, value any) error {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
@@ -14,4 +15,20 @@ func TestFullDiskCountsAsNoCommitOnlyIfTheFileLacksTheState(t *testing.T) {
 	require.False(t, isCommitAbsent(directory, next, syscall.EIO))
 	require.NoError(t, writeState(directory, previous, next, nil)) // As if only the last fsync had failed.
 	require.False(t, isCommitAbsent(directory, next, syscall.ENOSPC))
+}
+
+func TestFlippedBitNeverChangesTheState(t *testing.T) {
+	expected := &state{Generation: 7, Run: runState{LastSavedRound: 3, Update: &createdUpdate{Round: 3, LevelValue: 0.25}}}
+	content, err := encodeState(expected)
+	require.NoError(t, err)
+	actual, err := decodeState(content)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	for index := range 8 * len(content) {
+		damaged := slices.Clone(content)
+		damaged[index/8] ^= 1 << (index % 8)
+		if actual, err := decodeState(damaged); err == nil {
+			require.Equal(t, expected, actual, "bit %d", index)
+		}
+	}
 }

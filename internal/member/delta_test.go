@@ -1,6 +1,8 @@
 package member_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,4 +114,29 @@ func TestLastSavedUpdateOutlastsAMissedRoundAndARestart(t *testing.T) {
 	require.Positive(t, m.waitForStatus("the agent listens", func(member.Status) bool { return true }).UpdateBytes)
 	require.NoError(t, m.getJSON("/v1/update", &actual))
 	require.Equal(t, expected, actual)
+}
+
+func TestCorruptResidualWithAnUpdateInFlightIsOneLoss(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m, other := cluster.joinMember("firm", ""), cluster.joinMember("other firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		settings.MinimumMembers, settings.MinimumUpdates, settings.Learning.StepAhead = 2, 2, 0.5
+	})
+	m.startAgent()
+	other.startAgent()
+	go other.pollTask(waitTimeout)
+	m.submitDelta(m.waitForTask()) // The update is pending until the other member's arrives.
+	m.agent.KillProcess()
+	paths, err := filepath.Glob(filepath.Join(m.directory, "tensors", "*-residual-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], 1000))
+	m.startAgent()
+	m.waitForStatus("the agent listens", func(member.Status) bool { return true })
+	_, err = m.trainer.GetVector(t.Context(), cluster.run, 0, true)
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+	other.trainRounds(1)
+	require.EqualValues(t, 2, m.waitForTask().Round)
+	require.Equal(t, 1, m.countEvents(member.EventSaved))
+	require.Equal(t, 1, m.countEvents(member.EventLost))
 }

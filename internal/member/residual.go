@@ -127,6 +127,10 @@ func (a *agent) recoverResidual() (*sharedVector, error) {
 		if !errors.Is(err, errResidualCorrupt) {
 			return vector, err
 		}
+		// The cluster may still save the outbox, which would look like a second loss if the first had dropped it.
+		if outbox := run.getOutbox(); outbox != nil {
+			return nil, fmt.Errorf("%w; the loss is declared once the update of round %d is resolved", err, outbox.Round)
+		}
 		if err := a.declareLoss(*a.state.Load(), run.LastSavedRound, err.Error()); err != nil {
 			return nil, err
 		}
