@@ -272,3 +272,22 @@ func TestThreeVotersWithOneDownSurviveReboot(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Three coordinators with one down wait after a reboot", err)
 }
+
+func TestHungFollowerDoesNotKeepOldSnapshotOnLeader(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	commitSnapshots := func() {
+		for range 4 * simulatedSnapshotEntryCount {
+			s.requireCommit(t, leader)
+		}
+	}
+	hung := followers[0]
+	hung.crashProcess(false)
+	commitSnapshots()
+	hung.isBlobVolumeHung = true
+	hung.startProcess()
+	require.True(t, s.runUntil(scenarioTimeout, hung.core.isHoldingSnapshot))
+	oldBlob := leader.core.storage.snapshotBlobs[0]
+	commitSnapshots()
+	require.True(t, s.runUntil(scenarioTimeout, func() bool { return !leader.HasBlob(oldBlob) }))
+}
