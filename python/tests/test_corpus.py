@@ -161,7 +161,7 @@ def test_blank_form_does_not_merge_the_contracts_made_from_it(tmp_path, database
 
 def test_texts_are_ambiguous_exactly_if_a_removal_changes_another_unit(tmp_path):
     def group_texts(texts):
-        indices, is_ambiguous = group_sketches(map(compute_sketch, texts), len(texts), tmp_path)
+        indices, is_ambiguous = group_sketches(map(compute_sketch, texts), len(texts), tmp_path, is_exhaustive=True)
         return [texts[index] for index in indices], is_ambiguous
 
     generator, outcomes = random.Random(0), set()
@@ -181,6 +181,20 @@ def test_texts_are_ambiguous_exactly_if_a_removal_changes_another_unit(tmp_path)
             is_local &= set(before) - set(after) <= {text} and added_units in ([], [text])
         outcomes.add((is_local, is_ambiguous.any()))
     assert outcomes == {(True, False), (False, True)}
+
+
+@pytest.mark.parametrize("form_count", [0, 40])
+def test_contracts_from_one_form_do_not_split_a_privacy_unit(tmp_path, database_path, monkeypatch, form_count):
+    def create_sketch(text):
+        """All sketches share the first band. Those of the two drafts differ in every other band, and are similar."""
+        sketch = bytes(4) + random.Random(text).randbytes(508)
+        return sketch[:192] + bytes(320) if text.startswith("draft") else sketch
+
+    monkeypatch.setattr("sparsemerge.documents.corpus.compute_sketch", create_sketch)
+    for text in ["draft with the longest text", "draft", *(f"form {index}" for index in range(form_count))]:
+        (tmp_path / f"{text}.txt").write_text(text)
+    texts = set().union(*list_private_texts(scan_corpus(database_path)))
+    assert [text for text in texts if text.startswith("draft")] == ["draft with the longest text"]
 
 
 def test_text_that_links_different_contracts_is_refused_for_privacy(tmp_path, database_path):

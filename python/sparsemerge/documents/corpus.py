@@ -55,7 +55,7 @@ CREATE TABLE dependencies (file INTEGER REFERENCES files ON DELETE CASCADE, path
 CREATE TABLE problems (file INTEGER REFERENCES files ON DELETE CASCADE, kind TEXT, message TEXT);
 CREATE TABLE contracts (
     id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, objective TEXT, length INTEGER, group_key INTEGER,
-    unit INTEGER, is_ambiguous INTEGER, is_held_out INTEGER);
+    unit INTEGER, is_held_out INTEGER);
 CREATE TABLE copies (
     file INTEGER REFERENCES files ON DELETE CASCADE, contract INTEGER, PRIMARY KEY (file, contract)) WITHOUT ROWID;
 CREATE TABLE sketches (
@@ -75,9 +75,13 @@ COMMIT;
 # Maps an SQL condition to the reason why its files prevent private training.
 UNIT_PROBLEMS = {
     "group_key = digest AND contract_count > 1": 'Lines of {} may be of one contract; give each the field "contract".',
-    "is_ambiguous AND unit = group_key": "The near-duplicates of {} link contracts that do not resemble each other.",
-    "is_ambiguous AND unit != group_key": "Remove or --exclude those near-duplicates, which are in {}.",
+    "is_ambiguous AND NOT is_draft": "The near-duplicates of {} link contracts that do not resemble each other.",
+    "is_ambiguous AND is_draft": "Remove or --exclude those near-duplicates, which are in {}.",
 }
+# The groups that the exhaustive search of private training finds to be drafts of another, or ambiguous.
+CREATE_DRAFTS_TABLE = """
+DROP TABLE IF EXISTS temp.drafts; CREATE TEMP TABLE drafts (group_key INTEGER PRIMARY KEY, is_draft, is_ambiguous);
+"""
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
@@ -187,10 +191,15 @@ class Corpus:
         Raises SparsemergeError if a contract may be several units or affect another one, unless `are_distinct` declares
         each document, each value of the field "contract" and each record without it a contract of its own.
         """
+        self._database.executescript(CREATE_DRAFTS_TABLE)
+        if not are_distinct:
+            rows = [(key, unit != key, flag) for key, unit, flag in self._group_drafts(objective, is_exhaustive=True)]
+            with self._database:
+                self._database.executemany("INSERT INTO drafts VALUES (?, ?, ?)", rows)
         problems = []
         for condition, problem in {} if are_distinct else UNIT_PROBLEMS.items():
             query = f"""SELECT DISTINCT path FROM contracts JOIN copies ON contract = contracts.id
-                JOIN files ON files.id = file WHERE objective = ? AND {condition}"""
+                JOIN files ON files.id = file LEFT JOIN drafts USING (group_key) WHERE objective = ? AND {condition}"""
             if paths := [os.fsdecode(path) for (path,) in self._database.execute(query, [objective])]:
                 problems.append(problem.format(shlex.join(paths)))
         if problems:
@@ -199,9 +208,9 @@ class Corpus:
                 '"contract" value and line without one is another contract, pass --distinct-contracts instead'
             )
         # Unlike `is_held_out`, this split does not depend on other contracts.
-        query = f"""SELECT DISTINCT group_key FROM contracts
-            WHERE objective = ? AND group_key % {HELD_OUT_PERIOD} AND (unit = group_key OR ?) ORDER BY group_key"""
-        return numpy.fromiter((key for (key,) in self._database.execute(query, [objective, are_distinct])), numpy.int64)
+        query = f"""SELECT DISTINCT group_key FROM contracts LEFT JOIN drafts USING (group_key)
+            WHERE objective = ? AND group_key % {HELD_OUT_PERIOD} AND is_draft IS NOT 1 ORDER BY group_key"""
+        return numpy.fromiter((key for (key,) in self._database.execute(query, [objective])), numpy.int64)
 
     def list_group_passages(self, objective: str, group_key: int) -> list[int]:
         """Returns the keys of the passages of one entry of list_privacy_units."""
@@ -300,7 +309,7 @@ class Corpus:
         return contract_id
 
     def _assign_units(self) -> None:
-        """Sets `unit`, `is_ambiguous` and each missing `is_held_out`, unless no contract has changed."""
+        """Sets `unit` and each missing `is_held_out`, unless no contract has changed."""
         execute = self._database.execute
         checksum = self._query_number("SELECT sum(digest >> ?) FROM contracts", CHECKSUM_SHIFT)
         # Contracts that return after an interrupted scan restore the checksum, but have no unit.
@@ -308,10 +317,13 @@ class Corpus:
         if is_grouped and checksum == self._query_number("SELECT max(checksum) FROM grouping"):
             return
         execute("REPLACE INTO grouping (rowid, checksum) VALUES (1, ?)", [checksum])
-        execute("UPDATE contracts SET unit = group_key, is_ambiguous = 0")
+        execute("UPDATE contracts SET unit = group_key")
         objectives = [objective for (objective,) in execute("SELECT DISTINCT objective FROM contracts")]
         for objective in objectives:
-            self._group_drafts(objective)
+            for group_key, unit, _ in self._group_drafts(objective, is_exhaustive=False):
+                execute(
+                    "UPDATE contracts SET unit = ? WHERE objective = ? AND group_key = ?", [unit, objective, group_key]
+                )
         execute(f"""UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY unit
             HAVING coalesce(max(is_held_out), unit % {HELD_OUT_PERIOD} = 0)
             AND count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE}) WHERE is_held_out IS NULL""")
@@ -319,17 +331,17 @@ class Corpus:
             if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
                 execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
 
-    def _group_drafts(self, objective: str) -> None:
+    def _group_drafts(self, objective: str, is_exhaustive: bool) -> Iterator[tuple[int, int, bool]]:
+        """Yields the key, the unit and the ambiguity of each group that is a draft of another one or ambiguous."""
         groups = numpy.fromiter(self._update_sketches(objective), "3i8")
         # The longest text comes first, so that a blank form does not represent the contracts that were made from it.
         _, ids, group_keys = groups[numpy.argsort(-groups[:, 0], kind="stable")].T
         query = "SELECT sketch FROM sketches WHERE contract = ?"
         sketches = (self._database.execute(query, [int(item)]).fetchone()[0] for item in ids)
-        indices, is_ambiguous = group_sketches(sketches, len(ids), self.directory)
-        query = "UPDATE contracts SET unit = ?, is_ambiguous = ? WHERE objective = ? AND group_key = ?"
+        indices, is_ambiguous = group_sketches(sketches, len(ids), self.directory, is_exhaustive)
         for index in numpy.flatnonzero(is_ambiguous | (ids[indices] != ids)):
             unit, group_key = group_keys[[indices[index], index]].tolist()
-            self._database.execute(query, [unit, bool(is_ambiguous[index]), objective, group_key])
+            yield group_key, unit, bool(is_ambiguous[index])
 
     def _update_sketches(self, objective: str) -> Iterator[tuple[int, int, int]]:
         """Yields the length, first id and key of each group, after computing its sketch if its texts have changed."""

@@ -22,6 +22,7 @@ MINIMUM_SIMILARITY = 0.55
 BAND_COUNT = 48
 # Bounds the comparisons among the many contracts that share a band because they share boilerplate.
 MAXIMUM_NEIGHBORS = 16
+COMPARISON_BLOCK_LENGTH = 1024
 _GENERATOR = numpy.random.RandomState(0)
 MULTIPLIERS = _GENERATOR.randint(2**32, size=(16, 1), dtype=numpy.uint32) | 1
 SAMPLE_POINTS = _GENERATOR.randint(2**32, size=SKETCH_LENGTH, dtype=numpy.uint32)
@@ -48,13 +49,16 @@ def compute_sketch(text: str) -> bytes:
 
 
 def group_sketches(
-    sketches: Iterable[bytes], count: int, directory: Path
+    sketches: Iterable[bytes], count: int, directory: Path, is_exhaustive: bool
 ) -> tuple[NDArray[numpy.int32], NDArray[numpy.bool_]]:
     """Returns the index of each sketch's representative, and whether its group is ambiguous.
 
     A sketch is a representative unless an earlier representative is similar to it. Its successor is the first sketch
     that no other representative is similar to. If no group is ambiguous, a removal leaves the representatives as
     they are, except that a removed representative is replaced by its successor.
+
+    That needs `is_exhaustive`, which ignores MAXIMUM_NEIGHBORS, so that whether two sketches are compared depends only
+    on those two. Its time is quadratic in the number of sketches that share a band.
     """
     representatives, successors = numpy.arange(count, dtype=numpy.int32), numpy.full(count, -1, numpy.int32)
     is_ambiguous, bands = numpy.zeros(count, bool), numpy.arange(BAND_COUNT)
@@ -66,8 +70,14 @@ def group_sketches(
         chains = [links]
         while len(chains) < MAXIMUM_NEIGHBORS and (links := previous[links, bands]).max() >= 0:
             chains.append(links)
-        candidates = numpy.setdiff1d(chains, [-1])
-        similar = candidates[(values[candidates] == values[index]).sum(axis=1) >= MINIMUM_SIMILARITY * SKETCH_LENGTH]
+        if is_exhaustive and len(chains) == MAXIMUM_NEIGHBORS:
+            band_values = values.view("<u4")[:, :BAND_COUNT]
+            candidates = numpy.flatnonzero(
+                is_candidate[:index] & (band_values[:index] == band_values[index]).any(axis=1)
+            )
+        else:
+            candidates = numpy.setdiff1d(chains, [-1])
+        similar = _select_similar(values, candidates, index)
         matches = similar[representatives[similar] == similar]
         if not len(matches):
             is_ambiguous[similar] = True  # As a representative, such a successor would displace this one.
@@ -79,6 +89,12 @@ def group_sketches(
         elif len(matches) == 1 and successors[representative] not in similar:
             is_ambiguous[representative] = True
     return representatives, numpy.isin(representatives, representatives[is_ambiguous])
+
+
+def _select_similar(values: NDArray[numpy.uint8], candidates: NDArray[numpy.intp], index: numpy.intp) -> numpy.ndarray:
+    blocks = numpy.split(candidates, range(COMPARISON_BLOCK_LENGTH, len(candidates), COMPARISON_BLOCK_LENGTH))
+    counts = numpy.concatenate([(values[block] == values[index]).sum(axis=1, dtype=numpy.uint16) for block in blocks])
+    return candidates[counts >= MINIMUM_SIMILARITY * SKETCH_LENGTH]
 
 
 def _index_sketches(
