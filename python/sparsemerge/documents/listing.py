@@ -179,8 +179,8 @@ class _Walker:
         shared_traits = covered_traits.intersection(map(int, traits[is_other])) - known_traits.keys()
         for exclusion in self._exclusions:
             exclusion.traits -= shared_traits
-            exclusion.may_have_character_class &= exclusion in errors
             if exclusion in matched:
+                exclusion.may_have_character_class &= exclusion in errors
                 self._matcher.record_match(exclusion)
             elif exclusion.roots:
                 logger.warning("--exclude %r no longer matches a path below %s", exclusion.pattern, self._root)
