@@ -50,6 +50,10 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 	if err != nil {
 		return Export{}, err
 	}
+	// An interrupted export must not leave its weights under the label of the adapter that it replaces.
+	if err := os.Remove(filepath.Join(directory, labelFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Export{}, err
+	}
 	if err := adapter.WriteVersion(durable.WriteWithDirectory, directory, exported); err != nil {
 		return Export{}, err
 	}

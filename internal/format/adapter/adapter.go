@@ -87,6 +87,8 @@ func WriteDirectory(writeFile FileWriter, directory string, specification protoc
 		if err := writeFile.writeJSONObject(filepath.Join(directory, TrainerFileName), specification.Trainer); err != nil {
 			return err
 		}
+	} else if err := os.Remove(filepath.Join(directory, TrainerFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err // The settings of a replaced adapter must not become those of the next run.
 	}
 	return writeFile.writeJSONObject(filepath.Join(directory, ConfigFileName), specification.AdapterConfig)
 }
