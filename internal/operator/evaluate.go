@@ -149,11 +149,14 @@ func (e *Evaluator) storePoint(point health.CurvePoint, measurement Measurement)
 	}
 	if measurement.Loss == nil {
 		slog.Warn("the loss is not finite, so the curve omits this version", "version", point.Version)
-		return nil
+		if curve.NonFiniteVersion = &point.Version; len(curve.Points) == 0 {
+			return nil
+		}
+	} else {
+		point.Loss, curve.Sample, curve.BaseLoss = *measurement.Loss, measurement.Sample, measurement.BaseLoss
+		curve.Points = append(slices.DeleteFunc(curve.Points, func(stored health.CurvePoint) bool { return stored.Version == point.Version }), point)
+		slices.SortFunc(curve.Points, func(left, right health.CurvePoint) int { return int(left.Version) - int(right.Version) })
 	}
-	point.Loss, curve.Sample, curve.BaseLoss = *measurement.Loss, measurement.Sample, measurement.BaseLoss
-	curve.Points = append(slices.DeleteFunc(curve.Points, func(stored health.CurvePoint) bool { return stored.Version == point.Version }), point)
-	slices.SortFunc(curve.Points, func(left, right health.CurvePoint) int { return int(left.Version) - int(right.Version) })
 	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}

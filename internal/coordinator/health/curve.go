@@ -26,6 +26,8 @@ type Curve struct {
 	BaseLoss float64 `json:"base_loss"`
 	// Points are sorted by version.
 	Points []CurvePoint `json:"points"`
+	// NonFiniteVersion is the newest version whose loss is not finite, or nil. Points omits such versions.
+	NonFiniteVersion *uint32 `json:"non_finite_version,omitempty"`
 }
 
 // CurvePoint is the loss of the version that was published after TrainedSeconds of training.
@@ -45,6 +47,9 @@ type CurveReport struct {
 
 // AssessTrend compares the change of a line through the recent points with its noise and with the whole improvement.
 func (c Curve) AssessTrend() CurveReport {
+	if version := c.NonFiniteVersion; version != nil && (len(c.Points) == 0 || *version > c.Points[len(c.Points)-1].Version) {
+		return CurveReport{c, "rising", fmt.Sprintf("more time makes the adapter worse: the loss of version %d is not finite", *version)}
+	}
 	recent := c.listRecentPoints()
 	if len(recent) == 0 {
 		return CurveReport{c, "unknown", "too few versions are evaluated to tell whether more time is worth it"}
@@ -64,6 +69,15 @@ func (c Curve) AssessTrend() CurveReport {
 	}
 	period := protocol.ConvertSeconds(seconds).Round(time.Second)
 	return CurveReport{c, trend, fmt.Sprintf("%s: the loss changed by %+.4f ± %.4f in the last %s of training", conclusion, change, noise, period)}
+}
+
+// AssessTrendAt is AssessTrend for a run that has trained for trainedSeconds, which an outdated curve does not describe.
+func (c Curve) AssessTrendAt(trainedSeconds float64) CurveReport {
+	report := c.AssessTrend()
+	if (report.Trend == "falling" || report.Trend == "flat") && c.Points[len(c.Points)-1].TrainedSeconds < (1-recentTimeShare)*trainedSeconds {
+		return CurveReport{c, "unknown", "no recent version is evaluated, so it is unknown whether more time is worth it"}
+	}
+	return report
 }
 
 // listRecentPoints returns nil unless the second half of the training time has minimumPointCount points.

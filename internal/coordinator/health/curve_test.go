@@ -31,3 +31,14 @@ func TestTrendSaysWhetherMoreTimeIsWorthwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestFallingPointsDoNotHideLaterVersions(t *testing.T) {
+	curve := Curve{BaseLoss: 4, NonFiniteVersion: new(uint32(30))}
+	for version := range uint32(60) {
+		curve.Points = append(curve.Points, CurvePoint{Version: version, TrainedSeconds: float64(version), Loss: 4 - float64(version)/100})
+	}
+	require.Equal(t, "falling", curve.AssessTrendAt(70).Trend)
+	require.Equal(t, "unknown", curve.AssessTrendAt(100).Trend)
+	curve.NonFiniteVersion = new(uint32(60))
+	require.Equal(t, "rising", curve.AssessTrendAt(100).Trend)
+}
