@@ -87,12 +87,37 @@ func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol
 
 // ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly its result.
 func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, name string, settings protocol.RunSettings) (id protocol.RunID, version uint32, err error) {
-	if err := protocol.ValidateName(name); err != nil { // Stopping a run cannot be undone.
+	if err := o.checkContinuation(ctx, previous, name); err != nil { // Stopping a run cannot be undone.
 		return id, 0, err
 	}
 	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
 		return id, 0, err
 	}
+	if id, version, err = o.createRunFromResult(ctx, previous, name, settings); err != nil {
+		// Without --run, a repetition would stop the new run if that was created.
+		return id, 0, fmt.Errorf("%w; run %s is stopped, so repeat the command with --run %[2]s", err, previous)
+	}
+	return id, version, nil
+}
+
+// checkContinuation returns the refusal that the cluster would give after the stop of previous, and changes no run.
+func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunID, name string) error {
+	run, err := o.FindRun(ctx, previous.String())
+	if err = cmp.Or(protocol.ValidateName(name), err); err != nil {
+		return err
+	}
+	// An update without a change needs the same state format as the creation of a run. Only an upgraded replica refuses it.
+	for _, address := range o.Client.GetCoordinators() {
+		err := o.Client.SelectReplica(address, 1).UpdateRun(ctx, previous, protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings})
+		if protocol.GetCode(err) == protocol.CodeConflict {
+			return err
+		}
+	}
+	_, err = o.Client.WaitForResult(ctx, previous) // Releases before 0.4.0 do not have this route.
+	return err
+}
+
+func (o *Operator) createRunFromResult(ctx context.Context, previous protocol.RunID, name string, settings protocol.RunSettings) (id protocol.RunID, version uint32, err error) {
 	if _, err := o.WaitForRun(ctx, previous); err != nil {
 		return id, 0, err
 	}
