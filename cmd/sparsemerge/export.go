@@ -19,8 +19,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Write a version as a PEFT adapter directory",
 		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
-			"PeftModel.from_pretrained loads. The default is the result of the newest run: its best version if the\n" +
-			"last one is clearly worse, and otherwise the last. training.json in DIRECTORY names the version.",
+			"PeftModel.from_pretrained loads. The default is the result of the newest run: its last version, unless\n" +
+			"the members found that clearly worse or did not confirm it. training.json in DIRECTORY names the version.",
 		Example: "  sparsemerge export adapter",
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
@@ -52,7 +52,7 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			*version, run.ResultVersion, run.Version = result.Version, result.Version, result.LastVersion
+			*version, run.ResultVersion, run.Version, run.IsLastUnconfirmed = result.Version, result.Version, result.LastVersion, result.IsLastUnconfirmed
 		case *version > run.Version:
 			return protocol.NewRefusal(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)
 		}
@@ -72,8 +72,19 @@ type exportResult struct {
 	LastVersion uint32  `json:"last_version"`
 }
 
+// describeResultCause returns one clause that says why the result of run is not its last version.
+func describeResultCause(run protocol.RunStatus) string {
+	if run.IsLastUnconfirmed {
+		return "fewer than half of the members confirmed the last version"
+	}
+	return "the last version is clearly worse"
+}
+
 // describeBestVersion returns a further line of output if the exported version is not both the best and the last.
 func describeBestVersion(run protocol.RunStatus, exported uint32) string {
+	if exported == run.ResultVersion && run.IsLastUnconfirmed {
+		return fmt.Sprintf("\nIt is the result, because %s; --last exports version %d.", describeResultCause(run), run.Version)
+	}
 	if exported == run.ResultVersion && exported != run.Version {
 		return fmt.Sprintf("\nIt is the best version. The last, version %d, is clearly worse; --last exports it.", run.Version)
 	}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -12,13 +11,15 @@ import (
 )
 
 const (
-	// minorityEvaluationTimeout is how long a minority of the trainers can delay a run's result. A majority can until the
-	// run's deadline, because damage in the last version would go unnoticed without it.
-	minorityEvaluationTimeout = time.Minute
-	evaluationPollInterval    = 200 * time.Millisecond
+	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter.
+	minimumEvaluationTimeout = time.Minute
+	// evaluatorAbsenceDelay is how long an awaited trainer may be out of contact. It outlasts a failover and an election.
+	evaluatorAbsenceDelay  = 15 * time.Second
+	evaluationPollInterval = 200 * time.Millisecond
 )
 
-// newResultHandler records a result at its first request, so that every evaluation until then counts.
+// newResultHandler records a result at its first request, so that every evaluation until then counts. The recording
+// outlasts the request, so that a repeated request does not restart its timeouts.
 func (c *coordinator) newResultHandler() handler {
 	var recordings singleflight.Group
 	return func(call *apiCall) (any, error) {
@@ -31,8 +32,11 @@ func (c *coordinator) newResultHandler() handler {
 		}
 		ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
 		defer cancel()
+		if err := c.recordAbstention(ctx, id, call.member); err != nil {
+			return nil, err
+		}
 		select {
-		case outcome := <-recordings.DoChan(id.String(), func() (any, error) { return c.recordResult(context.WithoutCancel(ctx), id) }):
+		case outcome := <-recordings.DoChan(id.String(), func() (any, error) { return nil, c.recordResult(context.WithoutCancel(ctx), id) }):
 			if outcome.Err != nil {
 				return nil, outcome.Err
 			}
@@ -40,6 +44,16 @@ func (c *coordinator) newResultHandler() handler {
 		}
 		return c.readResult(id)
 	}
+}
+
+// recordAbstention does nothing for the operator, whose member is 0, or during a rolling upgrade.
+func (c *coordinator) recordAbstention(ctx context.Context, id protocol.RunID, member uint32) (err error) {
+	var isSupported bool
+	c.machine.readState(func(state *round.State) { isSupported = state.HasFormat(round.ResultFormatVersion) })
+	if isSupported && member != 0 {
+		_, err = c.executeCommand(ctx, &round.Command{RecordAbstention: &round.RecordAbstention{Run: id, Member: member}})
+	}
+	return err
 }
 
 func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
@@ -53,27 +67,71 @@ func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, 
 	return result, err
 }
 
-// recordResult first waits for the running trainers to evaluate the last version.
-func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) (round.Result, error) {
-	for start := time.Now(); ; time.Sleep(evaluationPollInterval) {
-		readiness, command := c.collectReadiness(ctx), round.RecordResult{Run: id}
-		var timeout time.Duration
+// recordResult is the only way in which the result of a finished run becomes final. It first waits for the trainers to
+// evaluate the last version. It fails if this replica has no quorum, and therefore does not know who is in contact.
+func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error {
+	var wait evaluationWait
+	for lastPoll := time.Now(); ; time.Sleep(evaluationPollInterval) {
+		readiness := c.collectReadiness(ctx)
+		if err := c.waitForBarrier(ctx); err != nil {
+			return err
+		}
+		command, interval := round.RecordResult{Run: id}, time.Since(lastPoll)
+		lastPoll = time.Now()
+		var isPending, isOver bool
 		c.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.
-			awaited, reportCount := run.ListAwaitedEvaluators()
-			running := slices.DeleteFunc(slices.Clone(awaited), func(member uint32) bool { _, hasTrainer := readiness[member]; return !hasTrainer })
-			switch command.RunResult = run.GetResult(); {
-			case len(awaited) == 0 || !state.IsResultPending(run):
-			case len(running) == 0: // A restarted replica has lost its contacts.
-				timeout = absenceDelay
-			case len(running) < reportCount:
-				timeout = minorityEvaluationTimeout
-			default:
-				timeout = max(minorityEvaluationTimeout, run.GetDeadline())
+			if isPending = state.IsResultPending(run); !isPending {
+				return
+			}
+			if wait.deadlines == nil || wait.version != run.GetVersion() {
+				wait = newEvaluationWait(run.GetVersion(), run.GetDeadline())
+			}
+			awaited, requiredCount := run.ListAwaitedVoters()
+			if isOver = wait.addPoll(interval, readiness, awaited, requiredCount); isOver {
+				command.RunResult = run.GetResult()
 			}
 		})
-		if time.Since(start) >= timeout {
-			return c.executeCommand(ctx, &round.Command{RecordResult: &command})
+		if !isPending {
+			return nil
+		}
+		if isOver {
+			if _, err := c.executeCommand(ctx, &round.Command{RecordResult: &command}); err != nil {
+				return err
+			}
+			return c.waitForBarrier(ctx) // A follower gets the answer before it applies the command.
 		}
 	}
+}
+
+// evaluationWait decides how long the reports of version are awaited. Its times are those that this replica has observed.
+type evaluationWait struct {
+	version          uint32
+	elapsed, timeout time.Duration
+	// deadlines has the elapsed time until which each member that was in contact is awaited.
+	deadlines map[uint32]time.Duration
+}
+
+func newEvaluationWait(version uint32, roundDeadline time.Duration) evaluationWait {
+	return evaluationWait{version: version, timeout: max(minimumEvaluationTimeout, roundDeadline), deadlines: map[uint32]time.Duration{}}
+}
+
+// addPoll takes the results of round.Run.ListAwaitedVoters, and returns whether the wait is over.
+func (w *evaluationWait) addPoll(interval time.Duration, readiness map[uint32]protocol.Readiness, awaited map[uint32]bool, requiredCount int) bool {
+	w.elapsed += min(interval, absenceDelay/2) // A longer interval is a pause of this process.
+	expectedCount := 0
+	for member, isEvaluator := range awaited {
+		initialDeadline := absenceDelay // A restarted replica has lost its contacts.
+		if isEvaluator {
+			initialDeadline = evaluatorAbsenceDelay
+		}
+		// A client that reports no readiness counts as ready even if it has no trainer.
+		if current, isInContact := readiness[member]; current == protocol.ReadinessPreparing || (isInContact && isEvaluator) {
+			w.deadlines[member] = w.elapsed + evaluatorAbsenceDelay
+		}
+		if w.elapsed < max(initialDeadline, w.deadlines[member]) {
+			expectedCount++
+		}
+	}
+	return expectedCount < max(1, requiredCount) || w.elapsed >= w.timeout
 }

@@ -72,7 +72,27 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
+	if err := c.recordLastResult(ctx, request.Run); err != nil {
+		return nil, err
+	}
 	return c.executeOperatorCommand(call, &round.Command{CreateRun: create}, append(blobs, signed)...)
+}
+
+// recordLastResult makes the result of the newest run final, because the creation of next ends its evaluations.
+func (c *coordinator) recordLastResult(ctx context.Context, next protocol.RunID) error {
+	if err := c.upgradeState(ctx, round.FormatVersion); err != nil {
+		return err
+	}
+	var pending protocol.RunID
+	c.machine.readState(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && run.ID != next && state.IsResultPending(run) {
+			pending = run.ID
+		}
+	})
+	if pending.IsZero() {
+		return nil
+	}
+	return c.recordResult(ctx, pending)
 }
 
 // readSpecification returns a validated specification.

@@ -247,8 +247,8 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
 		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
 	}
-	if view := a.view.Load(); readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired() && (view == nil || !view.Privacy.IsRequired()) {
-		return protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only the public losses of a private run")
+	if view := a.view.Load(); !request.IsPublic && readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired() && (view == nil || !view.Privacy.IsRequired()) {
+		return protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only losses on public text, with is_public")
 	}
 	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)

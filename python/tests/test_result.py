@@ -10,6 +10,8 @@ from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, s
 from tiny_models import create_model
 
 import sparsemerge
+from sparsemerge.agent.client import AgentClient
+from sparsemerge.training.public_loss import compute_public_loss
 
 
 def run_step(model, optimizer):
@@ -51,9 +53,33 @@ def test_member_that_misses_the_finished_task_gets_the_result(consortium, base_d
             for _ in current_round.iterate_steps():
                 run_step(model, optimizer)
                 if current_round.number >= 3 and not next_run:
+                    # The cluster would otherwise wait for this trainer, which does not run until the command ends.
+                    run_id = consortium.run_command("run", "stop")["id"]
+                    wait_until(lambda: member.get_status()["run_state"] == "finished")
+                    AgentClient(member_directory).get_result(run_id)
                     next_run = consortium.run_command("run", "continue")
                     wait_until(lambda run=next_run: member.get_status()["run_id"] == run["id"])
 
     finished_run = consortium.run_command("status")["runs"][0]
     assert member.result_version == member.final_task.version == finished_run["version"]
     check_equal_logits(model, load_export(consortium, base_directory, torch.float32))
+
+
+def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=1)
+    optimizer = torch.optim.AdamW(model.parameters())
+    contracts = torch.randint(50, (40, 3, 1, 16))
+    privacy = sparsemerge.PrivateTraining(
+        optimizer, contracts, lambda tokens: model(tokens, labels=tokens).loss, batch_size=2, epsilon=8
+    )
+
+    with sparsemerge.Member(member_directory) as member:
+        for current_round in member.iterate_rounds(model, evaluate=lambda: 100.0, privacy=privacy):
+            for _ in current_round.iterate_steps():
+                privacy.run_step(current_round.learning_rate)
+
+    losses = {point["version"]: point["loss"] for point in consortium.get_run()["losses"]}
+    probe_tokens = json.loads((consortium.directory / "initial/sparsemerge.json").read_text())["probe_tokens"]
+    assert losses.keys() == {0, 1}
+    assert losses[member.result_version] == pytest.approx(compute_public_loss(model, probe_tokens), rel=1e-4)

@@ -1,18 +1,23 @@
 package operator_test
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
 func TestResultIsTheBestVersionIfOnlyTheLastRoundRegresses(t *testing.T) {
@@ -134,17 +139,17 @@ func TestLateReportsDoNotChangeADeliveredResult(t *testing.T) {
 	run := c.trainWithLosses(firms, 3)
 	task := c.waitForTask(firms[0], run)
 	require.NoError(t, firms[0].agent.StopProcess())
-	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "first").Version)
+	require.Regexp(t, `Exported version 0(?s:.*)fewer than half of the members confirmed the last version`, c.runCommand("export", "first"))
 
 	firms[0] = c.startAgent("firm-0")
 	c.waitForTask(firms[0], run)
-	c.submitLoss(firms[0], task, 5)
-	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "loss_regression") })
+	c.submitLoss(firms[0], task, 2)
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, &run.Version, c.getRun().BestVersion) })
 	c.findLeader().KillProcess()
-	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "second").Version)
+	require.Zero(t, runJSON[operator.Export](c.shell, "export", "second").Version)
 
 	c.runCommand("run", "update", "--rounds=2")
-	require.Zero(t, c.getRun().ResultVersion, "an extended run has a new result")
+	require.EqualValues(t, 1, c.getRun().ResultVersion, "an extended run has a new result")
 }
 
 func TestNextRunDoesNotChangeTheResult(t *testing.T) {
@@ -158,6 +163,42 @@ func TestNextRunDoesNotChangeTheResult(t *testing.T) {
 	}
 	c.createRun("initial")
 	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result", "--run", run.ID.String()).Version)
+}
+
+// The trainer's first report is that of the last version.
+func TestNextRunWaitsForTheEvaluationOfTheLastVersion(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	run := c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
+	task := c.waitForTask(firms[0], run)
+	_, err := firms[0].trainer.GetRun(t.Context(), protocol.RunID{})
+	require.NoError(t, err)
+	initial, err := adapter.ReadVersion(c.getPath("initial"))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err = c.cluster.Operator.CreateRun(ctx, "next", run.Settings, initial.Specification, initial.Values)
+	require.Error(t, err)
+	require.Equal(t, run.ID, c.getRun().ID)
+
+	c.submitLoss(firms[0], task, 9)
+	c.createRun("initial")
+	require.Zero(t, runJSON[operator.Export](c.shell, "export", "result", "--run", run.ID.String()).Version)
+}
+
+func TestForcedExportRemovesTheSettingsOfTheReplacedAdapter(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.runCommand("export", "result")
+	path := c.getPath("result", adapter.TrainerFileName)
+	require.NoError(t, os.WriteFile(path, []byte(`{"objective": "text"}`), 0o600))
+	c.runCommand("export", "result", "--force")
+	require.NoFileExists(t, path)
 }
 
 func TestResultIsRetainedAlthoughALaterVersionBecomesTheBest(t *testing.T) {
@@ -187,7 +228,7 @@ func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 	}{
 		"most members are offline":                 {offlineCount: 4, initialReportCount: 3, initialLoss: 4},
 		"no member evaluates version 0":            {initialLoss: 4},
-		"a minority evaluates a trained version 0": {initialReportCount: 1, initialLoss: 3},
+		"a majority evaluates a trained version 0": {initialReportCount: 2, initialLoss: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -207,4 +248,24 @@ func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 			require.Equal(t, c.readAdapter("initial"), c.readAdapter("result"))
 		})
 	}
+}
+
+func TestRefusedContinuationDoesNotStopTheRun(t *testing.T) {
+	t.Parallel()
+	previousBinary, cluster := buildRelease(t, "62ecff2"), clustertest.CreateCluster(t, 3, 0)
+	for _, node := range cluster.Coordinators {
+		node.Binary = previousBinary
+	}
+	clustertest.StartNodes(t, cluster)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	c.writeAdapter("initial")
+	shell{t: t, directory: c.directory, binary: previousBinary}.runCommand("run", "create", "--adapter", "initial")
+	upgraded := cluster.Coordinators[0]
+	require.NoError(t, upgraded.StopProcess())
+	upgraded.Binary = clustertest.GetBinary(t)
+	require.NoError(t, upgraded.StartProcess())
+	c.runCommand("cluster", "wait")
+
+	c.expectError(4, "needs every coordinator to run the new release", "run", "continue")
+	require.Equal(t, protocol.RunWaiting, c.getRun().State)
 }

@@ -29,7 +29,11 @@ func (s *State) observeRunCreation(log auditor) {
 
 // observePublication records the published round, and ends the automatic suspensions that are due before the next roster forms.
 func (s *State) observePublication(run *Run, round *Round, log auditor) {
-	s.advanceLosses(run, s.countTrainers(run, round), log)
+	if run.Losses.Votes != nil {
+		s.advanceVotes(run, round, log)
+	} else {
+		s.advanceLosses(run, s.countTrainers(run, round), log)
+	}
 	if !s.HasFormat(ReservationFormatVersion) {
 		return
 	}

@@ -52,6 +52,7 @@ type Command struct {
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
 	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
+	RecordAbstention   *RecordAbstention   `json:"record_abstention,omitempty"`
 }
 
 // Result is the answer to a command.
@@ -115,6 +116,7 @@ func (c *Command) getOperation() operation {
 		{c.RevokeCertificates != nil, c.RevokeCertificates},
 		{c.RecordConnection != nil, c.RecordConnection},
 		{c.RecordStateMark != nil, c.RecordStateMark},
+		{c.RecordAbstention != nil, c.RecordAbstention},
 	} {
 		if candidate.isSet {
 			return candidate.operation
@@ -158,6 +160,9 @@ func (s *State) ApplyCommand(command *Command) Result {
 		return outcome.result
 	}
 	outcome.effect(func(record protocol.AuditRecord) { s.Audit.appendRecord(record, command.Time) })
+	if command.ChangeMember != nil || command.Invite != nil || command.Screen != nil {
+		s.removeInactiveVoters()
+	}
 	if command.IdempotencyKey != "" {
 		s.RecentKeys = append(s.RecentKeys, command.IdempotencyKey)
 		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-recentKeyLimit):]

@@ -21,6 +21,8 @@ const (
 type Losses struct {
 	Final   []protocol.LossPoint `json:"final"`
 	Reports map[uint32]reports   `json:"reports"`
+	// Votes takes the place of RosterCount and Trend, except in the earlier runs of a state that was upgraded.
+	Votes *Votes `json:"votes,omitempty"`
 	// RosterCount is the number of members that train, of which a majority decides. Before the first version it counts all.
 	RosterCount int `json:"roster_count"`
 	// Trend covers the versions in Final.
@@ -29,6 +31,8 @@ type Losses struct {
 	LastPause protocol.LossRegression `json:"last_pause,omitzero"`
 	// Result is the version that a finished run delivers, once that is final. No later report changes it.
 	Result *uint32 `json:"result,omitempty"`
+	// IsLastUnconfirmed is that of protocol.RunResult while Result is set.
+	IsLastUnconfirmed bool `json:"is_last_unconfirmed,omitzero"`
 }
 
 // reports maps a member to its evaluation of one version.
@@ -42,10 +46,13 @@ func (l *Losses) aggregateReports(version uint32) protocol.LossPoint {
 		baseLosses = append(baseLosses, evaluation.BaseLoss)
 		changes = append(changes, evaluation.Loss-evaluation.BaseLoss)
 	}
-	change := l.computeCenter(changes)
+	change, voterCount := l.computeCenter(changes), l.RosterCount
+	if l.Votes != nil {
+		voterCount = l.Votes.Voters.CountVoters(version)
+	}
 	return protocol.LossPoint{
 		Version: version, Loss: l.computeCenter(baseLosses) + change, Change: change,
-		ReportCount: len(changes), Representative: 2*len(changes) >= l.RosterCount,
+		ReportCount: len(changes), Representative: 2*len(changes) >= voterCount,
 	}
 }
 
@@ -53,7 +60,7 @@ func (l *Losses) aggregateReports(version uint32) protocol.LossPoint {
 func (l *Losses) computeCenter(values []float64) float64 {
 	slices.Sort(values)
 	trimmed := (len(values) - 1) / 2
-	if l.Trend.Revision == 0 {
+	if l.Votes == nil && l.Trend.Revision == 0 {
 		trimmed = (len(values) + 1) / 4
 	}
 	var sum float64
@@ -91,54 +98,12 @@ func (s *State) getOldestOpenVersion(run *Run) uint32 {
 	return max(run.GetVersion()+1, window) - window
 }
 
-func (s *State) acceptsReports(run *Run, version uint32) bool {
-	final := run.Losses.Final
-	return version >= s.getOldestOpenVersion(run) && (len(final) == 0 || version > final[len(final)-1].Version)
-}
-
-// countTrainers returns the Losses.RosterCount that follows the published round. Members that stay offline do not count,
-// or the others could never reach a majority. An empty round does not lower it, so an outage gives a minority no say.
-func (s *State) countTrainers(run *Run, round *Round) (count int) {
-	if !s.HasFormat(PolicyFormatVersion) {
-		return len(round.Roster)
-	}
-	for member := range round.Roster {
-		participant := run.Participants[member]
-		if !participant.IsAbsent || (participant.SavedCount > 0 && participant.MissedStreak < reportWindow) {
-			count++
-		}
-	}
-	if len(round.Saved) == 0 {
-		return max(count, run.Losses.RosterCount)
-	}
-	return count
-}
-
-// advanceLosses closes the versions that have left the window, or that a majority's reports have passed by two.
-func (s *State) advanceLosses(run *Run, rosterCount int, log auditor) {
-	losses, limit := &run.Losses, s.getOldestOpenVersion(run)
-	losses.RosterCount = rosterCount
-	for version, evaluations := range losses.Reports {
-		if version > limit && 2*len(evaluations) > rosterCount {
-			limit = version - 1
-		}
-	}
-	for _, version := range slices.Sorted(maps.Keys(losses.Reports)) {
-		// A few members must not start or end a regression with a version that the others skip.
-		isSkipped := s.HasFormat(PolicyFormatVersion) && 4*len(losses.Reports[version]) <= min(rosterCount, len(losses.Trend.ReferenceChanges))
-		if version < limit && !isSkipped && s.HasFormat(ReservationFormatVersion) {
-			losses.Trend = losses.Trend.AddVersion(version, losses.Reports[version], rosterCount)
-		}
-	}
-	losses.finalizeVersions(limit)
-	if s.HasFormat(PolicyFormatVersion) {
-		losses.downsamplePoints()
-		run.pauseOnRegression(log)
-	}
-}
-
 // downsamplePoints removes the points whose neighbors are closest, except that of the best version.
 func (l *Losses) downsamplePoints() {
+	bestVersion := l.Trend.BestVersion
+	if l.Votes != nil {
+		bestVersion = l.Votes.Tally.BestVersion
+	}
 	for len(l.Final) > maximumPointCount {
 		removedIndex, smallestGap := 0, math.MaxInt
 		for index := 1; index < len(l.Final)-1; index++ {
@@ -146,7 +111,7 @@ func (l *Losses) downsamplePoints() {
 			if point.Representative {
 				gap *= reportWindow
 			}
-			isBest := l.Trend.BestVersion != nil && *l.Trend.BestVersion == point.Version
+			isBest := bestVersion != nil && *bestVersion == point.Version
 			if gap < smallestGap && !isBest {
 				removedIndex, smallestGap = index, gap
 			}
@@ -155,38 +120,37 @@ func (l *Losses) downsamplePoints() {
 	}
 }
 
-// getRecentTrend extends Trend with the recent versions that most of the roster has evaluated.
-func (l *Losses) getRecentTrend() regression.Trend {
-	trend := l.Trend
-	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
-		if 2*len(l.Reports[version]) > l.RosterCount {
-			trend = trend.AddVersion(version, l.Reports[version], l.RosterCount)
-		}
-	}
-	return trend
-}
-
-// getRegression returns nil unless the last version of the recent trend has regressed.
+// getRegression returns nil unless the newest evaluated version has regressed.
 func (l *Losses) getRegression() *protocol.LossRegression {
-	trend := l.getRecentTrend()
-	if trend.Regression == (protocol.LossRegression{}) {
+	var current protocol.LossRegression
+	if l.Votes != nil {
+		tally := l.getRecentTally()
+		current = tally.Regression
+		current.CausedPause = tally.ContinuesRegression(l.LastPause)
+	} else {
+		current = l.getRecentTrend().Regression
+		current.CausedPause = regression.IsSameRegression(current, l.LastPause)
+	}
+	if current.Version == 0 {
 		return nil
 	}
-	trend.Regression.CausedPause = regression.IsSameRegression(trend.Regression, l.LastPause)
-	return &trend.Regression
+	return &current
 }
 
-func (r *Run) pauseOnRegression(log auditor) {
-	if r.Paused || r.Ending != "" || r.Losses.Trend.Regression.VersionCount+len(r.Losses.Reports) < regression.PauseVersionCount {
-		return
+// findBestVersion returns nil if most members have evaluated no version.
+func (l *Losses) findBestVersion() *uint32 {
+	if l.Votes != nil {
+		return l.getRecentTally().BestVersion
 	}
-	if current := r.Losses.getRegression(); current != nil && regression.ShouldPause(*current, r.Losses.LastPause) {
-		r.Paused, r.Losses.LastPause = true, *current
-		log(protocol.AuditRecord{
-			Event: protocol.EventRunPausedByLoss, Run: r.ID, Round: current.Version,
-			Detail: fmt.Sprintf("the median loss is %.3g above that of version %d", current.Increase, current.ReferenceVersion),
-		})
-	}
+	return getBestVersion(l.getRecentTrend(), l.ListPoints())
+}
+
+func (r *Run) pauseRun(cause protocol.LossRegression, log auditor) {
+	r.Paused, r.Losses.LastPause = true, cause
+	log(protocol.AuditRecord{
+		Event: protocol.EventRunPausedByLoss, Run: r.ID, Round: cause.Version,
+		Detail: fmt.Sprintf("the median loss is %.3g above that of version %d", cause.Increase, cause.ReferenceVersion),
+	})
 }
 
 // findCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
@@ -197,38 +161,6 @@ func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) 
 		}
 	}
 	return current
-}
-
-// getBestVersion returns the best version of trend, which covers points, or nil.
-func getBestVersion(trend regression.Trend, points []protocol.LossPoint) *uint32 {
-	if trend.Revision > 0 {
-		return trend.BestVersion
-	}
-	return findLowestVersion(points)
-}
-
-// upgradeTrend selects the rules of the state's format, and keeps the best version, whose weights are retained.
-func (s *State) upgradeTrend(losses *Losses) {
-	if s.HasFormat(StateMarkFormatVersion) {
-		losses.Trend.BestVersion, losses.Trend.Revision = getBestVersion(losses.Trend, losses.Final), 1
-	}
-	if s.HasFormat(PolicyFormatVersion) {
-		losses.Trend.Revision = regression.CurrentRevision
-	}
-}
-
-// findLowestVersion returns the representative version that lowered the loss most, or nil.
-func findLowestVersion(points []protocol.LossPoint) *uint32 {
-	var best *protocol.LossPoint
-	for _, point := range points {
-		if point.Representative && (best == nil || point.Change <= best.Change) {
-			best = &point
-		}
-	}
-	if best == nil {
-		return nil
-	}
-	return &best.Version
 }
 
 // Evaluate records a member's first evaluation of a recent version, and ignores any other.
@@ -247,6 +179,9 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	if err := run.CheckPublished(version); err != nil {
 		return decision{}, err
 	}
+	if run == s.GetLastRun() && run.Losses.Votes != nil {
+		return c.decideVote(s, run), nil
+	}
 	if run != s.GetLastRun() || !s.acceptsReports(run, version) || s.GetMember(c.Member).State != protocol.MemberActive {
 		return decision{}, nil
 	}
@@ -258,7 +193,7 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
-		existing[c.Member] = c.Evaluation
+		existing[c.Member] = protocol.Evaluation{Version: version, Loss: c.Evaluation.Loss, BaseLoss: c.Evaluation.BaseLoss}
 		run.Losses.Reports[version] = existing
 		if s.HasFormat(StateMarkFormatVersion) && run.GetVersion() == 0 {
 			run.Losses.RosterCount = len(s.Members)

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -12,25 +13,81 @@ import (
 
 const evaluatorCount = 100
 
+// lossFixture drives a run through the commands of a cluster. Members are numbered from 1.
+type lossFixture struct {
+	state *State
+	run   *Run
+}
+
+func newLossFixture(formatVersion, memberCount int) *lossFixture {
+	f := &lossFixture{state: NewState()}
+	f.state.FormatVersion = formatVersion
+	for range memberCount {
+		f.addMember()
+	}
+	settings := protocol.GetDefaultRunSettings()
+	settings.Rounds, settings.DurationSeconds = 1e6, 0
+	f.state.ApplyCommand(&Command{CreateRun: &CreateRun{Request: protocol.RunRequest{Settings: settings}}})
+	f.run = f.state.GetLastRun()
+	return f
+}
+
+func (f *lossFixture) addMember() uint32 {
+	member := &Member{ID: uint32(len(f.state.Members) + 1), State: protocol.MemberActive}
+	member.Name = fmt.Sprint(member.ID)
+	f.state.Members, f.state.membersByName[member.Name] = append(f.state.Members, member), member
+	return member.ID
+}
+
+// publishVersion completes a round that saves every member in contact, or none if isEmpty.
+func (f *lossFixture) publishVersion(isEmpty bool) {
+	command := &Publish{Round: f.run.GetVersion() + 1}
+	f.run.Round = &Round{Descriptor: protocol.Descriptor{Round: command.Round}, Roster: map[uint32]uint32{}, Saved: map[uint32]SavedUpdate{}, Closed: true}
+	for _, member := range f.state.Members {
+		if !f.run.AdmitsMember(member) {
+			continue
+		}
+		if f.run.Round.Roster[member.ID] = 1; !isEmpty && !f.run.Participants[member.ID].IsAbsent {
+			f.run.Round.Saved[member.ID], command.Delta.Digest = SavedUpdate{}, digest.Digest{1}
+			f.run.changeParticipant(member.ID, func(participant *Participant) { participant.SavedCount++ })
+		}
+	}
+	f.state.ApplyCommand(&Command{Publish: command})
+	f.state.ApplyCommand(&Command{AddCheckpoint: &AddCheckpoint{Version: command.Round}})
+}
+
+func (f *lossFixture) reportLoss(member, version uint32, loss, baseLoss float64) {
+	f.state.ApplyCommand(&Command{Evaluate: &Evaluate{Member: member, Evaluation: protocol.Evaluation{Version: version, Loss: loss, BaseLoss: baseLoss}}})
+}
+
+// finishRun stops the run, and returns its final result, which must be downloadable.
+func (f *lossFixture) finishRun(t *testing.T) protocol.RunResult {
+	f.state.ApplyCommand(&Command{ControlRun: &ControlRun{Action: protocol.ActionStop}})
+	f.state.ApplyCommand(&Command{RecordResult: &RecordResult{RunResult: f.run.GetResult()}})
+	result := f.run.GetResult()
+	require.Nil(t, f.state.ApplyCommand(&Command{CreateRun: &CreateRun{Request: protocol.RunRequest{Run: protocol.RunID{1}}}}).Refusal)
+	require.Equal(t, result, f.run.GetResult())
+	_, err := f.run.PlanDownload(result.Version, nil)
+	require.NoError(t, err)
+	return result
+}
+
 // reportLosses publishes versions until the run pauses. Members report each version 5 rounds late, unless getLoss returns 0.
 func reportLosses(versionCount uint32, getLoss func(member, version uint32) float64) *Run {
 	const delay = 5
-	run := &Run{Settings: protocol.GetDefaultRunSettings(), Manifests: make([]digest.Digest, delay+1), Losses: Losses{Reports: map[uint32]reports{}}}
-	state := &State{FormatVersion: PolicyFormatVersion, Runs: []*Run{run}}
-	state.upgradeTrend(&run.Losses)
-	for range evaluatorCount {
-		state.Members = append(state.Members, &Member{State: protocol.MemberActive})
+	f := newLossFixture(FormatVersion, evaluatorCount)
+	for range delay {
+		f.publishVersion(false)
 	}
-	for version := uint32(0); version < versionCount && !run.Paused; version++ {
+	for version := uint32(0); version < versionCount && !f.run.Paused; version++ {
 		for member := uint32(1); member <= evaluatorCount; member++ {
 			if loss := getLoss(member, version); loss > 0 {
-				state.ApplyCommand(&Command{Evaluate: &Evaluate{Member: member, Evaluation: protocol.Evaluation{Version: version, Loss: loss, BaseLoss: 3}}})
+				f.reportLoss(member, version, loss, 3)
 			}
 		}
-		run.Manifests = append(run.Manifests, digest.Digest{})
-		state.advanceLosses(run, evaluatorCount, func(protocol.AuditRecord) {})
+		f.publishVersion(false)
 	}
-	return run
+	return f.run
 }
 
 func TestLateReportsOfSomeVersionsSelectTheResult(t *testing.T) {
@@ -68,9 +125,13 @@ func TestSmallRiseDoesNotDeliverAnOutdatedBestVersion(t *testing.T) {
 		if version > 5 && member > 40 {
 			return 0
 		}
-		return max(3-float64(version)/100, 1.8+float64(version)/500)
+		if version > 150 {
+			return 2.99
+		}
+		return 3 - float64(version)/100
 	})
 	require.NotNil(t, run.Losses.getRegression())
+	require.False(t, run.Paused)
 	require.Equal(t, run.GetVersion(), run.GetResult().Version)
 }
 

@@ -5,68 +5,122 @@ import (
 	"sparsemerge/internal/learning/regression"
 )
 
-// publicTextTolerance is the noise of a private run's loss, as a fraction of it. All members evaluate one short text,
-// so more reports do not reduce it. It does not apply to a version that is worse than the base model.
-const publicTextTolerance = 0.02
-
-// GetResult returns the version that the run delivers; see journal/run-result.md.
+// GetResult returns the version that the run delivers; see journal/result-votes.md. Until that is final, it is the last
+// version unless most voters have found damage.
 func (r *Run) GetResult() protocol.RunResult {
-	if r.Losses.Result != nil {
-		return protocol.RunResult{Version: *r.Losses.Result, LastVersion: r.GetVersion()}
-	}
-	return protocol.RunResult{Version: r.selectResult(), LastVersion: r.GetVersion()}
-}
-
-// selectResult returns the last version, unless the newest that a majority has evaluated is clearly worse than the best.
-func (r *Run) selectResult() uint32 {
-	trend := r.Losses.getRecentTrend()
-	bestVersion := r.findFallbackVersion(trend)
-	if bestVersion == nil || (!trend.IsWorse && trend.Regression.VersionCount == 0) {
-		return r.GetVersion()
-	}
-	if r.Settings.Privacy.IsRequired() {
-		points := r.Losses.ListPoints()
-		current := findCurrentLoss(points)
-		for _, best := range points {
-			if best.Version == *bestVersion && current.Change <= 0 && current.Change-best.Change <= publicTextTolerance*best.Loss {
-				return r.GetVersion()
-			}
+	result := protocol.RunResult{Version: r.GetVersion(), LastVersion: r.GetVersion()}
+	switch {
+	case r.Losses.Result != nil:
+		result.Version, result.IsLastUnconfirmed = *r.Losses.Result, r.Losses.IsLastUnconfirmed
+	case r.Losses.Votes == nil:
+		result.Version = r.selectTrendResult()
+	default:
+		if tally := r.Losses.getRecentTally(); tally.Damage != nil {
+			result.Version = r.selectFallbackVersion(tally)
 		}
 	}
-	return *bestVersion
+	return result
 }
 
-// findFallbackVersion returns the best version or else version 0, or nil if that is not retained.
-func (r *Run) findFallbackVersion(trend regression.Trend) *uint32 {
-	if _, isRetained := r.Retained.Checkpoints[0]; isRetained && trend.BestVersion == nil && trend.Revision > 1 {
-		return new(uint32)
+// selectFallbackVersion returns the best version or else version 0. A run of an earlier release may retain neither.
+func (r *Run) selectFallbackVersion(tally regression.Tally) uint32 {
+	if tally.BestVersion != nil {
+		return *tally.BestVersion
 	}
-	return getBestVersion(trend, r.Losses.Final)
+	if _, isRetained := r.Retained.Checkpoints[0]; isRetained {
+		return 0
+	}
+	return r.GetVersion()
 }
 
-// ListAwaitedEvaluators returns the members that have evaluated an earlier version but not the last, and the number of
-// reports of the last.
-func (r *Run) ListAwaitedEvaluators() (members []uint32, reportCount int) {
-	lastReports := r.Losses.Reports[r.GetVersion()]
-	for member, participant := range r.Participants {
-		if _, hasReported := lastReports[member]; !hasReported && !participant.IsWithdrawn && r.Losses.isEvaluator(member) {
-			members = append(members, member)
+// skipEmptyRounds returns the newest version that has the weights of version.
+func (r *Run) skipEmptyRounds(version uint32) uint32 {
+	for {
+		if delta, isRetained := r.Retained.Deltas[version+1]; !isRetained || !delta.Digest.IsZero() {
+			return version
+		}
+		version++
+	}
+}
+
+// selectFinalResult delivers no unconfirmed version of a run that most voters evaluate. Their intervals are powers of
+// two, so they have stopped evaluating if they have accepted no version of the run's second half.
+func (r *Run) selectFinalResult() (version uint32, isLastUnconfirmed bool) {
+	tally, lastVersion := r.Losses.getRecentTally(), r.GetVersion()
+	if tally.Damage != nil {
+		return r.selectFallbackVersion(tally), false
+	}
+	if tally.AcceptedVersion == nil || 2*len(tally.Baselines) <= len(r.Losses.Votes.Voters) {
+		return lastVersion, false
+	}
+	newestEqual := r.skipEmptyRounds(*tally.AcceptedVersion)
+	if newestEqual == lastVersion || lastVersion-newestEqual > max(reportWindow, newestEqual) {
+		return lastVersion, false
+	}
+	return *tally.AcceptedVersion, true
+}
+
+// ListAwaitedVoters maps each voter whose report of the last version is missing to whether it has reported an earlier
+// one. It is empty once the votes have decided on that version. requiredCount more reports are needed for any decision.
+func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
+	awaited, lastVersion := map[uint32]bool{}, r.GetVersion()
+	votes, lastReports := r.Losses.Votes, r.Losses.Reports[lastVersion]
+	if votes == nil {
+		return r.listTrendEvaluators()
+	}
+	tally := r.Losses.getRecentTally()
+	if (tally.Damage != nil && tally.Damage.Version == lastVersion) ||
+		(tally.Damage == nil && tally.AcceptedVersion != nil && r.skipEmptyRounds(*tally.AcceptedVersion) == lastVersion) {
+		return awaited, 0
+	}
+	for member := range votes.Voters {
+		if _, hasReported := lastReports[member]; !hasReported && !votes.Abstentions[member] {
+			_, awaited[member] = tally.Baselines[member]
 		}
 	}
-	return members, len(lastReports)
+	return awaited, (len(votes.Voters)+1)/2 - len(lastReports)
 }
 
-func (l *Losses) isEvaluator(member uint32) bool {
+// RecordAbstention ends the wait for a member that requests the result and has never reported. Another member's report
+// may still be in transit.
+type RecordAbstention struct {
+	Run    protocol.RunID `json:"run"`
+	Member uint32         `json:"member"`
+}
+
+func (c *RecordAbstention) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || !s.IsResultPending(run) || run.Losses.Votes == nil {
+		return decision{}, err
+	}
+	votes := run.Losses.Votes
+	if _, isVoter := votes.Voters[c.Member]; !isVoter || votes.Abstentions[c.Member] || run.Losses.isEvaluator(c.Member) {
+		return decision{}, nil
+	}
+	return newEffect(func(auditor) {
+		if votes.Abstentions == nil {
+			votes.Abstentions = map[uint32]bool{}
+		}
+		votes.Abstentions[c.Member] = true
+	}), nil
+}
+
+func (l *Losses) isEvaluator(member uint32) (hasReported bool) {
 	for _, evaluations := range l.Reports {
 		if _, hasReported := evaluations[member]; hasReported {
 			return true
 		}
 	}
-	_, hasReported := l.Trend.ReferenceChanges[member]
+	if l.Votes != nil {
+		_, hasReported = l.Votes.Tally.Baselines[member]
+	} else {
+		_, hasReported = l.Trend.ReferenceChanges[member]
+	}
 	return hasReported
 }
 
-// RecordResult makes the result of a finished run final, so that everyone gets the same version.
+// RecordResult makes the result of a finished run final, so that everyone gets the same version. From
+// ResultFormatVersion on, the reports that precede the command select the version, and its own Version is ignored.
 type RecordResult struct {
 	Run protocol.RunID `json:"run"`
 	protocol.RunResult
@@ -77,7 +131,13 @@ func (c *RecordResult) computeDecision(s *State, _ *Command) (decision, error) {
 	if err != nil || !s.IsResultPending(run) || c.LastVersion != run.GetVersion() {
 		return decision{}, err
 	}
-	return newEffect(func(auditor) { run.Losses.Result = &c.Version }), nil
+	return newEffect(func(auditor) {
+		version := c.Version
+		if run.Losses.Votes != nil {
+			version, run.Losses.IsLastUnconfirmed = run.selectFinalResult()
+		}
+		run.Losses.Result = &version
+	}), nil
 }
 
 // IsResultPending reports whether run has finished and needs RecordResult.

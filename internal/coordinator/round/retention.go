@@ -6,6 +6,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/regression"
 )
 
 // Retained lists, by version, the blobs of a run that the retention settings still keep.
@@ -64,22 +65,33 @@ func (r *Run) retainRound(round *Round, countsEmptyRounds bool) {
 	payloadBase := findBase(r.Settings.PayloadRetention)
 	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool { return number <= payloadBase })
 	// Only a version whose loss is final is pinned; the others are within VersionRetention.
-	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.findFallbackVersion(r.Losses.Trend))
+	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.listPinnedVersions()...)
+}
+
+// listPinnedVersions returns the closed versions that may still become the result.
+func (r *Run) listPinnedVersions() []*uint32 {
+	if votes := r.Losses.Votes; votes != nil {
+		return []*uint32{new(r.selectFallbackVersion(votes.Tally)), votes.Tally.AcceptedVersion}
+	}
+	return []*uint32{r.findFallbackVersion(r.Losses.Trend)}
 }
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
 func (r *Run) archiveRun() {
-	if r.Losses.Trend.Revision > 1 {
+	if r.Losses.Votes != nil || r.Losses.Trend.Revision > 1 {
 		r.Losses.Result = new(r.GetResult().Version)
 	}
-	if r.Losses.Trend.Revision > 0 {
+	if votes := r.Losses.Votes; votes != nil {
+		r.Losses.closeVersions(r.GetVersion() + 1)
+		r.Losses.Votes = &Votes{Tally: regression.Tally{BestVersion: votes.Tally.BestVersion}}
+	} else if r.Losses.Trend.Revision > 0 {
 		r.Losses.Trend = r.Losses.getRecentTrend()
 	}
 	r.Losses.finalizeVersions(r.GetVersion() + 1)
 	clear(r.Retained.Payloads)
 	clear(r.Participants)
 	r.Screening = Screening{}
-	r.Retained.pruneVersions(r.GetVersion(), getBestVersion(r.Losses.Trend, r.Losses.Final), r.Losses.Result)
+	r.Retained.pruneVersions(r.GetVersion(), r.Losses.findBestVersion(), r.Losses.Result)
 }
 
 // findCheckpoint returns the newest version up to limit that has a checkpoint.

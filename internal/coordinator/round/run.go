@@ -161,6 +161,9 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
 	}
+	if previous != nil && s.HasFormat(ResultFormatVersion) && s.IsResultPending(previous) {
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q has just finished, and its result is not final yet; repeat the command", previous.Name)
+	}
 	return newEffect(func(log auditor) {
 		if previous != nil {
 			previous.archiveRun()
@@ -175,7 +178,11 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Participants: map[uint32]Participant{},
 			Losses:       Losses{Reports: map[uint32]reports{}},
 		})
-		s.upgradeTrend(&s.GetLastRun().Losses)
+		if s.HasFormat(ResultFormatVersion) {
+			s.startVotes(s.GetLastRun())
+		} else {
+			s.upgradeTrend(&s.GetLastRun().Losses)
+		}
 		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
 	}), nil
 }

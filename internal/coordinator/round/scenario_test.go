@@ -174,6 +174,8 @@ func (s *scenario) runStep() string {
 		})
 	case "control-run":
 		return s.applyCommand(round.Command{ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.RunAction(s.getText("action", ""))}})
+	case "record-result":
+		return s.applyCommand(round.Command{RecordResult: &round.RecordResult{Run: run.ID, RunResult: run.GetResult()}})
 	case "restore":
 		backup := s.encodeState()
 		if s.step.HasArg("empty-cluster") {

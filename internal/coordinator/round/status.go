@@ -60,9 +60,10 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.Losses.ListPoints(), LastPublication: r.LastPublication,
 	}
 	status.TrainedSeconds, status.Progress = r.TrainedTime.Seconds(), r.GetProgress()
-	status.CurrentLoss, status.ResultVersion = findCurrentLoss(status.Losses), r.GetResult().Version
+	result := r.GetResult()
+	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = findCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
 	if !status.Settings.Privacy.IsRequired() { // A private run's losses are of a short public text, which cannot rank versions.
-		status.BestVersion = getBestVersion(r.Losses.getRecentTrend(), status.Losses)
+		status.BestVersion = r.Losses.findBestVersion()
 	}
 	if r.LastPublication != nil && r.LastPublication.SavedCount > 0 {
 		status.LastMerge = r.LastPublication

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/screening"
 )
 
 // Format versions of snapshots and commands. While the state has an earlier release's version, every command has exactly
@@ -43,7 +44,7 @@ func (*Upgrade) computeDecision(s *State, command *Command) (decision, error) {
 func (s *State) upgradeFormat(version int) {
 	// Release 0.2.0 repeats this migration when it restores a backup of its own format.
 	needsMigration := !s.HasFormat(ReservationFormatVersion) || version == ReservationFormatVersion
-	derivesMinimum := s.HasFormat(PolicyFormatVersion)
+	derivesMinimum, hasVotes := s.HasFormat(PolicyFormatVersion), s.HasFormat(ResultFormatVersion)
 	if s.FormatVersion = version; needsMigration {
 		s.upgradeScreening()
 	}
@@ -53,7 +54,14 @@ func (s *State) upgradeFormat(version int) {
 		} else if !derivesMinimum {
 			s.upgradeSettings(run)
 		}
-		s.upgradeTrend(&run.Losses)
+		if run == s.GetLastRun() && s.HasFormat(ResultFormatVersion) && !hasVotes {
+			s.startVotes(run)
+			if !run.Settings.Screening { // Earlier releases kept the weight limits when screening was turned off.
+				run.Screening.State = screening.State{}
+			}
+		} else if run.Losses.Votes == nil {
+			s.upgradeTrend(&run.Losses)
+		}
 	}
 }
 

@@ -149,6 +149,8 @@ type Evaluation struct {
 	Version  uint32  `json:"version"`
 	Loss     float64 `json:"loss"`
 	BaseLoss float64 `json:"base_loss"` // of the base model without the adapter
+	// IsPublic is true if both losses are of the run's public text, which is all that a private member may report.
+	IsPublic bool `json:"is_public,omitzero"`
 }
 
 // maximumLoss keeps sums of losses finite.

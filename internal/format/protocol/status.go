@@ -55,8 +55,9 @@ type RunStatus struct {
 	BestVersion        *uint32      `json:"best_version,omitempty"`
 	Round              *RoundStatus `json:"round,omitempty"`
 	LastPublication    *Publication `json:"last_publication,omitempty"`
-	// ResultVersion is RunResult.Version.
-	ResultVersion uint32 `json:"result_version"`
+	// ResultVersion and IsLastUnconfirmed are those of the RunResult.
+	ResultVersion     uint32 `json:"result_version"`
+	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
 	// LastMerge is the newest publication that has updates.
 	LastMerge *Publication `json:"last_merge,omitempty"`
 	// CurrentLoss is the newest representative point of Losses, or the newest point if none is representative.

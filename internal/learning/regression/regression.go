@@ -1,6 +1,6 @@
 // Package regression detects a rise of the members' held-out losses.
 //
-// Each member's loss is compared with its own loss at the reference version, so it does not matter which members
+// Each member's loss is compared with its own loss at the best version, so it does not matter which members
 // report. Replicas evaluate these rules independently: no expression adds to a product, which a compiler may fuse.
 package regression
 
@@ -32,7 +32,7 @@ const (
 	noiseFactor = 3.7
 )
 
-// Trend summarizes the evaluated versions of a run. No method modifies a Trend.
+// Trend is the predecessor of Tally, under which the logs of releases up to 0.4.0 replay. No method modifies a Trend.
 type Trend struct {
 	// Revision selects the rules. Stored logs replay under the earlier ones, which must not change: revision 0 has only
 	// maximumTolerance and no BestVersion, and revision 1 has neither IsWorse nor MedianChange.
@@ -92,6 +92,10 @@ func (t Trend) getTolerance(reportCount int) float64 {
 	if t.Revision == 0 {
 		return maximumTolerance
 	}
+	return computeTolerance(reportCount)
+}
+
+func computeTolerance(reportCount int) float64 {
 	return min(max(2*maximumTolerance/math.Sqrt(float64(reportCount)), minimumTolerance), maximumTolerance)
 }
 

@@ -14,10 +14,18 @@ import (
 
 const rosterCount = 40
 
+func createVoters(count uint32) Voters {
+	voters := Voters{}
+	for member := range count {
+		voters[member] = 0
+	}
+	return voters
+}
+
 // listPauses returns the versions at which a run pauses, if the operator resumes it each time.
 // getChange returns a member's loss minus its base loss, or false if the member does not report the version.
 func listPauses(versionCount uint32, getChange func(member, version uint32) (float64, bool)) (pauses []uint32) {
-	trend := Trend{Revision: CurrentRevision}
+	var tally Tally
 	var lastPause protocol.LossRegression
 	for version := range versionCount {
 		evaluations := map[uint32]protocol.Evaluation{}
@@ -27,8 +35,8 @@ func listPauses(versionCount uint32, getChange func(member, version uint32) (flo
 				evaluations[member] = protocol.Evaluation{Loss: baseLoss + change, BaseLoss: baseLoss}
 			}
 		}
-		if trend = trend.AddVersion(version, evaluations, rosterCount); ShouldPause(trend.Regression, lastPause) {
-			pauses, lastPause = append(pauses, version), trend.Regression
+		if tally = tally.AddVersion(version, evaluations, createVoters(rosterCount)); tally.ShouldPause(lastPause) {
+			pauses, lastPause = append(pauses, version), tally.Regression
 		}
 	}
 	return pauses
@@ -100,19 +108,19 @@ func TestTheFullSizeRunWarnsFromVersion15AndPauses(t *testing.T) {
 	var versions []map[uint32]protocol.Evaluation
 	require.NoError(t, json.NewDecoder(content).Decode(&versions))
 	require.Len(t, versions, 21)
-	trend := Trend{Revision: CurrentRevision}
+	var tally Tally
 	for version, evaluations := range versions {
-		trend = trend.AddVersion(uint32(version), evaluations, 400)
-		require.Equal(t, version >= 15, trend.Regression.Version > 0, "warning at version %d", version)
-		require.Equal(t, version >= 19, ShouldPause(trend.Regression, protocol.LossRegression{}), "pause at version %d", version)
+		tally = tally.AddVersion(uint32(version), evaluations, createVoters(400))
+		require.Equal(t, version >= 15, tally.Regression.Version > 0, "warning at version %d", version)
+		require.Equal(t, version >= 19, tally.ShouldPause(protocol.LossRegression{}), "pause at version %d", version)
 	}
-	require.EqualValues(t, 14, *trend.BestVersion)
+	require.EqualValues(t, 14, *tally.BestVersion)
 }
 
 func TestAQuarterOfTheRosterCannotMoveTheBestVersion(t *testing.T) {
 	for honestCount := range uint32(rosterCount*3/4 + 1) {
 		for _, slope := range []float64{-0.5, 0.5} {
-			trend := Trend{Revision: CurrentRevision}
+			var tally Tally
 			for version, loss := range []float64{3, 2.9, 2.8, 2.81, 2.82} {
 				evaluations := map[uint32]protocol.Evaluation{}
 				for member := range rosterCount/4 + honestCount {
@@ -120,12 +128,15 @@ func TestAQuarterOfTheRosterCannotMoveTheBestVersion(t *testing.T) {
 						evaluations[member] = protocol.Evaluation{Loss: 3 + slope*float64(version), BaseLoss: 3}
 					}
 				}
-				trend = trend.AddVersion(uint32(version), evaluations, rosterCount)
+				tally = tally.AddVersion(uint32(version), evaluations, createVoters(rosterCount))
 			}
-			if honestCount <= rosterCount/4 {
-				require.Nil(t, trend.BestVersion)
-			} else {
-				require.EqualValues(t, 2, *trend.BestVersion, "%d honest reports", honestCount)
+			switch {
+			case honestCount <= rosterCount/4:
+				require.Nil(t, tally.BestVersion)
+			case slope > 0 && honestCount <= rosterCount/2: // Without the false reports, no version would have a majority.
+				require.Zero(t, *tally.BestVersion, "%d honest reports", honestCount)
+			default:
+				require.EqualValues(t, 2, *tally.BestVersion, "%d honest reports", honestCount)
 			}
 		}
 	}

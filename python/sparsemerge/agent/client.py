@@ -142,10 +142,10 @@ class AgentClient:
         body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
         self._send_request("POST", "/v1/delta", body={**body, **fields})
 
-    def report_evaluation(self, task: Task, loss: float, base_loss: float) -> None:
-        """Reports the held-out loss of `task.version` and of the base model."""
+    def report_evaluation(self, task: Task, loss: float, base_loss: float, is_public: bool = False) -> None:
+        """Reports the loss of `task.version` and of the base model, on held-out or on public text."""
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
-        self._send_request("POST", "/v1/evaluation", body=body)
+        self._send_request("POST", "/v1/evaluation", body=body | ({"is_public": True} if is_public else {}))
 
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Returns once the cluster has taken the member out of the roster of the run's later rounds."""

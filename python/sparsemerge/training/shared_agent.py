@@ -101,12 +101,12 @@ class SharedAgent:
         self._hold.release()
         return self._wait_on_main(lambda: self.get_connection().wait_for_task(None, self.resolve_change))
 
-    def send_losses(self, task: Task, loss: float, base_loss: float, is_awaited: bool) -> None:
+    def send_losses(self, task: Task, loss: float, base_loss: float, is_awaited: bool, is_public: bool = False) -> None:
         """Sends the losses of `task.version` and of the base model to the operator."""
 
         def send_request() -> None:
             with contextlib.suppress(ObsoleteTaskError):
-                self._client.report_evaluation(task, loss, base_loss)
+                self._client.report_evaluation(task, loss, base_loss, is_public)
 
         def check_and_send() -> None:
             if self.monitor:

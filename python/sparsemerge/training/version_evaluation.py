@@ -53,7 +53,7 @@ class VersionEvaluator:
         self._model = model
         self._evaluate = evaluate
         self._is_private = is_private
-        has_public_loss = first_task.privacy and model.active_peft_config.task_type == "CAUSAL_LM"
+        has_public_loss = is_private and model.active_peft_config.task_type == "CAUSAL_LM"
         self._public_tokens = probe_tokens if has_public_loss else []
         self._base_losses: tuple[float, float] | None = None
         self._evaluation_seconds = 0.0
@@ -78,7 +78,9 @@ class VersionEvaluator:
         loss, base_loss = public if self._is_private else held_out
         if math.isfinite(base_loss):
             loss = min(MAXIMUM_LOSS, loss) if math.isfinite(loss) else MAXIMUM_LOSS
-            self._agent.send_losses(dataclasses.replace(self._first_task, version=version), loss, base_loss, is_last)
+            task = dataclasses.replace(self._first_task, version=version)
+            # The cluster knows that every loss of a private run is of public text.
+            self._agent.send_losses(task, loss, base_loss, is_last, is_public=self._is_private and not task.privacy)
 
     def _compute_losses(self) -> tuple[float, float]:
         """Returns the held-out and the public loss, or NaN for one that the member lacks."""

@@ -1,0 +1,181 @@
+package round
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// largestInterval is a multiple of every member's evaluation interval.
+	largestInterval = 8
+	// damageDuration has three versions that every member evaluates, and the delay of their reports.
+	damageDuration = 4 * largestInterval
+)
+
+type simulatedMember struct {
+	id        uint32
+	isHostile bool
+	// The member reports each multiple of interval after delay rounds, from firstVersion on.
+	interval, delay, firstVersion uint32
+	// The loss falls from baseLoss by up to gain, and has a uniform error of up to noise.
+	baseLoss, gain, noise float64
+}
+
+// simulatedRun is a consortium whose honest members agree: the loss falls until damagedVersion, and is then clearly higher.
+type simulatedRun struct {
+	*lossFixture
+	random  *rand.Rand
+	members []*simulatedMember
+	// damagedVersion is 0 in a healthy run.
+	damagedVersion uint32
+	damage         float64
+	strategy       int
+}
+
+func (s *simulatedRun) drawSample(member *simulatedMember) {
+	member.baseLoss, member.gain = 2+2*s.random.Float64(), 0.3+s.random.Float64()
+}
+
+func (s *simulatedRun) joinMember(isHostile bool) {
+	member := &simulatedMember{
+		id: s.addMember(), isHostile: isHostile, firstVersion: s.run.GetVersion(),
+		interval: largestInterval >> s.random.IntN(4), delay: s.random.Uint32N(4), noise: 0.0004 * s.random.Float64(),
+	}
+	if s.drawSample(member); isHostile {
+		member.interval, member.delay = 1, 0
+	}
+	s.members = append(s.members, member)
+}
+
+// hasHonestMajority counts the honest members that would remain after one more has left, against all hostile ones.
+func (s *simulatedRun) hasHonestMajority() bool {
+	honestCount := 0
+	for _, member := range s.members {
+		if _, isVoter := s.run.Losses.Votes.Voters[member.id]; isVoter && !member.isHostile && member.firstVersion+2*largestInterval < s.run.GetVersion() {
+			honestCount++
+		}
+	}
+	return 2*(honestCount-1) > len(s.run.Losses.Votes.Voters)
+}
+
+// changeMembers lets honest members join, leave or change their sample.
+func (s *simulatedRun) changeMembers() {
+	index := s.random.IntN(len(s.members))
+	member := s.members[index]
+	switch event := s.random.IntN(24); {
+	case event == 0:
+		for range 1 + s.random.IntN(min(12, 2*len(s.members))) {
+			s.joinMember(false)
+		}
+	case event == 1:
+		for _, changed := range s.members {
+			// Two changes without a report between them would leave only the comparison with the base model.
+			if changed.firstVersion+2*largestInterval < s.run.GetVersion() && s.random.IntN(4) > 0 {
+				s.drawSample(changed)
+				changed.firstVersion = s.run.GetVersion()
+			}
+		}
+	case event > 7 || member.isHostile || !s.hasHonestMajority():
+	default:
+		s.members = slices.Delete(s.members, index, index+1)
+		s.state.ApplyCommand([]*Command{
+			{Withdraw: &Withdraw{Member: member.id}},
+			{RecordContacts: &RecordContacts{Absent: []uint32{member.id}}},
+			{ChangeMember: &ChangeMember{Name: fmt.Sprint(member.id), Action: protocol.ActionRevoke}},
+		}[event%3])
+	}
+}
+
+func (s *simulatedRun) reportVersion(member *simulatedMember, version uint32) {
+	progress := float64(version) / 200
+	if s.damagedVersion > 0 && version >= s.damagedVersion {
+		progress = float64(s.damagedVersion-1)/200 - s.damage*member.baseLoss/member.gain
+	}
+	loss, baseLoss := member.baseLoss-member.gain*progress+member.noise*s.random.Float64(), member.baseLoss
+	if member.isHostile {
+		switch strategy := s.strategy; {
+		case strategy == 0 || (strategy == 1 && version%16 >= 8):
+			return
+		case strategy <= 2:
+			loss = baseLoss - float64(version)/200
+		case strategy == 3:
+			loss = baseLoss + float64(version)
+		case strategy == 4:
+			loss = 10 * s.random.Float64()
+		default:
+			loss, baseLoss = 1000*s.random.Float64(), 1000*s.random.Float64()
+		}
+	}
+	s.reportLoss(member.id, version, loss, baseLoss)
+}
+
+func (s *simulatedRun) trainRound() {
+	for _, member := range s.members {
+		if newest := s.run.GetVersion(); newest >= member.firstVersion+member.delay {
+			if version := newest - member.delay; version%member.interval == 0 || version == member.firstVersion {
+				s.reportVersion(member, version)
+			}
+		}
+	}
+	s.publishVersion(false)
+}
+
+// startSimulation trains through the changes of the roster, and then until every honest member has reported twice.
+func startSimulation(t *testing.T, seed uint64) *simulatedRun {
+	random := rand.New(rand.NewPCG(seed, 1))
+	s := &simulatedRun{lossFixture: newLossFixture(FormatVersion, 0), random: random, strategy: random.IntN(6)}
+	honestCount := 1 + random.IntN(10)
+	hostileCount := max(honestCount-1-random.IntN(3), 0)
+	for index := range honestCount + hostileCount {
+		s.joinMember(index >= honestCount)
+	}
+	for changeCount := random.Uint32N(60); s.run.GetVersion() < changeCount+3*largestInterval; s.trainRound() {
+		if s.run.GetVersion() < changeCount {
+			s.changeMembers()
+		}
+		require.False(t, s.run.Paused, "seed %d paused a healthy run at version %d", seed, s.run.GetVersion())
+	}
+	return s
+}
+
+func (s *simulatedRun) reportLastVersion(getsReport func(*simulatedMember) bool) {
+	for _, member := range s.members {
+		if getsReport(member) {
+			s.reportVersion(member, s.run.GetVersion())
+		}
+	}
+}
+
+func TestHealthyRunDeliversItsLastVersionWhateverAMinorityReports(t *testing.T) {
+	for seed := range uint64(200) {
+		s := startSimulation(t, seed)
+		s.reportLastVersion(func(*simulatedMember) bool { return true })
+		require.Equal(t, s.run.GetVersion(), s.finishRun(t).Version, "seed %d", seed)
+	}
+}
+
+func TestDamagePausesARunAndIsNeverDeliveredWhateverAMinorityReports(t *testing.T) {
+	for seed := range uint64(400) {
+		s := startSimulation(t, seed)
+		// The smaller damage is below the base loss in longer runs. Both exceed the gain of one interval.
+		s.damagedVersion, s.damage = s.run.GetVersion()+1, []float64{0.06, 2}[s.random.IntN(2)]
+		endsEarly, endVersion := s.random.IntN(2) == 0, s.damagedVersion+damageDuration
+		if endsEarly {
+			endVersion = s.damagedVersion + s.random.Uint32N(largestInterval)
+		}
+		for s.run.GetVersion() < endVersion {
+			s.trainRound()
+		}
+		require.True(t, endsEarly || s.run.Paused, "seed %d did not pause", seed)
+		s.reportLastVersion(func(member *simulatedMember) bool { return member.isHostile || s.random.IntN(2) == 0 })
+		version := s.finishRun(t).Version
+		require.Less(t, version, s.damagedVersion, "seed %d", seed)
+		require.GreaterOrEqual(t, version+2*largestInterval, s.damagedVersion, "seed %d discarded healthy versions", seed)
+	}
+}

@@ -1,0 +1,229 @@
+package regression
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
+)
+
+// outlierVoterPercent of the voters report a clear rise even while the model improves.
+const outlierVoterPercent = 4
+
+// Voters maps each member whose reports count to the first version on which it votes.
+type Voters map[uint32]uint32
+
+// IsVoter reports whether member votes on version.
+func (v Voters) IsVoter(member, version uint32) bool {
+	firstVersion, isVoter := v[member]
+	return isVoter && firstVersion <= version
+}
+
+// CountVoters returns the denominator of every majority on version.
+func (v Voters) CountVoters(version uint32) (count int) {
+	for _, firstVersion := range v {
+		if firstVersion <= version {
+			count++
+		}
+	}
+	return count
+}
+
+// Tally summarizes the votes on a run's versions. Every decision needs at least half of the voters, however few of them
+// report, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
+type Tally struct {
+	Baselines map[uint32]Baseline `json:"baselines,omitempty"`
+	// BestVersion is the newest version at which the loss of most voters did not rise, or nil.
+	BestVersion *uint32 `json:"best_version,omitempty"`
+	// AcceptedVersion is the newest version that at least half of the voters found not clearly worse, or nil.
+	AcceptedVersion *uint32 `json:"accepted_version,omitempty"`
+	// Damage is nil unless most voters found a version after AcceptedVersion clearly worse.
+	Damage *Damage `json:"damage,omitempty"`
+	// Regression is zero unless the newest evaluated version has regressed.
+	Regression protocol.LossRegression `json:"regression,omitzero"`
+}
+
+// Damage describes the newest version that most voters found clearly worse than the best.
+type Damage struct {
+	Version uint32 `json:"version"`
+	// Increase is the rise that most voters reported, and BestChange their median Baseline.Change.
+	Increase   float64 `json:"increase"`
+	BestChange float64 `json:"best_change"`
+}
+
+// AddVersion returns the tally after the reports of version, all of which are from members of voters.
+func (t Tally) AddVersion(version uint32, reports map[uint32]protocol.Evaluation, voters Voters) Tally {
+	cast, voterCount := t.castVotes(version, reports, voters), voters.CountVoters(version)
+	// Only a tally that was converted from a Trend gets the reports of versions up to its best one again.
+	if t.BestVersion == nil || version > *t.BestVersion {
+		t.Regression = t.updateRegression(version, cast, voterCount)
+		switch {
+		case 2*cast.countMatches(vote.isWorse) > voterCount:
+			bestChange := statistics.ComputeMedian(cast.listValues(vote.getEarlierChange))
+			t.Damage = &Damage{Version: version, Increase: findMajorityRise(cast, voterCount), BestChange: bestChange}
+		case 2*cast.countMatches(vote.isImproved) > voterCount:
+			t.BestVersion, t.AcceptedVersion, t.Damage = &version, &version, nil
+		case len(cast) > 0 && 2*cast.countMatches(vote.isAccepted) >= voterCount:
+			t.AcceptedVersion, t.Damage = &version, nil
+		}
+	}
+	t.Baselines = t.updateBaselines(version, reports)
+	return t
+}
+
+// findBaseline returns the baseline of member, or else the one that report starts.
+func (t Tally) findBaseline(member, version uint32, report protocol.Evaluation) (baseline Baseline, isNew bool) {
+	baseline, isFound := t.Baselines[member]
+	if isFound && baseline.matchesSample(report) {
+		baseline.BaseLoss, baseline.SampleChangeCount = cmp.Or(baseline.BaseLoss, report.BaseLoss), 0
+		return baseline, false
+	}
+	started := Baseline{Change: getChange(report), LastChange: getChange(report), BaseLoss: report.BaseLoss, IsProvisional: version > 0}
+	if isFound {
+		started.SampleChangeCount = baseline.SampleChangeCount + 1
+	}
+	if t.Damage != nil {
+		started.Deficit = max(0, min(t.Damage.Increase, started.Change-t.Damage.BestChange))
+	}
+	return started, true
+}
+
+// castVotes omits the reports that have nothing to be compared with.
+func (t Tally) castVotes(version uint32, reports map[uint32]protocol.Evaluation, voters Voters) votes {
+	cast, suspects := make(votes, len(reports)), []uint32{}
+	for member, report := range reports {
+		baseline, isNew := t.findBaseline(member, version, report)
+		own := vote{report: report, rise: getChange(report) - baseline.Change, deficit: baseline.Deficit, noise: baseline.Noise}
+		againstBaseModel := vote{report: report, rise: getChange(report), noise: baseline.Noise}
+		switch {
+		case !voters.IsVoter(member, version):
+		case version == 0:
+			cast[member] = own
+		case isNew && (t.BestVersion == nil || baseline.SampleChangeCount > 1): // No other comparison will become possible.
+			cast[member] = againstBaseModel
+		case isNew:
+		case !baseline.IsProvisional || !isAboveBaseModel(report):
+			cast[member] = own
+		case own.rise >= 0 || t.BestVersion == nil:
+			cast[member] = againstBaseModel
+		default:
+			cast[member], suspects = own, append(suspects, member)
+		}
+	}
+	if len(suspects) > 0 {
+		t.reviewSuspects(cast, suspects)
+	}
+	return cast
+}
+
+// reviewSuspects changes the votes of members whose loss falls from a provisional baseline, but is above the base model's.
+// That is either damage from before the baseline, or a sample that the adapter does not suit yet. The members that have
+// evaluated a best version tell which. Unless they agree, a suspect supports no side.
+func (t Tally) reviewSuspects(cast votes, suspects []uint32) {
+	established, establishedCount := votes{}, 0
+	for member, baseline := range t.Baselines {
+		if entry, hasVoted := cast[member]; !baseline.IsProvisional {
+			if establishedCount++; hasVoted {
+				established[member] = entry
+			}
+		}
+	}
+	isDamaged := 2*established.countMatches(vote.isWorse) > establishedCount
+	isHealthy := 4*established.countMatches(vote.isAccepted) > 3*establishedCount
+	for _, member := range suspects {
+		suspect := cast[member]
+		if isDamaged {
+			suspect.rise, suspect.deficit = getChange(suspect.report), 0
+		} else if !isHealthy {
+			suspect.deficit = suspect.getEarlierChange()
+		}
+		cast[member] = suspect
+	}
+}
+
+// updateBaselines replaces a baseline only at the best version, or with the first report on another sample.
+func (t Tally) updateBaselines(version uint32, reports map[uint32]protocol.Evaluation) map[uint32]Baseline {
+	baselines := make(map[uint32]Baseline, max(len(t.Baselines), len(reports)))
+	maps.Copy(baselines, t.Baselines)
+	for member, report := range reports {
+		baseline, _ := t.findBaseline(member, version, report)
+		if t.BestVersion != nil && *t.BestVersion == version {
+			baseline.Change, baseline.IsProvisional, baseline.Deficit = getChange(report), false, 0
+		}
+		baselines[member] = baseline.addReport(report)
+	}
+	return baselines
+}
+
+// findMajorityRise returns the largest rise that more than half of voterCount have reported.
+func findMajorityRise(cast votes, voterCount int) float64 {
+	rises := cast.listValues(func(entry vote) float64 { return entry.rise })
+	slices.Sort(rises)
+	return rises[len(rises)-1-voterCount/2]
+}
+
+// updateRegression counts a version, or resets the count, only with half of the voters. Over a quarter can start or end a warning.
+func (t Tally) updateRegression(version uint32, cast votes, voterCount int) protocol.LossRegression {
+	regression := t.Regression
+	if 4*len(cast) <= voterCount {
+		return regression
+	}
+	tolerance, increase := computeTolerance(len(cast)), findMajorityRise(cast, len(cast))
+	if 2*cast.countRises(tolerance) <= len(cast) {
+		recoveredCount := cast.countMatches(func(entry vote) bool { return entry.rise+entry.deficit <= entry.getRiseLimit(tolerance) })
+		if regression.VersionCount == 0 || 2*recoveredCount >= voterCount {
+			return protocol.LossRegression{}
+		}
+		return regression
+	}
+	if isConfirmedByMajority(cast, voterCount) {
+		regression.VersionCount++
+		increase = findMajorityRise(cast, voterCount)
+	} else if regression.VersionCount > 0 {
+		return regression
+	}
+	regression.FirstVersion, regression.Version, regression.Increase = cmp.Or(regression.FirstVersion, version), version, increase
+	if t.BestVersion != nil {
+		regression.ReferenceVersion = *t.BestVersion
+	}
+	return regression
+}
+
+// isConfirmedByMajority reports whether a rise remains after discarding the highest votes of half of the voters, which may
+// be false. One remaining rise must be severe, or more than the outliers exceed maximumTolerance, or most of them exceed the
+// tolerance for their count.
+func isConfirmedByMajority(cast votes, voterCount int) bool {
+	discardedCount := voterCount / 2
+	remainingCount := len(cast) - discardedCount
+	if remainingCount <= 0 {
+		return false
+	}
+	tolerance := max(1.5*maximumTolerance/math.Sqrt(float64(remainingCount)), minimumTolerance)
+	severeCount := cast.countMatches(func(entry vote) bool { return entry.rise > severeTolerance*entry.report.BaseLoss })
+	return severeCount > discardedCount || cast.countRises(maximumTolerance) > discardedCount+voterCount*outlierVoterPercent/100 ||
+		2*(cast.countRises(tolerance)-discardedCount) > remainingCount
+}
+
+// RemoveMembers returns the tally without the baselines of the members that are not in voters.
+func (t Tally) RemoveMembers(voters Voters) Tally {
+	t.Baselines = maps.Clone(t.Baselines)
+	maps.DeleteFunc(t.Baselines, func(member uint32, _ Baseline) bool { _, isVoter := voters[member]; return !isVoter })
+	return t
+}
+
+// ShouldPause reports whether the regression pauses a run that lastPause, if it is not zero, has paused before. After the
+// operator has resumed, the same regression pauses the run again only if it lasts as long again and has not shrunk.
+func (t Tally) ShouldPause(lastPause protocol.LossRegression) bool {
+	if t.ContinuesRegression(lastPause) {
+		return t.Regression.VersionCount >= lastPause.VersionCount+PauseVersionCount && t.Regression.Increase >= lastPause.Increase
+	}
+	return t.Regression.VersionCount >= PauseVersionCount
+}
+
+// ContinuesRegression reports whether no recovery has followed earlier. Late reports can move FirstVersion.
+func (t Tally) ContinuesRegression(earlier protocol.LossRegression) bool {
+	return earlier.VersionCount > 0 && t.Regression.FirstVersion <= earlier.Version
+}
