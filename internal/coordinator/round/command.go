@@ -18,6 +18,8 @@ type Command struct {
 	// Time is the proposer's wall clock. It dates audit records and expires invitations, and never affects a round.
 	Time           time.Time `json:"time"`
 	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+	// ExpectedCommandCount, unless nil, is the only State.CommandCount at which the command takes effect.
+	ExpectedCommandCount *uint64 `json:"expected_command_count,omitempty"`
 	// MemberKey authenticated the member's request that caused the command, which has an effect only while that key is valid.
 	MemberKey ed25519.PublicKey `json:"member_key,omitempty"`
 
@@ -134,6 +136,10 @@ func (s *State) decideCommand(command *Command) decision {
 	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
 		return decision{}
 	}
+	if expected := command.ExpectedCommandCount; expected != nil && *expected != s.CommandCount {
+		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
+			"%s is %d, but another command has raised it to %d; retry", protocol.QueryCommandCount, *expected, s.CommandCount)}}
+	}
 	outcome, err := command.getOperation().computeDecision(s, command)
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
@@ -164,6 +170,9 @@ func (s *State) ApplyCommand(command *Command) Result {
 		s.removeInactiveVoters()
 	}
 	if command.IdempotencyKey != "" {
+		if s.HasFormat(ResultFormatVersion) {
+			s.CommandCount++
+		}
 		s.RecentKeys = append(s.RecentKeys, command.IdempotencyKey)
 		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-recentKeyLimit):]
 	}
