@@ -11,9 +11,12 @@ import (
 )
 
 // executeOperatorCommand executes command at most once per idempotency key.
-func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (any, error) {
+func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (_ any, err error) {
+	if command.ExpectedCommandCount, err = call.parseCommandCount(); err != nil {
+		return nil, err
+	}
 	command.IdempotencyKey = call.request.Header.Get(protocol.HeaderIdempotencyKey)
-	_, err := c.executeCommand(call.request.Context(), command, blobs...)
+	_, err = c.executeCommand(call.request.Context(), command, blobs...)
 	if err == nil { // Otherwise the operator may repeat the command.
 		for _, staged := range blobs {
 			c.stagingLeases.startUse(staged.Digest)(true)

@@ -66,6 +66,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteCacheBlob, cache, c.handleCacheBlob)
 
 	handle(protocol.RouteAudit, operator, c.handleAudit)
+	handle(protocol.RouteCommandCount, operator, c.handleCommandCount)
 	handle(protocol.RouteGetBlob, operator, c.handleGetBlob)
 	handle(protocol.RoutePutBlob, operator, c.handlePutBlob)
 	handle(protocol.RouteCreateRun, operator, c.handleCreateRun)
