@@ -71,23 +71,23 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 				return err
 			}
 		}
-		return replica.postMessage(ctx, command, input)
+		return replica.sendCommand(ctx, command, input, true)
 	})
 }
 
 // ControlRun pauses, resumes or stops run.
 func (c *Client) ControlRun(ctx context.Context, run protocol.RunID, action protocol.RunAction) error {
-	return c.postMessage(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action})
+	return c.sendCommand(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action}, false)
 }
 
 // InviteMembers registers all of the invitations, or none.
 func (c *Client) InviteMembers(ctx context.Context, invitations []protocol.InvitationRequest) error {
-	return c.postMessage(ctx, newCommand(protocol.RouteInvite), invitations)
+	return c.sendCommand(ctx, newCommand(protocol.RouteInvite), invitations, false)
 }
 
 // ChangeMember revokes, suspends or reinstates a member, or sets its weight.
 func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange) error {
-	return c.postMessage(ctx, newCommand(protocol.RouteChangeMember), change)
+	return c.sendCommand(ctx, newCommand(protocol.RouteChangeMember), change, false)
 }
 
 // GetBackup returns the replicated state. Its blobs stay available through OpenBlob for at least the retention period.

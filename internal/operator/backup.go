@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -31,8 +32,11 @@ const (
 type backupIndex struct {
 	FormatVersion int `json:"format_version"`
 	BackupSummary
-	State digest.Digest   `json:"state"`
-	Blobs []digest.Digest `json:"blobs"`
+	// Authority and ClusterKey are what the members have pinned. A backup of 0.4.0 or earlier has neither.
+	Authority  digest.Digest     `json:"authority,omitzero"`
+	ClusterKey ed25519.PublicKey `json:"cluster_key,omitempty"`
+	State      digest.Digest     `json:"state"`
+	Blobs      []digest.Digest   `json:"blobs"`
 }
 
 // BackupSummary describes a backup.
@@ -64,6 +68,7 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	}
 	summary.ByteCount += int64(len(backup.State))
 	index := backupIndex{FormatVersion: backupFormatVersion, BackupSummary: summary, State: digest.ComputeSHA256(backup.State), Blobs: backup.Blobs}
+	index.Authority, index.ClusterKey = o.Credentials.AuthorityDigest, o.Credentials.ClusterKey
 	if err := durable.WriteFile(getBackupBlobPath(directory, index.State), backup.State); err != nil {
 		return BackupSummary{}, err
 	}
@@ -102,6 +107,10 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	index, err := durable.ReadIndexFile[backupIndex](filepath.Join(directory, backupIndexFile), "sparsemerge cluster backup", backupFormatVersion)
 	if err != nil {
 		return BackupSummary{}, err
+	}
+	if index.ClusterKey != nil && (!index.ClusterKey.Equal(o.Credentials.ClusterKey) || index.Authority != o.Credentials.AuthorityDigest) {
+		return BackupSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
+			"so its members could not connect; use the directory of the cluster with authority %s", index.Authority)
 	}
 	var blobs []client.StagedBlob
 	for _, name := range append([]digest.Digest{index.State}, index.Blobs...) {

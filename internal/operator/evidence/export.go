@@ -51,14 +51,11 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
 	start := e.Version - min(e.Version, e.RoundCount)
 	e.manifests = make([]protocol.Manifest, e.Version+1)
-	// Updates expire within a few rounds, so they are downloaded before the earlier manifests.
+	// Updates expire within a few rounds, versions later, and manifests never. They are downloaded in that order.
 	if err := e.exportManifests(ctx, start+1, e.Version+1); err != nil {
 		return index, err
 	}
 	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
-		return index, err
-	}
-	if err := e.exportManifests(ctx, 0, start+1); err != nil {
 		return index, err
 	}
 	for ; ; start++ {
@@ -67,6 +64,9 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		}
 	}
 	if err != nil {
+		return index, err
+	}
+	if err := e.exportManifests(ctx, 0, index.BaseVersion); err != nil {
 		return index, err
 	}
 	index.LastUnsummedRound = max(index.LastUnsummedRound, index.BaseVersion)
@@ -127,6 +127,9 @@ func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, er
 	}
 	if plan.BaseVersion > start {
 		return 0, fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, start)
+	}
+	if err := e.exportManifests(ctx, plan.BaseVersion, start+1); err != nil {
+		return 0, err
 	}
 	manifests := e.manifests[plan.BaseVersion:]
 	return plan.BaseVersion, runDownloads(ctx, len(manifests), func(ctx context.Context, index int) error {

@@ -97,8 +97,10 @@ func (v *verifier) appendManifest(version uint32) error {
 		return fmt.Errorf("it names specification %s, but version 0 names %s", manifest.Specification, v.manifests[0].Specification)
 	case version > 0 && len(manifest.Updates) == 0 && manifest.Weights != v.manifests[version-1].Weights:
 		return fmt.Errorf("it changes the weights to %s without any update", manifest.Weights)
-	case len(manifest.Updates) > 0 && (manifest.Scale < 0 || manifest.Scale > 1):
-		return fmt.Errorf("its scale is %g, expected 0 to 1", manifest.Scale)
+	case len(manifest.Updates) > 0 && (manifest.Scale <= 0 || manifest.Scale > 1):
+		return fmt.Errorf("its scale is %g, expected more than 0 and at most 1", manifest.Scale)
+	case len(manifest.Updates) > 0 && manifest.Plan.Step <= 0:
+		return fmt.Errorf("its step is %g, expected more than 0", manifest.Plan.Step)
 	}
 	for index, update := range manifest.Updates {
 		if index > 0 && update.Member <= manifest.Updates[index-1].Member {

@@ -160,6 +160,8 @@ func TestDishonestClusterIsDetected(t *testing.T) {
 		"largest level is 500":        func(p *publisher, round *draft) { p.addUpdate(round, 3, 3, 500) },
 		"is merged with weight 99":    func(_ *publisher, round *draft) { round.Updates[1].Weight = 99 },
 		"its scale is 2":              func(_ *publisher, round *draft) { round.Scale = 2 },
+		"its scale is 0":              func(_ *publisher, round *draft) { round.Scale = 0 },
+		"its step is -0.01":           func(_ *publisher, round *draft) { round.Plan.Step *= -1 },
 		"weights digest of version 3": func(p *publisher, _ *draft) { p.values[0]++ },
 		"without any update":          func(p *publisher, round *draft) { round.Updates, p.values[0] = nil, 1 },
 		"it follows manifest":         func(_ *publisher, round *draft) { round.Previous = digest.Digest{1} },

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// sendCommand posts an operator's command. Each attempt names the count of the commands before it, so an attempt that
+// the network delays cannot take effect after a later command.
+//
+// A replica of an earlier release has no such count, and ignores the fields that it does not know. With hasSettings,
+// that could drop a safeguard such as privacy, so the command is refused.
+func (c *Client) sendCommand(ctx context.Context, command request, input any, hasSettings bool) error {
+	content, err := json.Marshal(input)
+	if err != nil {
+		return fmt.Errorf("encode %T: %w", input, err)
+	}
+	command.setContent(content)
+	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+		attempt := command
+		var count uint64
+		err := c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteCommandCount), func(content []byte) error { return json.Unmarshal(content, &count) })
+		switch {
+		case err == nil:
+			attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, count)
+		case !errors.Is(err, ErrUnknownRoute):
+			return err
+		case hasSettings:
+			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; upgrade the one at %s", address)
+		}
+		return c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
+	})
+}

@@ -1,0 +1,39 @@
+package coordinator_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+)
+
+// delayingTransport calls onCommand before it sends a POST request, which the caller can then no longer cancel.
+type delayingTransport struct {
+	http.RoundTripper
+	onCommand func()
+}
+
+func (d delayingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost {
+		d.onCommand()
+	}
+	return d.RoundTripper.RoundTrip(request.WithContext(context.WithoutCancel(request.Context())))
+}
+
+func TestADelayedCommandDoesNotUndoALaterOne(t *testing.T) {
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	operator := f.cluster.Operator
+	transport := delayingTransport{RoundTripper: operator.CoordinatorHTTP.Transport, onCommand: func() {
+		require.NoError(t, operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionSuspend}))
+	}}
+	delayed := client.NewClient(client.Config{HTTP: &http.Client{Transport: transport}, Coordinators: operator.Client.GetCoordinators(), AttemptLimit: 1})
+	err := delayed.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionReinstate})
+	require.ErrorContains(t, err, "another command")
+	status, err := operator.Client.GetStatus(f.getContext())
+	require.NoError(t, err)
+	require.Equal(t, protocol.MemberSuspended, status.Members[0].State)
+}

@@ -1,0 +1,54 @@
+package coordinator_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/evidence"
+)
+
+// pathTransport calls onPath before it sends a request for path.
+type pathTransport struct {
+	http.RoundTripper
+	path   string
+	onPath func()
+}
+
+func (p pathTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == p.path {
+		p.onPath()
+	}
+	return p.RoundTripper.RoundTrip(request)
+}
+
+func TestEvidenceIsCompleteIfItsVersionExpiresWhileOldManifestsAreDownloaded(t *testing.T) {
+	f := startRun(t, 1, func(settings *protocol.RunSettings) {
+		settings.Rounds, settings.CheckpointInterval, settings.VersionRetention = 10_000, 2, 2
+	})
+	member, version := f.members[0], uint32(0)
+	trainUntilExpired := func(expiring uint32) {
+		for {
+			version++
+			f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, version), 10, 1), protocol.OutcomeSaved)
+			f.waitForRound(member, version+1)
+			if _, err := member.GetPlan(f.getContext(), f.run, expiring, nil); protocol.GetCode(err) == protocol.CodeGone {
+				return
+			}
+		}
+	}
+	trainUntilExpired(1)
+	options := evidence.ExportOptions{Run: f.run, Version: version, RoundCount: 1}
+	slow := f.connectMember(member.key, func(transport http.RoundTripper) http.RoundTripper {
+		return pathTransport{transport, protocol.RouteManifest.FormatPath(f.run, 1), sync.OnceFunc(func() { trainUntilExpired(options.Version) })}
+	})
+	directory := t.TempDir()
+	index, err := evidence.ExportEvidence(f.getContext(), slow.Client, directory, options)
+	require.NoError(t, err)
+	require.Greater(t, version, options.Version)
+	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.ClusterKey)
+	require.NoError(t, err)
+}
