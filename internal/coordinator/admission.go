@@ -24,6 +24,8 @@ type admission struct {
 	run     protocol.RunID
 	header  protocol.UpdateHeader
 	content []byte
+	// checksumKey is set if the update is for the unpublished round.
+	checksumKey [32]byte
 	// isDeferred is true if the update is valid, and its refusal only asks for a retry.
 	isDeferred bool
 }
@@ -131,7 +133,7 @@ func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCo
 		case run.Round == nil || run.Round.Descriptor.Round != a.header.Round:
 			return run.RefuseUnopenedRound(a.header.Round)
 		}
-		plan = run.Round.Descriptor.Plan
+		plan, a.checksumKey = run.Round.Descriptor.Plan, a.getChecksumKey(run.Round)
 		return nil
 	})
 	if err != nil || !isPublished {
@@ -168,7 +170,7 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	if err != nil {
 		return "", err
 	}
-	summary, err := a.checkBounds(partitioning, plan)
+	summary, err := a.checkBounds(partitioning.WithChecksumKey(a.checksumKey), plan)
 	if err != nil {
 		return "", err
 	}

@@ -38,6 +38,14 @@ type unpublishedRound struct {
 	uploadBytes int
 }
 
+// getChecksumKey returns the key of the checksums in current. Every coordinator can derive it, and no aggregator can.
+func (c *coordinator) getChecksumKey(current *round.Round) (key [32]byte) {
+	if !current.HasKeyedChecksums {
+		return key
+	}
+	return digest.ComputeSHA256(append([]byte("sparsemerge checksum\n"), c.Credentials.SigningKey.Seed()...))
+}
+
 func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	descriptor := run.Round.Descriptor
 	current := &unpublishedRound{
@@ -67,6 +75,7 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 	p.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
+			current.job.ChecksumKey = p.getChecksumKey(run.Round)
 		}
 	})
 	if current == nil {

@@ -78,6 +78,10 @@ func TestUpgradedRunSavesFiveOfTwelveMembersAndDerivesItsMinimum(t *testing.T) {
 	node.Binary = clustertest.GetBinary(t)
 	require.NoError(t, node.StartProcess())
 	c.runCommand("cluster", "wait")
+	for index, upgraded := range firms {
+		require.NoError(t, upgraded.agent.StopProcess())
+		firms[index] = c.startAgent(filepath.Base(upgraded.directory))
+	}
 	c.runCommand("run", "update", "--set", "quorum_percent=60")
 
 	run := c.trainRound(firms...) // The earlier release has opened this round.

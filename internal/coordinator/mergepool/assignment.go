@@ -3,6 +3,7 @@ package mergepool
 import (
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -24,7 +25,10 @@ type assignment struct {
 	payloads     *payloadCache
 	// addresses are the aggregators that were healthy when the assignment was made.
 	addresses []string
-	shards    []shard.Range
+	// ranges has each aggregator's partitions, and sampledCount is the job's size when they were chosen or last checked.
+	ranges       []shard.Range
+	sampledCount int
+	shards       []shard.Range
 	// sessions holds the first session of each shard.
 	sessions []*session
 
@@ -38,19 +42,19 @@ func (p *Pool) newAssignment(ctx context.Context, job Job, addresses []string) (
 	if err != nil {
 		return nil, err
 	}
-	a := &assignment{pool: p, jobID: job.ID, partitioning: partitioning, addresses: addresses}
+	a := &assignment{pool: p, jobID: job.ID, partitioning: partitioning.WithChecksumKey(job.ChecksumKey), addresses: addresses}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.payloads = newPayloadCache(a.ctx, p.config.ReadPayload)
 	if len(addresses) == 0 {
 		addresses = []string{localAddress}
 	}
-	defer context.AfterFunc(ctx, a.cancel)()
-	loads, err := a.sampleLoads(job.Updates)
+	loads, err := a.sampleLoads(ctx, job.Updates)
 	if err != nil {
 		a.cancel()
 		return nil, err
 	}
-	for index, whole := range splitPartitions(loads, min(len(addresses), len(loads))) {
+	a.ranges = splitPartitions(loads, min(len(addresses), len(loads)))
+	for index, whole := range a.ranges {
 		for _, part := range splitPartitions(loads[whole.First:whole.End], min(shardsPerAggregator, whole.CountPartitions())) {
 			partitions := shard.Range{First: whole.First + part.First, End: whole.First + part.End}
 			a.shards, a.sessions = append(a.shards, partitions), append(a.sessions, a.newSession(addresses[index], partitions))
@@ -59,12 +63,28 @@ func (p *Pool) newAssignment(ctx context.Context, job Job, addresses []string) (
 	return a, nil
 }
 
-func (a *assignment) sampleLoads(updates []digest.Digest) ([]int, error) {
-	sample, err := a.payloads.readPayloads(updates[:min(len(updates), balanceSampleSize)])
+func (a *assignment) sampleLoads(ctx context.Context, updates []digest.Digest) ([]int, error) {
+	defer context.AfterFunc(ctx, a.cancel)()
+	a.sampledCount = len(updates)
+	var chosen []digest.Digest
+	for _, index := range mathrand.Perm(len(updates))[:min(len(updates), maximumSampleSize)] {
+		chosen = append(chosen, updates[index])
+	}
+	sample, err := a.payloads.readPayloads(chosen)
 	if err != nil {
 		return nil, err
 	}
 	return estimateLoads(a.partitioning, sample)
+}
+
+// isUnbalanced checks the ranges whenever the job has doubled, because a few members can be most of the first updates.
+func (a *assignment) isUnbalanced(ctx context.Context, job Job) bool {
+	if len(job.Updates) < 2*a.sampledCount || len(a.ranges) == 1 {
+		return false
+	}
+	loads, err := a.sampleLoads(ctx, job.Updates)
+	// The sessions read the same payloads, and report a failure.
+	return err == nil && float64(findLargestLoad(loads, a.ranges)) > imbalanceLimit*float64(findLargestLoad(loads, splitPartitions(loads, len(a.ranges))))
 }
 
 func (a *assignment) isForJob(job Job) bool {

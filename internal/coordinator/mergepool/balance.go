@@ -9,8 +9,12 @@ import (
 	"sparsemerge/internal/format/shard"
 )
 
-// balanceSampleSize is the number of a round's updates from which the load of each partition is estimated.
-const balanceSampleSize = 7
+const (
+	// The load of each partition is estimated from balanceSampleSize to maximumSampleSize of a round's updates.
+	balanceSampleSize, maximumSampleSize = 7, 15
+	// imbalanceLimit is the ratio of the largest load to the best possible one above which the ranges are chosen again.
+	imbalanceLimit = 1.5
+)
 
 // estimateLoads returns each partition's median entry count over payloads, plus 1. A minority of unusual updates
 // cannot move the median outside the range of the others.
@@ -50,4 +54,15 @@ func splitPartitions(loads []int, shardCount int) []shard.Range {
 	}
 	fillShards(sort.Search(math.MaxInt32, fillShards))
 	return shards
+}
+
+func findLargestLoad(loads []int, ranges []shard.Range) (largest int) {
+	for _, partitions := range ranges {
+		total := 0
+		for _, load := range loads[partitions.First:partitions.End] {
+			total += load
+		}
+		largest = max(largest, total)
+	}
+	return largest
 }

@@ -83,3 +83,27 @@ func TestMergeBalancesAnAdapterWithFewHotStripes(t *testing.T) {
 	require.Len(t, result.EntryCounts, 5)
 	require.LessOrEqual(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), 1.1)
 }
+
+func TestFourUnusualFirstUpdatesDoNotDecideTheRanges(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startAggregators(4)
+	job := cluster.createJob("a", 16).Job
+	for level := range int32(4) {
+		var entries codec.Entries
+		for index := range uint32(testParameterCount) {
+			if cluster.partitioning.GetStripePartition(int(index)/codec.StripeLength) < 8 && index%20 == 0 {
+				entries.Indices, entries.Levels = append(entries.Indices, index), append(entries.Levels, level+1)
+			}
+		}
+		payload, err := codec.EncodeUpdate(cluster.partitioning, entries)
+		require.NoError(t, err)
+		summary, err := codec.InspectUpdate(cluster.partitioning, payload)
+		require.NoError(t, err)
+		cluster.payloads.Store(digest.ComputeSHA256(payload), payload)
+		job.Updates, job.Checksum = slices.Insert(job.Updates, 0, digest.ComputeSHA256(payload)), job.Checksum+summary.Checksum
+	}
+	cluster.pool.PrefetchJob(t.Context(), Job{ID: job.ID, ParameterCount: job.ParameterCount, Updates: job.Updates[:balanceSampleSize]})
+	result, err := cluster.pool.MergeJob(t.Context(), job)
+	require.NoError(t, err)
+	require.Less(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), imbalanceLimit)
+}

@@ -29,6 +29,8 @@ type Job struct {
 	Updates []digest.Digest
 	// Checksum is the sum of the updates' checksums mod 2^64. PrefetchJob ignores it.
 	Checksum uint64
+	// ChecksumKey is the key of those checksums; see codec.Partitioning.WithChecksumKey.
+	ChecksumKey [32]byte
 }
 
 // Result is a verified merge.
@@ -111,7 +113,7 @@ func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 }
 
 // PrefetchJob starts to merge the updates that job lists so far, so that MergeJob has little left to do.
-// It blocks only to read balanceSampleSize updates, and a failure only makes MergeJob slower.
+// It blocks only to read a sample of the updates, and a failure only makes MergeJob slower.
 func (p *Pool) PrefetchJob(ctx context.Context, job Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -119,7 +121,7 @@ func (p *Pool) PrefetchJob(ctx context.Context, job Job) {
 		return
 	}
 	addresses := p.registry.listHealthyAddresses(p.timeouts.liveness)
-	if p.prefetched != nil && (!p.prefetched.isForJob(job) || !slices.Equal(p.prefetched.addresses, addresses)) {
+	if p.prefetched != nil && (!p.prefetched.isForJob(job) || !slices.Equal(p.prefetched.addresses, addresses) || p.prefetched.isUnbalanced(ctx, job)) {
 		p.prefetched.cancel()
 		p.prefetched = nil
 	}
@@ -177,8 +179,10 @@ func (p *Pool) takeAssignment(ctx context.Context, job Job) (*assignment, error)
 	defer p.mutex.Unlock()
 	p.mergedJobID = job.ID
 	if prefetched := p.prefetched; prefetched != nil && prefetched.isForJob(job) {
-		p.prefetched = nil
-		return prefetched, nil
+		if p.prefetched = nil; !prefetched.isUnbalanced(ctx, job) {
+			return prefetched, nil
+		}
+		prefetched.cancel()
 	}
 	return p.newAssignment(ctx, job, p.registry.listHealthyAddresses(p.timeouts.liveness))
 }

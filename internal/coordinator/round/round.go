@@ -23,6 +23,8 @@ type Round struct {
 	Reservations Reservations  `json:"hold"`
 	// Target is the elapsed time at which the members' uploads should be complete, or 0 if they have no common end.
 	Target time.Duration `json:"target,omitzero"`
+	// HasKeyedChecksums is true if the checksums of the round's updates use the coordinators' secret.
+	HasKeyedChecksums bool `json:"has_keyed_checksums,omitzero"`
 	// AwaitsTrainers keeps Elapsed at 0 until a member is ready or sends an update.
 	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 	// MinimumWeight is the smallest weight whose update counts towards minimum_updates.
@@ -135,7 +137,7 @@ func (s *State) openRound(run *Run, opening Opening, log auditor) {
 			delete(next.Reservations.Awaited, id)
 		}
 	}
-	next.Saved = map[uint32]SavedUpdate{}
+	next.Saved, next.HasKeyedChecksums = map[uint32]SavedUpdate{}, s.HasFormat(ResultFormatVersion)
 	run.Round, run.PlannedRoundCount = next, run.TrainedRoundCount+next.Descriptor.RemainingRounds
 }
 

@@ -1,12 +1,15 @@
 package codec
 
-import "math/bits"
+import (
+	"math/bits"
+	"math/rand/v2"
+)
 
 // The linear checksum is sum(value * hash(index)) mod 2^64, where hash(index) is the product of an
 // odd hash of the stripe and an odd hash of the offset in the stripe. The product form turns the
 // checksum of dense sums into one dot product per stripe.
 
-var offsetHashes = func() (hashes [StripeLength]uint64) {
+var publicOffsetHashes = func() (hashes [StripeLength]uint64) {
 	for offset := range hashes {
 		hashes[offset] = mixBits(1<<33+uint64(offset)) | 1
 	}
@@ -15,6 +18,26 @@ var offsetHashes = func() (hashes [StripeLength]uint64) {
 
 func hashStripe(stripe int) uint64 {
 	return mixBits(1<<32+uint64(stripe)) | 1
+}
+
+// WithChecksumKey returns the same partitioning with hashes that only a holder of key can compute, so that nobody else
+// can change sums and keep their checksum. A zero key selects the public hashes of a new Partitioning.
+func (p *Partitioning) WithChecksumKey(key [32]byte) *Partitioning {
+	if key == [32]byte{} {
+		return p
+	}
+	keyed, random := *p, rand.NewChaCha8(key)
+	keyed.partitionHashes, keyed.offsetHashes = make([][maximumPartitionStripes]uint64, len(p.partitionHashes)), new([StripeLength]uint64)
+	fillHashes := func(hashes []uint64) {
+		for index := range hashes {
+			hashes[index] = random.Uint64() | 1
+		}
+	}
+	fillHashes(keyed.offsetHashes[:])
+	for partition := range keyed.partitionHashes {
+		fillHashes(keyed.partitionHashes[partition][:])
+	}
+	return &keyed
 }
 
 // SumStatistics holds the quantities that a merge is verified and scaled by.
@@ -29,7 +52,7 @@ type SumStatistics struct {
 func (p *Partitioning) MeasurePartition(partition int, sums []int32) SumStatistics {
 	var statistics SumStatistics
 	for position, stripeHash := range p.partitionHashes[partition][:len(p.partitionStripes[partition])] {
-		dotProduct, squaredNorm := measureStripe(getStripe(sums, position))
+		dotProduct, squaredNorm := measureStripe(getStripe(sums, position), p.offsetHashes)
 		statistics.AddStatistics(SumStatistics{Checksum: dotProduct * stripeHash, SquaredNorm: squaredNorm})
 	}
 	return statistics
@@ -44,7 +67,7 @@ func (s *SumStatistics) AddStatistics(other SumStatistics) {
 // measureStripe returns the dot product of sums with offsetHashes, and their squared norm, which it adds in 128 bits.
 //
 //go:noinline
-func measureStripe(sums []int32) (dotProduct uint64, squaredNorm float64) {
+func measureStripe(sums []int32, offsetHashes *[StripeLength]uint64) (dotProduct uint64, squaredNorm float64) {
 	hashes := offsetHashes[:len(sums)]
 	var low, high, carry uint64
 	for offset, sum := range sums {

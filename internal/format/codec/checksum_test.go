@@ -8,6 +8,6 @@ import (
 )
 
 func TestMeasureStripeDoesNotOverflow(t *testing.T) {
-	_, squaredNorm := measureStripe(slices.Repeat([]int32{-1 << 31}, StripeLength))
+	_, squaredNorm := measureStripe(slices.Repeat([]int32{-1 << 31}, StripeLength), &publicOffsetHashes)
 	require.InDelta(t, 0x1p72, squaredNorm, 0)
 }

@@ -37,6 +37,7 @@ type Partitioning struct {
 	partitionStripes [][]uint32
 	// partitionHashes holds the checksum's hash of each of those stripes.
 	partitionHashes [][maximumPartitionStripes]uint64
+	offsetHashes    *[StripeLength]uint64
 	stripeLocations []stripeLocation
 }
 
@@ -55,6 +56,7 @@ func NewPartitioning(parameterCount int) (*Partitioning, error) {
 		parameterCount:   parameterCount,
 		partitionStripes: make([][]uint32, partitionCount),
 		partitionHashes:  make([][maximumPartitionStripes]uint64, partitionCount),
+		offsetHashes:     &publicOffsetHashes,
 		stripeLocations:  make([]stripeLocation, stripeCount),
 	}
 	permutation := make([]int, partitionCount)

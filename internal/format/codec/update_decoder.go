@@ -49,7 +49,7 @@ func (u *Update) HasEntries(partition int) bool {
 func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
 	var checksum uint64
 	summary, err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
-		checksum += computeChecksum(entries, &p.partitionHashes[partition])
+		checksum += computeChecksum(entries, &p.partitionHashes[partition], p.offsetHashes)
 	})
 	if err == nil {
 		summary.Checksum = checksum
@@ -58,7 +58,7 @@ func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
 }
 
 //go:noinline
-func computeChecksum(entries []localEntry, stripeHashes *[maximumPartitionStripes]uint64) (checksum uint64) {
+func computeChecksum(entries []localEntry, stripeHashes *[maximumPartitionStripes]uint64, offsetHashes *[StripeLength]uint64) (checksum uint64) {
 	for position := range entries {
 		index := entries[position].index
 		checksum += uint64(entries[position].level) * stripeHashes[index>>stripeBits%maximumPartitionStripes] * offsetHashes[index%StripeLength]

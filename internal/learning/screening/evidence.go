@@ -110,7 +110,7 @@ func computeOppositionEvidence(score Score) float64 {
 func computeLimitEvidence(score Score, isLimited bool) float64 {
 	switch {
 	case isLimited: // A limited weight thins an update, which leaves only a tenth of its repetition.
-		return max(score.Repetition/repetitionRange, -score.Agreement/restorationRange)
+		return max((score.Repetition-repetitionAllowance/WeightLimitDivisor)/repetitionRange, -score.Agreement/restorationRange)
 	case score.hasStrongAgreement():
 		return -1
 	default:

@@ -135,3 +135,9 @@ func TestAtMostOnePercentOfMembersWithOtherDataAreLimitedIn5000Rounds(t *testing
 		})
 	}
 }
+
+func TestAgreeingUpdatesWithoutRepetitionEndAWeightLimit(t *testing.T) {
+	limited := memberRecord{}.addUpdates(2, opposing)
+	require.False(t, limited.addUpdates(40, screening.Score{Agreement: 58, MedianAgreement: 58}).IsWeightLimited(0))
+	require.True(t, limited.addUpdates(40, screening.Score{Agreement: 58, MedianAgreement: 58, Repetition: 0.03}).IsWeightLimited(0))
+}
