@@ -102,8 +102,12 @@ func TestHeartbeatsKeepASlowRequestAlive(t *testing.T) {
 func TestOnlyRetryableRefusalsAreRetriedAndWithTheSameIdempotencyKey(t *testing.T) {
 	keys := make(chan string, 10)
 	coordinators := startReplicas(t, 0, func(number int64, writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == protocol.RouteCommandCount.FormatPath() {
+			_, _ = writer.Write([]byte("0"))
+			return
+		}
 		keys <- request.Header.Get(protocol.HeaderIdempotencyKey)
-		writeRefusal(writer, map[int64]protocol.Code{1: protocol.CodeUnavailable, 2: protocol.CodeConflict}[number])
+		writeRefusal(writer, map[int64]protocol.Code{2: protocol.CodeUnavailable, 4: protocol.CodeConflict}[number])
 	})
 	err := coordinators.ControlRun(t.Context(), protocol.NewRunID(), protocol.ActionPause)
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))

@@ -13,13 +13,15 @@ func (c *coordinator) handleCommandCount(*apiCall) (any, error) {
 	return count, nil
 }
 
-// parseCommandCount returns the value of protocol.QueryCommandCount, or nil if the request has none.
-func (a *apiCall) parseCommandCount() (expected *uint64, err error) {
-	if query := a.request.URL.Query(); query.Has(protocol.QueryCommandCount) {
-		expected = new(uint64)
-		if *expected, err = strconv.ParseUint(query.Get(protocol.QueryCommandCount), 10, 64); err != nil {
-			return nil, protocol.NewRefusal(protocol.CodeMalformed, "%s: %v", protocol.QueryCommandCount, err)
-		}
+// parseCommandNumber returns the successor of protocol.QueryCommandCount, or 0 if the request has none.
+func (a *apiCall) parseCommandNumber() (uint64, error) {
+	query := a.request.URL.Query()
+	if !query.Has(protocol.QueryCommandCount) {
+		return 0, nil
 	}
-	return expected, nil
+	count, err := strconv.ParseUint(query.Get(protocol.QueryCommandCount), 10, 63)
+	if err != nil {
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "%s: %v", protocol.QueryCommandCount, err)
+	}
+	return count + 1, nil
 }

@@ -12,7 +12,7 @@ import (
 
 // executeOperatorCommand executes command at most once per idempotency key.
 func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (_ any, err error) {
-	if command.ExpectedCommandCount, err = call.parseCommandCount(); err != nil {
+	if command.Number, err = call.parseCommandNumber(); err != nil {
 		return nil, err
 	}
 	command.IdempotencyKey = call.request.Header.Get(protocol.HeaderIdempotencyKey)

@@ -18,8 +18,8 @@ type Command struct {
 	// Time is the proposer's wall clock. It dates audit records and expires invitations, and never affects a round.
 	Time           time.Time `json:"time"`
 	IdempotencyKey string    `json:"idempotency_key,omitempty"`
-	// ExpectedCommandCount, unless nil, is the only State.CommandCount at which the command takes effect.
-	ExpectedCommandCount *uint64 `json:"expected_command_count,omitempty"`
+	// Number, unless 0, is the value to which the command must raise State.CommandCount, or it has no effect.
+	Number uint64 `json:"number,omitzero"`
 	// MemberKey authenticated the member's request that caused the command, which has an effect only while that key is valid.
 	MemberKey ed25519.PublicKey `json:"member_key,omitempty"`
 
@@ -136,9 +136,9 @@ func (s *State) decideCommand(command *Command) decision {
 	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
 		return decision{}
 	}
-	if expected := command.ExpectedCommandCount; expected != nil && *expected != s.CommandCount {
+	if command.Number != 0 && command.Number != s.CommandCount+1 {
 		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
-			"%s is %d, but another command has raised it to %d; retry", protocol.QueryCommandCount, *expected, s.CommandCount)}}
+			"%s is %d, but another command has raised it to %d; retry", protocol.QueryCommandCount, command.Number-1, s.CommandCount)}}
 	}
 	outcome, err := command.getOperation().computeDecision(s, command)
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
