@@ -33,12 +33,38 @@ type exclusionHistory struct {
 	AddedCount uint64 `json:"added_count"`
 	// HasOwnBudget counts as one pattern: it withholds every contract from training without privacy.
 	HasOwnBudget bool `json:"has_own_budget,omitempty"`
+	// Budget is the member's own budget, which it stated last in BudgetRevision.
+	Budget         ownBudget `json:"budget,omitzero"`
+	BudgetRevision uint64    `json:"budget_revision,omitzero"`
 	// IsDiscardDue holds from an added pattern until the residual is discarded.
 	IsDiscardDue bool `json:"is_discard_due,omitzero"`
 	// Tag is the RestrictionTag of the state's mark.
 	Tag digest.Digest `json:"tag,omitzero"`
 	// IsTagUnverified holds from a rollback until the directory has the restrictions of Tag.
 	IsTagUnverified bool `json:"is_tag_unverified,omitzero"`
+}
+
+type ownBudget struct {
+	Epsilon float64 `json:"epsilon"`
+	Delta   float64 `json:"delta"`
+}
+
+// recordBudget adopts the member's own budget from privacy, which may be nil. It refuses an older, higher one.
+func (h *exclusionHistory) recordBudget(privacy *PrivacyStatus) error {
+	if privacy == nil || privacy.BudgetSource != budgetSourceMember {
+		return nil
+	}
+	if !h.HasOwnBudget {
+		h.HasOwnBudget = true
+		h.countAddition()
+	}
+	isHigher := h.Budget != ownBudget{} && (privacy.Epsilon > h.Budget.Epsilon || privacy.Delta > h.Budget.Delta)
+	if isHigher && privacy.budgetRevision < h.BudgetRevision {
+		return protocol.NewRefusal(protocol.CodeMalformed, "%s is an old copy with epsilon %g, but this member has set %g since; pass --epsilon again",
+			privacyLedgerFileName, privacy.Epsilon, h.Budget.Epsilon)
+	}
+	h.Budget, h.BudgetRevision = ownBudget{privacy.Epsilon, privacy.Delta}, max(h.BudgetRevision, privacy.budgetRevision)
+	return nil
 }
 
 func (h *exclusionHistory) countAddition() {
@@ -123,16 +149,15 @@ func compareRestrictions(directory string, current *state, key ed25519.PrivateKe
 			history.countAddition()
 		}
 	}
-	if privacy := readPrivacyStatus(directory, current); privacy != nil && privacy.BudgetSource == budgetSourceMember && !history.HasOwnBudget {
-		history.HasOwnBudget = true
-		history.countAddition()
-	}
+	result.loss = history.recordBudget(readPrivacyStatus(directory, current))
 	if lostDigests != nil {
 		problem := fmt.Sprintf("%s lacks %d --exclude pattern(s)", exclusionsFileName, len(lostDigests))
 		if file.isMissing {
 			problem = fmt.Sprintf("%s is missing, and had %d --exclude pattern(s)", exclusionsFileName, len(lostDigests))
 		}
-		if result.loss = file.checkConfirmation(problem, history.AddedCount, lostDigests...); result.loss == nil {
+		if loss := file.checkConfirmation(problem, history.AddedCount, lostDigests...); loss != nil {
+			result.loss = loss
+		} else {
 			lostDigests = nil
 		}
 	}
@@ -141,7 +166,7 @@ func compareRestrictions(directory string, current *state, key ed25519.PrivateKe
 
 	// A mark of a release before 0.5.0 has no tag, and only its count reveals a lost pattern.
 	if history.IsTagUnverified || history.AddedCount < current.ExclusionCount {
-		if !history.IsTagUnverified || key == nil || !includesTag(key, namedPatterns, history.HasOwnBudget, history.Tag) {
+		if !history.IsTagUnverified || key == nil || !includesTag(key, namedPatterns, history) {
 			problem := "the member directory was lost or restored, and its --exclude patterns and --epsilon are not known to be the earlier ones"
 			if loss := file.checkConfirmation(problem, current.ExclusionCount, history.Tag); loss != nil {
 				result.loss = loss
@@ -151,7 +176,7 @@ func compareRestrictions(directory string, current *state, key ed25519.PrivateKe
 		history.IsTagUnverified, history.AddedCount = false, max(history.AddedCount, current.ExclusionCount)
 	}
 	if key != nil && history.AddedCount > 0 {
-		result.tag = computeTag(key, sumDigests(namedPatterns), history.HasOwnBudget)
+		result.tag = computeTag(key, sumDigests(namedPatterns), history)
 	}
 	return result, nil
 }
@@ -174,18 +199,18 @@ func sumDigests(digests []digest.Digest) (sum digest.Digest) {
 }
 
 // computeTag is keyed, so that the cluster cannot test a guess of the patterns.
-func computeTag(key ed25519.PrivateKey, patternSum digest.Digest, hasOwnBudget bool) digest.Digest {
+func computeTag(key ed25519.PrivateKey, patternSum digest.Digest, history *exclusionHistory) digest.Digest {
 	mac := hmac.New(sha256.New, key.Seed())
-	mac.Write(fmt.Appendf(nil, "sparsemerge restriction tag 1 %s %t", patternSum, hasOwnBudget))
+	mac.Write(fmt.Appendf(nil, "sparsemerge restriction tag 1 %s %t %g %g", patternSum, history.HasOwnBudget, history.Budget.Epsilon, history.Budget.Delta))
 	return digest.Digest(mac.Sum(nil))
 }
 
-// includesTag reports whether the restrictions are those of tag, apart from later patterns and an added budget.
-func includesTag(key ed25519.PrivateKey, patterns []digest.Digest, hasOwnBudget bool, tag digest.Digest) bool {
+// includesTag reports whether the restrictions are those of history.Tag, apart from later patterns and an added budget.
+func includesTag(key ed25519.PrivateKey, patterns []digest.Digest, history *exclusionHistory) bool {
 	var sum digest.Digest
 	for _, pattern := range slices.Concat([]digest.Digest{{}}, patterns) {
 		subtle.XORBytes(sum[:], sum[:], pattern[:])
-		if computeTag(key, sum, hasOwnBudget) == tag || computeTag(key, sum, false) == tag {
+		if computeTag(key, sum, history) == history.Tag || computeTag(key, sum, new(exclusionHistory)) == history.Tag {
 			return true
 		}
 	}

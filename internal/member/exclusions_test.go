@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -78,6 +79,32 @@ func TestOwnBudgetDoesNotReplaceALostPattern(t *testing.T) {
 	m.writeMemberFile("privacy-ledger.json", ownBudgetLedger)
 	m.requireRefusal("lost or restored")
 	m.writeMemberFile("exclusions.txt", "acme\n")
+	m.waitForTask()
+}
+
+func TestOlderLedgerDoesNotRaiseTheBudget(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	writeBudget := func(epsilon, revision int) {
+		m.writeMemberFile("privacy-ledger.json", fmt.Sprintf(`{"format_version":3,"budget_source":"member","epsilon":%d,"budget_revision":%d}`, epsilon, revision))
+	}
+	writeBudget(8, 1)
+	m.startAgent()
+	m.waitForTask()
+	oldCopy := m.copyState()
+	writeBudget(3, 2)
+	m.startAgent()
+	m.waitForTask()
+	writeBudget(8, 1)
+	m.requireRefusal("has set 3 since")
+	writeBudget(5, 3)
+	m.waitForTask()
+
+	m.restoreOldCopy(oldCopy)
+	m.requireRefusal("lost or restored")
+	writeBudget(5, 4)
 	m.waitForTask()
 }
 

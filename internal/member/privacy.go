@@ -13,7 +13,7 @@ import (
 // The trainer writes the privacy ledger: see python/sparsemerge/privacy/ledger.py.
 const (
 	privacyLedgerFileName      = "privacy-ledger.json"
-	privacyLedgerFormatVersion = 2
+	privacyLedgerFormatVersion = 3
 )
 
 // Values of PrivacyStatus.BudgetSource. Format version 1 does not record the source, so its budget applies to every run.
@@ -33,6 +33,8 @@ type PrivacyStatus struct {
 	Sequence uint64 `json:"sequence"`
 	// IsLost is true if the ledger is missing, unreadable or older than a release.
 	IsLost bool `json:"is_lost"`
+
+	budgetRevision uint64
 }
 
 // readPrivacyStatus returns nil for a member that has never asked for privacy or trained with it.
@@ -43,14 +45,16 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	}
 	var ledger struct {
 		PrivacyStatus
-		FormatVersion int  `json:"format_version"`
-		IsIncomplete  bool `json:"is_incomplete"`
+		FormatVersion  int    `json:"format_version"`
+		IsIncomplete   bool   `json:"is_incomplete"`
+		BudgetRevision uint64 `json:"budget_revision"`
 	}
 	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion < 1 || ledger.FormatVersion > privacyLedgerFormatVersion {
 		return &PrivacyStatus{IsLost: true}
 	}
 	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.PrivacySequence ||
 		(current.Exclusions.HasOwnBudget && ledger.BudgetSource != budgetSourceMember)
+	ledger.budgetRevision = ledger.BudgetRevision
 	return &ledger.PrivacyStatus
 }
 
@@ -60,7 +64,7 @@ func (p *PrivacyStatus) checkCompleteness() error {
 		return nil
 	}
 	return protocol.NewRefusal(protocol.CodeMalformed, "the privacy ledger %s was lost or rolled back, so the spent budget is unknown "+
-		"and this member does not train; restore its newest copy", privacyLedgerFileName)
+		"and this member does not train; restore its newest copy, and pass --epsilon again if you have passed it since", privacyLedgerFileName)
 }
 
 // isAlwaysRequired reports whether the member is private also in a run that does not require it. p may be nil.

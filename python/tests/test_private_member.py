@@ -103,7 +103,9 @@ def test_ledger_precedes_each_release_and_its_loss_stops_training(
         with pytest.raises(sparsemerge.SparsemergeError, match="lost or rolled back"):
             train_privately(directory, epsilon=20)
     path.write_bytes(newest_ledger)
-    train_privately(directory, stop_round=4)
+    with pytest.raises(sparsemerge.SparsemergeError, match="pass --epsilon again"):  # That ledger lacks the budget.
+        train_privately(directory)
+    train_privately(directory, stop_round=4, epsilon=20)
 
     for _ in ("in the same run", "in a later run"):
         shutil.rmtree(directory)

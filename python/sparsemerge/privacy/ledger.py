@@ -4,6 +4,7 @@ import dataclasses
 import hashlib
 import json
 import math
+import time
 from pathlib import Path
 
 from sparsemerge.durable import replace_file
@@ -11,7 +12,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.budget import ORDERS, Budget, convert_to_epsilon
 
 FILE_NAME = "privacy-ledger.json"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 def create_ledger_error(directory: Path, cause: str) -> SparsemergeError:
@@ -52,6 +53,8 @@ class Ledger:
         first_schedule: The sample rate and total step count that were planned before the first release. `order` is
             chosen for these, because the accounting does not hold for an order that depends on a release.
         sequence: Counts the private deltas.
+        budget_revision: Increases whenever the member states its budget. The agent accepts a higher budget only with a
+            higher revision. It is a time in microseconds, so that it also increases after a restore.
     """
 
     budget: Budget
@@ -61,13 +64,14 @@ class Ledger:
     sequence: int = 0
     runs: dict[str, RunEntry] = dataclasses.field(default_factory=dict)
     is_incomplete: bool = False
+    budget_revision: int = 0
 
     @classmethod
     def read_file(cls, directory: Path) -> "Ledger | None":
         """Returns the ledger of a member directory, or None if it has no such file."""
         try:
             fields = json.loads((directory / FILE_NAME).read_bytes())
-            if fields["format_version"] not in (1, FORMAT_VERSION):
+            if fields["format_version"] not in range(1, FORMAT_VERSION + 1):
                 raise ValueError(f"format_version is {fields['format_version']}, expected at most {FORMAT_VERSION}")
             if fields.pop("checksum") != _compute_checksum(fields):
                 raise ValueError("its checksum is wrong")
@@ -119,7 +123,7 @@ def store_own_budget(directory: Path, budget: Budget) -> None:
         ledger.budget_source = "member"
     if ledger.first_schedule and ledger.budget != budget:
         ledger.order = 0
-    ledger.budget = budget
+    ledger.budget, ledger.budget_revision = budget, max(ledger.budget_revision + 1, time.time_ns() // 1000)
     ledger.write_file(directory)
 
 
