@@ -61,7 +61,8 @@ func (r *Run) selectFinalResult() (version uint32, isLastUnconfirmed bool) {
 }
 
 // ListAwaitedVoters maps each voter whose report of the last version is missing to whether it has reported an earlier
-// one. It is empty once the votes have decided on that version. requiredCount more reports are needed for any decision.
+// one. It is empty if that version is untrained, or once the votes have decided on it.
+// requiredCount more reports are needed for any decision.
 func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
 	awaited, lastVersion := map[uint32]bool{}, r.GetVersion()
 	votes, lastReports := r.Losses.Votes, r.Losses.Reports[lastVersion]
@@ -69,7 +70,7 @@ func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
 		return r.listTrendEvaluators()
 	}
 	tally := r.Losses.getRecentTally()
-	if (tally.Damage != nil && tally.Damage.Version == lastVersion) ||
+	if r.TrainedRoundCount == 0 || (tally.Damage != nil && tally.Damage.Version == lastVersion) ||
 		(tally.Damage == nil && tally.AcceptedVersion != nil && r.skipEmptyRounds(*tally.AcceptedVersion) == lastVersion) {
 		return awaited, 0
 	}

@@ -68,6 +68,13 @@ func TestEmptyLastRoundNeedsNoEvaluation(t *testing.T) {
 	require.Equal(t, protocol.RunResult{Version: 5, LastVersion: 5}, f.finishRun(t))
 }
 
+func TestUntrainedRunAwaitsNoEvaluation(t *testing.T) {
+	f := newLossFixture(FormatVersion, 3)
+	f.publishVersion(true)
+	awaited, _ := f.run.ListAwaitedVoters()
+	require.Empty(t, awaited)
+}
+
 func TestMembersThatDoNotTrainCannotPauseARun(t *testing.T) {
 	for name, createCommand := range map[string]func(member uint32) *Command{
 		"withdrawn": func(member uint32) *Command { return &Command{Withdraw: &Withdraw{Member: member}} },
