@@ -15,6 +15,9 @@ HIDDEN_STYLE = (
     '<style:style style:name="H" style:family="text"><style:text-properties text:display="none"/></style:style>'
 )
 INSERTION = '<w:ins w:id="1" w:author="A">{}</w:ins>'
+FIELD_BEGIN, FIELD_SEPARATOR, FIELD_END = (
+    f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end")
+)
 BLACK_BAR = '<v:rect fillcolor="black" style="position:absolute;width:6in;height:14pt;z-index:{}"/>'
 
 
@@ -39,7 +42,7 @@ def format_styled_table(content):
     "deletion",
     [
         rb"{\field{\*\fldinst{\deleted DOCPROPERTY Client}}{\fldrslt{\deleted secret}}}",
-        rb"{\revised\revauth1\deleted\revauthdel1 secret}",
+        rb"{\deleted\revised\revauth1\revauthdel1 secret}",
         rb"{\mvf\mvauth1 s\'e9cr\u233?t\par secret}",
         rb"{\deleted {\footnote\pard\plain secret}{\pict\bin2 }{}}",
         rb"\deleted secret\deleted0 ",
@@ -58,10 +61,9 @@ def test_rtf_text_on_solid_shading_is_skipped(shading):
 
 def test_deleted_part_of_a_field_result_in_a_binary_word_file_is_skipped():
     """LibreOffice keeps the runs of a field that it does not know, so the field gets its type after the export."""
-    begin, separate, end = (f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end"))
     instruction = "<w:r><w:instrText> UNKNOWNNAME Client </w:instrText></w:r>"
     deletion = '<w:del w:id="1" w:author="A"><w:r><w:delText>secret</w:delText></w:r></w:del>'
-    body = format_paragraph("Pay ", begin, instruction, separate, "Ac", deletion, "me", end)
+    body = format_paragraph("Pay ", FIELD_BEGIN, instruction, FIELD_SEPARATOR, "Ac", deletion, "me", FIELD_END)
     content = convert_with_libreoffice(create_word_file(body), "doc", "test")
     old_name, new_name = "UNKNOWNNAME".encode("utf-16-le"), " MERGEFIELD".encode("utf-16-le")
     content, count = re.subn(rb"\x13.(?=\x14.\x15)", b"\x13\x3b", content)  # The type in the table of fields.
@@ -75,11 +77,15 @@ def test_paragraph_after_a_deleted_cell_mark_is_read():
 
 
 def test_deleted_field_of_a_binary_word_file_is_skipped():
-    field = '<w:fldSimple w:instr="MERGEFIELD Client">{}</w:fldSimple>'.format
-    deleted_run = "<w:r><w:delText>secret</w:delText></w:r>"
-    deletion = f'<w:del w:id="1" w:author="A">{deleted_run}{field(deleted_run)}{deleted_run}</w:del>'
-    content = create_word_file(format_paragraph("Pay ", deletion, field(format_run("Acme"))))
-    assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "Acme"]
+    def format_field(run, tag):
+        return f"{FIELD_BEGIN}<w:r><w:{tag}>MERGEFIELD Client</w:{tag}></w:r>{FIELD_SEPARATOR}{run}{FIELD_END}"
+
+    run = "<w:r><w:delText>secret</w:delText></w:r>"
+    deletion = f'<w:del w:id="1" w:author="A">{run}{format_field(run, "delInstrText")}{run}</w:del>'
+    content = create_word_file(
+        format_paragraph("Pay ", deletion, " to ", format_field(format_run("Acme"), "instrText"))
+    )
+    assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "to", "Acme"]
 
 
 @pytest.mark.parametrize(

@@ -4,10 +4,11 @@ import io
 
 import pypdfium2
 import pytest
-from document_files import create_pdf, draw_lines
+from document_files import create_pdf, create_word_file, draw_lines, format_paragraph
 
 from sparsemerge.documents import pdf_visibility
 from sparsemerge.documents.pdf import extract_pdf_text
+from sparsemerge.documents.renderers import convert_with_libreoffice
 
 LINES = draw_lines("Pay secret francs", "and secret marks")
 RULES = "84 743 m 120 743 l", "84 730 m 120 730 l"
@@ -122,6 +123,11 @@ def test_font_without_unicode_values_is_reported():
     content = create_pdf(draw_lines(r"\1\3\1\3")).replace(b"/WinAnsiEncoding", b"<</Differences[1/g7/g8/g9]>>")
     extraction = extract_pdf_text(content)
     assert (extraction.text, list(extraction.omissions)) == ("", ["possibly garbled"])
+
+
+def test_letters_of_an_arabic_ligature_keep_their_order():
+    content = create_word_file(format_paragraph("السلام", properties="<w:bidi/>"))
+    assert extract_pdf_text(convert_with_libreoffice(content, "pdf", "test")).text == "السلام"
 
 
 def test_icon_on_a_blank_page_is_no_scan():

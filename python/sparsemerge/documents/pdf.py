@@ -21,6 +21,8 @@ from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
+# PDFium reverses the two letters of the Arabic ligature lam-alef with the rest of its line.
+ALEF_LAM = re.compile("[\u0622\u0623\u0625\u0627]\u0644")
 # PDFium puts U+FFFE or U+0002 in place of a hyphen and the line break after it.
 HYPHEN_MARKS = str.maketrans("\ufffe\x02", "--")
 # In units of the font size. Spaces in justified text are narrower, and gaps between columns are wider.
@@ -135,7 +137,11 @@ def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
         font = re.sub(r".*\+|MT$|-.*", "", name.value.decode("latin-1")).replace("2", " 2")
         return decode_symbol(font, ord(match[0]), match[0])
 
-    return SYMBOL_CODE.sub(decode_character, text)
+    def order_ligature(match: re.Match[str]) -> str:
+        is_one_glyph = text_page.get_charbox(match.start()) == text_page.get_charbox(match.start() + 1)
+        return match[0][::-1] if is_one_glyph else match[0]
+
+    return ALEF_LAM.sub(order_ligature, SYMBOL_CODE.sub(decode_character, text))
 
 
 def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
