@@ -8,5 +8,7 @@
 residual, and a round with an update gives no task.
 
 **Fix.** An empty round that had the member's update is no miss, and a waiting trainer gets its task before the agent takes an update.
+A first version waited only if the task was ready, but the round's view precedes its version. Now a trainer that also waits for the version loses
+at most every second task, even if its upload is due as each round opens.
 
-**Test.** `TestEmptyRoundThatHadTheUpdateIsNoMissedReservation`.
+**Test.** `TestEmptyRoundThatHadTheUpdateIsNoMissedReservation`, `TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken`.

@@ -22,9 +22,13 @@ func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	}
 	missedCount := view.Version - run.LastSavedRound
 	mode := a.trainer.getProfile().Mode
-	// A round that has an update gives no task, so a trainer that is about to get this round's task goes first.
-	if (run.Task == nil || run.Task.Descriptor.Round != view.Round.Round) && a.trainer.isWaitingForTask() && a.describeTask(view, current, mode) != nil {
-		return false
+	// A round that has an update gives no task, so a waiting trainer goes first. One that also waits for the version does
+	// so only if the last round's update has cost it that round's task.
+	if round := view.Round.Round; run.Task != nil && run.Task.Descriptor.Round < round && a.trainer.isWaitingForTask() {
+		hasLostTask := mode == ModeBlocking && run.LastUpdateRound == round-1 && run.Task.Descriptor.Round < round-1
+		if hasLostTask || a.describeTask(view, current, mode) != nil {
+			return false
+		}
 	}
 	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
 }

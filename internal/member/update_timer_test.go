@@ -1,0 +1,38 @@
+package member
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
+	for name, test := range map[string]struct {
+		heldVersion, taskRound uint32
+		isExpected             bool
+	}{
+		"the task is ready":                     {heldVersion: 5, taskRound: 5},
+		"the task was issued":                   {heldVersion: 5, taskRound: 6, isExpected: true},
+		"the version is missing":                {heldVersion: 4, taskRound: 5, isExpected: true},
+		"the version is missing, as in round 5": {heldVersion: 4, taskRound: 4},
+	} {
+		view := &timedView{View: client.View{
+			View:  protocol.View{Version: 5, Manifest: digest.Digest{5}, RoundOpen: true, RunState: protocol.RunRunning},
+			Round: &protocol.Descriptor{Round: 6, Overlap: true},
+		}}
+		view.Member.Weight = 1
+		held := &heldVersion{Number: test.heldVersion, Manifest: digest.Digest{byte(test.heldVersion)}}
+		task := &issuedTask{Descriptor: protocol.Descriptor{Round: test.taskRound}}
+		current := &state{Run: runState{Version: held, Task: task, Residual: new(storedResidual), LastUpdateRound: 5}}
+		a := new(agent)
+		a.state.Store(current)
+		a.verifiedVersion.Store(held)
+		a.trainer.recordRequest(true)
+		a.trainer.beginTaskRequest(ModeBlocking)
+		require.Equal(t, test.isExpected, a.isUpdateUseful(current, view), name)
+	}
+}
