@@ -35,6 +35,8 @@ type trainerActivity struct {
 	// lastActive is in the future during training.
 	lastActive, lastDelta, lastTask time.Time
 	profile                         trainerProfile
+	// previousTaskID is the parameter `after` of the last request for a task, unless one for the run has followed.
+	previousTaskID string
 	// readsFiles is false before the first request for a task.
 	readsFiles atomic.Bool
 }
@@ -51,7 +53,24 @@ func (t *trainerActivity) restoreActivity(current *state) {
 func (t *trainerActivity) recordRunRequest() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isPreparing = true
+	t.isPreparing, t.previousTaskID = true, ""
+}
+
+func (t *trainerActivity) recordPreviousTask(id string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.previousTaskID = id
+}
+
+// mayEvaluate reports whether the trainer can be expected to report the loss of the finished run's last version. One that
+// waits for the task after the finished one will not, and one that has had no task can prepare for hours.
+func (t *trainerActivity) mayEvaluate(run *runState, finished *Task) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if finished != nil && finished.Run == run.ID {
+		return finished.ID != t.previousTaskID
+	}
+	return run.Task != nil || run.AcceptedSequence > 0 || t.taskRequestCount > 0
 }
 
 func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
@@ -139,6 +158,10 @@ func (a *agent) getReadiness() protocol.Readiness {
 	// A round that waits for the member lasts longer than its delta's transfer, so a catch-up gains on the run.
 	if view != nil && view.RunState == protocol.RunRunning && a.needsLongerRounds.Load() {
 		return protocol.ReadinessReady
+	}
+	// The result, and so the next run, waits for every trainer that is preparing.
+	if view != nil && view.RunState == protocol.RunFinished && !a.trainer.mayEvaluate(run, a.finishedTask.Load()) {
+		return protocol.ReadinessIdle
 	}
 	readiness := a.trainer.getReadiness()
 	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.hasCoordinateMap(run) && a.hasCaughtUp(run, view)

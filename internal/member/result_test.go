@@ -88,3 +88,31 @@ func TestTrainerRequestsDoNotClearTheErrorOfAnOutage(t *testing.T) {
 	proxy.isDisconnected.Store(false)
 	m.waitForStatus("the error is cleared", func(status member.Status) bool { return status.LastError == "" })
 }
+
+func TestResultWaitsOnlyForATrainerThatMayEvaluate(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	waitForReadiness := func(state protocol.RunState, expected protocol.Readiness) {
+		m.waitForStatus("the trainer is "+string(expected), func(status member.Status) bool { return status.RunState == state && status.Readiness == expected })
+	}
+	announcePreparation := func() {
+		waitUntil(t, "the agent has the run", func() bool { run, _ := m.trainer.GetRun(t.Context(), protocol.RunID{}); return run != nil })
+	}
+	announcePreparation()
+	cluster.controlRun(protocol.ActionStop)
+	waitForReadiness(protocol.RunFinished, protocol.ReadinessIdle)
+
+	task := m.waitForTask()
+	announcePreparation()
+	waitForReadiness(protocol.RunFinished, protocol.ReadinessPreparing)
+
+	go func() {
+		for t.Context().Err() == nil {
+			_, _ = m.trainer.GetTask(t.Context(), task.ID)
+		}
+	}()
+	waitForReadiness(protocol.RunFinished, protocol.ReadinessIdle)
+}

@@ -157,6 +157,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		if err := protocol.CheckLevel(request.Header.Get(protocol.HeaderProtocol), protocol.CodeMalformed); err != nil {
 			return nil, false, err
 		}
+		a.trainer.recordPreviousTask(previousID)
 		task, err := a.waitForTask(request.Context(), previousID, parseTrainerMode(request.URL.Query()))
 		return task, task != nil, err
 	})
