@@ -58,7 +58,7 @@ func newMemberEvidenceCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), requestTimeout)
 		defer cancel()
-		view, err := cluster.GetView(ctx, "")
+		view, err := member.ReadView(ctx, *directory, cluster)
 		if err != nil {
 			return err
 		}

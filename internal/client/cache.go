@@ -93,7 +93,7 @@ func (s *cacheSelection) recordDownload(isComplete bool) {
 // openFromCache reports whether the member's cache has begun to answer the download. No refusal of a cache is conclusive.
 func (d *download) openFromCache() bool {
 	address := d.client.cache.getAddress()
-	if address == "" {
+	if address == "" || d.client.speeds.isSlow(address) {
 		return false
 	}
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)

@@ -3,6 +3,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -63,6 +64,7 @@ type Client struct {
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
 	cache         cacheSelection
+	speeds        *speedMonitor
 	// requiredLink is the value of protocol.ParameterRequiredLink.
 	requiredLink atomic.Pointer[float64]
 
@@ -75,7 +77,7 @@ type Client struct {
 
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
 func NewClient(config Config) *Client {
-	client := &Client{config: config}
+	client := &Client{config: config, speeds: newSpeedMonitor()}
 	client.SetCoordinators(config.Coordinators)
 	return client
 }
@@ -119,6 +121,9 @@ func (c *Client) getAddress() string {
 // reportFailure moves on to the next coordinator, unless a concurrent call already has.
 func (c *Client) reportFailure(address string, err error) {
 	c.viewAddresses.Clear()
+	if errors.Is(err, errStalled) { // After a NAT has lost its table, each idle connection would cost another stall timeout.
+		c.config.HTTP.CloseIdleConnections()
+	}
 	if c.config.OnFailure != nil {
 		c.config.OnFailure(address, err)
 	}
@@ -127,6 +132,22 @@ func (c *Client) reportFailure(address string, err error) {
 	if c.viewCount = 0; c.current == address {
 		c.current = c.coordinators[(slices.Index(c.coordinators, address)+1)%len(c.coordinators)]
 	}
+}
+
+// recordTransfer reports whether the client has left the server of path, because its transfers are a stall timeout behind.
+func (c *Client) recordTransfer(path transferPath, added transfer) (hasLeft bool) {
+	if !c.speeds.addTransfer(path, added, initialStallTimeout+c.config.ExtraStallTime) {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current != path.address { // It is a cache, or a concurrent call has moved on.
+		return true
+	}
+	index := slices.Index(c.coordinators, c.current)
+	faster := c.speeds.selectFasterServer(c.current, slices.Concat(c.coordinators[index+1:], c.coordinators[:index]))
+	c.current = cmp.Or(faster, c.current)
+	return faster != ""
 }
 
 // retryAttempts calls attempt until it succeeds or is conclusively refused. The stall timeout doubles after each stall, so that

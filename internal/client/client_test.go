@@ -152,7 +152,7 @@ func TestPollDoesNotTimeOutDuringADownload(t *testing.T) {
 	content, manifest := createDelta()
 	downloaded := make(chan struct{})
 	coordinators := startReplicas(t, 1, func(_ int64, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == protocol.RouteView.FormatPath() {
+		if request.URL.Path != protocol.RouteDelta.FormatPath(manifest.Run, manifest.Version) {
 			<-downloaded
 			_, _ = writer.Write([]byte(`{"tag":"new"}`))
 			return

@@ -58,7 +58,7 @@ func (c *Client) restoreInitialReplica(ctx context.Context, readiness protocol.R
 	c.viewCount++
 	address, isDue := c.initial, c.current != c.initial && c.viewCount%viewsPerReplicaProbe == 0
 	c.mutex.Unlock()
-	if isDue && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), func([]byte) error { return nil }) == nil {
+	if isDue && !c.speeds.isSlow(address) && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), func([]byte) error { return nil }) == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.current = c.initial
@@ -70,11 +70,19 @@ func (c *Client) SetRequiredLink(mbit float64) {
 	c.requiredLink.Store(&mbit)
 }
 
+// GetRequiredLink returns the value of the last SetRequiredLink, or 0.
+func (c *Client) GetRequiredLink() float64 {
+	if mbit := c.requiredLink.Load(); mbit != nil {
+		return *mbit
+	}
+	return 0
+}
+
 func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) request {
 	message := newRequest(protocol.RouteView)
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
-	if mbit := c.requiredLink.Load(); mbit != nil && *mbit > 0 {
-		message.path += fmt.Sprintf("&%s=%f", protocol.ParameterRequiredLink, *mbit)
+	if mbit := c.GetRequiredLink(); mbit > 0 {
+		message.path += fmt.Sprintf("&%s=%f", protocol.ParameterRequiredLink, mbit)
 	}
 	return message
 }
@@ -101,6 +109,9 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 	}
 	if err == nil {
 		c.selectCache(ctx, view.View)
+	}
+	if err == nil && view.Member.ID != 0 {
+		c.speeds.setSlowestLink(view.SlowestLinkMbit)
 	}
 	return view, err
 }
@@ -146,7 +157,14 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 				return err
 			}
 		}
-		return c.callReplica(ctx, address, stallTimeout, message, decodeReceipt)
+		startTime := time.Now()
+		err := c.callReplica(ctx, address, stallTimeout, message, decodeReceipt)
+		if path := (transferPath{address: address, isUpload: true}); err == nil {
+			c.recordTransfer(path, transfer{message.contentSize, max(0, result.TransferTime-roundTripAllowance)})
+		} else if ctx.Err() != nil { // An upload that outlasts its round is canceled.
+			c.recordTransfer(path, transfer{message.contentSize, time.Since(startTime)})
+		}
+		return err
 	})
 	return result, err
 }

@@ -51,9 +51,15 @@ func (r *request) setContent(content []byte) {
 func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout time.Duration, message request) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := &stallTimer{timeout: stallTimeout, cancel: cancel, getDownloadTime: func() *time.Time { return c.getDownloadTime(address) }}
-	onRead := func() {}
+	timer.probeServer = func() bool { return c.probeServer(ctx, address) }
 	if message.isDownload {
-		timer.getDownloadTime, onRead = func() *time.Time { return nil }, func() { c.downloadTime.Store(new(time.Now())) }
+		timer.getDownloadTime = func() *time.Time { return nil }
+	}
+	onRead := func(received transfer) bool {
+		if message.isDownload && received.byteCount > 0 {
+			c.downloadTime.Store(new(time.Now()))
+		}
+		return c.recordTransfer(transferPath{address: address}, received)
 	}
 	timer.restartTimeout()
 	defer timer.stopTimeout()
@@ -114,19 +120,20 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 	return c.config.HTTP.Do(httpRequest)
 }
 
-// watchedBody cancels its request when one Read stalls. Time between reads does not count.
+// watchedBody cancels its request when one Read stalls, or the client leaves the server as slow. Time between reads does not count.
 type watchedBody struct {
 	io.ReadCloser
 	timer  *stallTimer
-	onRead func()
+	onRead func(received transfer) (hasLeftServer bool)
 }
 
 func (b *watchedBody) Read(buffer []byte) (int, error) {
 	b.timer.restartTimeout()
 	defer b.timer.stopTimeout()
+	startTime := time.Now()
 	count, err := b.ReadCloser.Read(buffer)
-	if count > 0 {
-		b.onRead()
+	if b.onRead(transfer{int64(count), time.Since(startTime)}) && err == nil {
+		b.timer.cancel(ErrSlowTransfer)
 	}
 	return count, err
 }

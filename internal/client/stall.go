@@ -3,8 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"sync"
 	"time"
+
+	"sparsemerge/internal/format/protocol"
 )
 
 var errStalled = errors.New("the coordinator sent nothing within the stall timeout")
@@ -16,10 +20,15 @@ type stallTimer struct {
 	// getDownloadTime returns when another request of the client last received download bytes, or nil. A download fills
 	// the queue of a slow link and delays every other response, so the timeout counts from then, up to maximumStallTimeout.
 	getDownloadTime func() *time.Time
+	// probeServer reports whether the server answers on another connection. That answer passes through the same queue, so
+	// the download then does not explain the silence.
+	probeServer func() bool
 
 	mutex     sync.Mutex
 	timer     *time.Timer
 	startTime time.Time // zero while stopped
+	// probedStart and answeredStart are the startTime of the last probe, and of the last one that was answered.
+	probedStart, answeredStart time.Time
 }
 
 func (t *stallTimer) restartTimeout() {
@@ -45,13 +54,37 @@ func (t *stallTimer) handleExpiry() {
 	if t.startTime.IsZero() {
 		return
 	}
-	if downloadTime := t.getDownloadTime(); downloadTime != nil && time.Since(t.startTime) < maximumStallTimeout {
+	if downloadTime := t.getDownloadTime(); downloadTime != nil && time.Since(t.startTime) < maximumStallTimeout && !t.answeredStart.Equal(t.startTime) {
 		if remainder := t.timeout - time.Since(*downloadTime); remainder > 0 {
-			t.timer.Reset(remainder)
+			if t.timer.Reset(remainder); !t.probedStart.Equal(t.startTime) {
+				t.probedStart = t.startTime
+				go t.runProbe(t.startTime)
+			}
 			return
 		}
 	}
 	t.cancel(errStalled)
+}
+
+func (t *stallTimer) runProbe(startTime time.Time) {
+	isAnswered := t.probeServer()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isAnswered && t.startTime.Equal(startTime) {
+		t.answeredStart = startTime
+		t.timer.Reset(protocol.HeartbeatInterval) // The queue may have released a heartbeat together with the answer.
+	}
+}
+
+// probeServer requests a path that is not a route, which costs the server nothing and changes no state.
+func (c *Client) probeServer(ctx context.Context, address string) bool {
+	response, err := c.roundTrip(ctx, address, request{method: http.MethodGet, path: "/v1/probe"})
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maximumRefusalSize)) // This keeps the connection reusable.
+	return true
 }
 
 // getDownloadTime returns nil once the client has left the replica at address. Otherwise the downloads of the versions that

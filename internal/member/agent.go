@@ -86,9 +86,11 @@ type agent struct {
 	// readinessChanges wakes only pollView, so a failing catch-up does not cut its own retry interval short.
 	readinessChanges wait.Broadcaster
 
-	link    linkState
-	trainer trainerActivity
-	planner schedule.Planner
+	// localTime is the time in which downloadView has not waited for the cluster. runMutex guards it and link.
+	localTime stopwatch
+	link      linkState
+	trainer   trainerActivity
+	planner   schedule.Planner
 	// trainingEnd is when the trainer should submit the delta of the task that this process issued last.
 	trainingEnd atomic.Pointer[time.Time]
 

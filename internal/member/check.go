@@ -35,7 +35,7 @@ type Finding struct {
 }
 
 const (
-	// peakVectorCount is two residuals, two versions, the trainer's delta, and full logs of typical changes.
+	// peakVectorCount is two residuals, two versions, the trainer's delta, and two logs of maximumLogBytes and one more change.
 	peakVectorCount   = 11
 	reservedDiskBytes = 64 << 20
 	checkAttemptLimit = 2
@@ -53,15 +53,11 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	}
 	findings := []Finding{{Check: "identity", Severity: SeverityOK, Detail: fmt.Sprintf("member %d, %s", loaded.Member, loaded.Name)}, checkPermissions(directory)}
 
-	readiness := protocol.ReadinessIdle
-	if status, err := NewTrainerClient(directory).GetStatus(ctx); err == nil { // The check must not change what the agent reported.
-		readiness = status.Readiness
-	}
 	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
 	var group sync.WaitGroup
 	for index, address := range loaded.Coordinators {
 		group.Go(func() {
-			views[index], failures[index] = cluster.SelectReplica(address, checkAttemptLimit).PollView(ctx, "", readiness)
+			views[index], failures[index] = ReadView(ctx, directory, cluster.SelectReplica(address, checkAttemptLimit))
 		})
 	}
 	group.Wait()
@@ -91,6 +87,17 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		findings = append(findings, finding)
 	}
 	return append(findings, checkState(directory, view), checkDisk(directory, specification))
+}
+
+// ReadView returns the view to a command that is not the agent. It repeats what the directory's agent reports, or reports
+// an idle member, so that the request changes nothing in the cluster.
+func ReadView(ctx context.Context, directory string, cluster *client.Client) (client.View, error) {
+	status, err := NewTrainerClient(directory).GetStatus(ctx)
+	if err != nil {
+		status = Status{Readiness: protocol.ReadinessIdle}
+	}
+	cluster.SetRequiredLink(status.RequiredLinkMbit)
+	return cluster.PollView(ctx, "", status.Readiness)
 }
 
 func checkMembership(view client.View, err error) Finding {
@@ -135,7 +142,29 @@ func checkState(directory string, view client.View) Finding {
 	if reason := current.describeLoss(&timedView{View: view}, current.listMissingMarks(view.Member.StateMark)); reason != "" {
 		return Finding{Check: "state", Severity: SeverityWarning, Fix: lossFix, Detail: reason}
 	}
+	if err := checkResidual(directory, current); errors.Is(err, errResidualCorrupt) {
+		return Finding{Check: "state", Severity: SeverityWarning, Detail: err.Error(), Fix: lossFix}
+	} else if err != nil {
+		return Finding{Check: "state", Severity: SeverityFailure, Detail: err.Error()}
+	}
 	return Finding{Check: "state", Severity: SeverityOK, Detail: fmt.Sprintf("%d deltas accepted in the current run", current.Run.AcceptedSequence)}
+}
+
+// checkResidual verifies the files of the residual, unless a running agent has replaced them since it stored current.
+func checkResidual(directory string, current *state) error {
+	stored := current.Run.Residual
+	if stored == nil {
+		return nil
+	}
+	_, loadError := loadResidual(filepath.Join(directory, tensorDirectoryName), &current.Run)
+	if loadError == nil {
+		return nil
+	}
+	later, err := readState(directory)
+	if err != nil || later.Run.ID != current.Run.ID || later.Run.Residual == nil || later.Run.Residual.Number != stored.Number {
+		return err
+	}
+	return loadError
 }
 
 func checkDisk(directory string, specification protocol.Specification) Finding {

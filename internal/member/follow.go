@@ -156,10 +156,22 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil {
 		return nil
 	}
-	source := &versionSource{Client: a.cluster, member: view.Member.ID, checkLink: a.checkLink}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // enterRun needs runMutex.
+		defer cancel()
+		a.waitUntil(ctx, func() bool { return a.view.Load().Run != view.Run })
+	}()
+	source := &versionSource{Client: a.cluster, member: view.Member.ID, checkLink: a.checkLink, localTime: &a.localTime}
 	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
 	if cause, isLinkSlow := errors.AsType[*slowLinkError](err); isLinkSlow {
 		a.pauseDownloads(ctx, cause)
+	} else if err != nil && !errors.Is(err, client.ErrSlowTransfer) { // Longer rounds are no remedy for another failure.
+		a.link = linkState{pause: a.link.pause}
+		a.needsLongerRounds.Store(false)
+	}
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The run has been replaced, or the agent stops.
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"sparsemerge/internal/client"
@@ -89,8 +88,8 @@ func selectEnrolmentKey(ctx context.Context, directory string, joined Config) (k
 	if err == nil {
 		err = probeKey(ctx, joined, key)
 	}
-	if code := protocol.GetCode(err); errors.Is(err, fs.ErrNotExist) || code == protocol.CodeUnauthenticated || code == protocol.CodeRevoked {
-		key, err = loadPendingKey(directory)
+	if isKeyUnusable(err) {
+		key, err = loadPendingKey(ctx, directory, joined)
 		return key, true, err
 	}
 	return key, false, explainError(err)
@@ -121,7 +120,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 		return Identity{}, err
 	}
 	submitOutbox(ctx, cluster, directory, oldKey)
-	newKey, err := loadPendingKey(directory)
+	newKey, err := loadPendingKey(ctx, directory, joined)
 	if err != nil {
 		return Identity{}, err
 	}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
 )
@@ -21,13 +23,18 @@ func readKey(path string) (ed25519.PrivateKey, error) {
 		"or delete it and join with a new invitation", path)
 }
 
-// loadPendingKey returns the pending key, after generating and storing one if there is none.
-func loadPendingKey(directory string) (ed25519.PrivateKey, error) {
+// loadPendingKey returns the stored pending key if an interrupted command has made it the member's key. Otherwise it generates
+// and stores a new one, because the old one may have leaked together with the key that it replaces.
+func loadPendingKey(ctx context.Context, directory string, joined Config) (ed25519.PrivateKey, error) {
 	path := filepath.Join(directory, pendingKeyFileName)
-	if key, err := readKey(path); !errors.Is(err, fs.ErrNotExist) {
-		return key, err
+	key, err := readKey(path)
+	if err == nil {
+		err = probeKey(ctx, joined, key)
 	}
-	_, key, err := ed25519.GenerateKey(nil)
+	if !isKeyUnusable(err) {
+		return key, explainError(err)
+	}
+	_, key, err = ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, fmt.Errorf("generate key: %w", err)
 	}
@@ -36,6 +43,12 @@ func loadPendingKey(directory string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("encode key: %w", err)
 	}
 	return key, durable.WriteFile(path, encoded)
+}
+
+// isKeyUnusable reports whether err says that a key's file is absent, or that the cluster refuses the key.
+func isKeyUnusable(err error) bool {
+	code := protocol.GetCode(err)
+	return errors.Is(err, fs.ErrNotExist) || code == protocol.CodeUnauthenticated || code == protocol.CodeRevoked
 }
 
 func promotePendingKey(directory string) error {

@@ -89,7 +89,8 @@ func (a *agent) storeResidual(run *runState, change *residualChange, values []fl
 	}
 	a.onStep("residual.before_write")
 	// A float32 delta is as large as a checkpoint.
-	if previous == nil || len(previous.Log) >= maximumLogLength || (change.delta != nil && change.Scale == 0) {
+	if previous == nil || len(previous.Log) >= maximumLogLength || (change.delta != nil && change.Scale == 0) ||
+		a.isLogTooLarge(run, kindResidualChange, previous.Number, len(previous.Log)) {
 		return &storedResidual{Number: number, Checksums: computeChecksums(values), vector: a.retainVector(values, 0)},
 			durable.WriteFile(a.getPath(run, kindResidual, number), weights.ViewBytes(values))
 	}

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -78,6 +77,9 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	run.ParameterCount, run.CoordinateMap = specification.ParameterCount, specification.CoordinateMap
 	a.runMutex.Lock()
 	defer a.runMutex.Unlock()
+	a.link = linkState{}
+	a.needsLongerRounds.Store(false)
+	a.cluster.SetRequiredLink(0)
 	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
 	return a.changeState("run", func(next *state) (records []LedgerRecord) {
 		if previous := next.Run.ID; !previous.IsZero() {
@@ -96,8 +98,7 @@ func (a *agent) getSpecificationPath(run *runState) string {
 }
 
 func (a *agent) hasSpecification(run *runState) bool {
-	_, err := os.Stat(a.getSpecificationPath(run))
-	return err == nil
+	return isFilePresent(a.getSpecificationPath(run))
 }
 
 func (a *agent) restoreSpecification(ctx context.Context, run *runState) error {
@@ -118,6 +119,9 @@ func (a *agent) storeSpecification(ctx context.Context, run *runState) (protocol
 	}
 	if err := specification.ValidateFields(); err != nil {
 		return specification, fmt.Errorf("this release cannot read the run: %w; upgrade sparsemerge", err)
+	}
+	if err := durable.MakeDirectory(a.tensorDirectory); err != nil { // It may have been deleted to free a disk.
+		return specification, err
 	}
 	return specification, durable.WriteFile(a.getSpecificationPath(run), encoded)
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"fmt"
+	"io"
 	"strconv"
 	"time"
 
@@ -22,6 +23,11 @@ const (
 	// A slow link is measured again after initialPauseDeltaCount delta times, and then after pauses that grow by pauseGrowth.
 	initialPauseDeltaCount = 16
 	pauseGrowth            = 4
+	// A pause ends sooner if probedDeltaShare of a delta, which is requested once in roundsPerLinkProbe, arrives in time.
+	roundsPerLinkProbe = 4
+	probedDeltaShare   = 0.25
+	// maximumLocalShare is the share of a measurement that may be spent on the member's own machine if the link is to be blamed.
+	maximumLocalShare = 0.5
 	// linkMargin is the share of a measured speed that the member asks the operator to rely on.
 	linkMargin      = 0.9
 	bytesPerMegabit = 125_000
@@ -53,6 +59,7 @@ type linkState struct {
 
 type linkSample struct {
 	time                     time.Time
+	localTime                time.Duration
 	newestVersion            uint32
 	receivedBytes, deltaSize int64
 }
@@ -71,7 +78,7 @@ func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
 // wait for the member, which gives them their planned length. It fails only if the next measurement is slow too, so one
 // outage does not end a download.
 func (a *agent) checkLink(manifest protocol.Manifest) error {
-	link, last := &a.link, linkSample{time.Now(), a.view.Load().Version, a.bytesReceived.Load(), manifest.Delta.Size}
+	link, last := &a.link, linkSample{time.Now(), a.localTime.getTotal(), a.view.Load().Version, a.bytesReceived.Load(), manifest.Delta.Size}
 	if len(link.samples) > 0 && last.newestVersion == link.samples[len(link.samples)-1].newestVersion {
 		return nil
 	}
@@ -86,7 +93,10 @@ func (a *agent) checkLink(manifest protocol.Manifest) error {
 		deltaSeconds += float64(sample.deltaSize) / bytesPerSecond / float64(len(later))
 	}
 	isSlow := deltaSeconds*float64(last.newestVersion-first.newestVersion) > maximumDeltaShare*duration.Seconds()
-	if isSlow && link.wasSlow {
+	if localShare := (last.localTime - first.localTime).Seconds() / duration.Seconds(); isSlow && link.wasSlow && localShare > maximumLocalShare {
+		a.reportError(fmt.Errorf("this machine is too slow to reach the newest version: applying and storing the downloads takes %.0f%% of the time; "+
+			"use a faster processor or disk, or ask the operator to raise training_seconds", 100*localShare))
+	} else if isSlow && link.wasSlow {
 		return &slowLinkError{deltaSeconds: deltaSeconds, requiredMbit: computeRequiredMbit(bytesPerSecond)}
 	}
 	if link.samples, link.wasSlow = []linkSample{last}, isSlow; isSlow {
@@ -96,16 +106,24 @@ func (a *agent) checkLink(manifest protocol.Manifest) error {
 	return nil
 }
 
-// pauseDownloads reports a slow link, and returns once a round is long enough for it, the run stands still, or the pause ends.
+// pauseDownloads reports a slow link, and returns once a round is long enough for it, the link has recovered, the run stands
+// still, or the pause ends.
 func (a *agent) pauseDownloads(ctx context.Context, cause *slowLinkError) {
-	a.reportError(cause)
 	a.cluster.SetRequiredLink(cause.requiredMbit)
 	a.needsLongerRounds.Store(false)
 	a.link = linkState{pause: max(pauseGrowth*a.link.pause, protocol.ConvertSeconds(initialPauseDeltaCount*cause.deltaSeconds))}
 	ctx, cancel := context.WithTimeout(ctx, a.link.pause)
 	defer cancel()
+	probeTime, probeVersion := time.Now(), a.view.Load().Version
 	for isRoundShort := true; isRoundShort; {
+		a.reportError(cause) // A failure in the last round may have replaced it.
 		version := a.view.Load().Version
+		if roundCount := version - probeVersion; roundCount >= roundsPerLinkProbe {
+			roundSeconds := time.Since(probeTime).Seconds() / float64(roundCount)
+			if probeTime, probeVersion = time.Now(), version; a.hasLinkRecovered(ctx, roundSeconds) {
+				break
+			}
+		}
 		roundContext, cancelRound := context.WithTimeout(ctx, protocol.ConvertSeconds(cause.deltaSeconds/maximumDeltaShare))
 		isRoundShort = a.waitUntil(roundContext, func() bool { return a.view.Load().Version != version })
 		cancelRound()
@@ -119,6 +137,30 @@ func (a *agent) pauseDownloads(ctx context.Context, cause *slowLinkError) {
 		a.needsLongerRounds.Store(true)
 		a.readinessChanges.NotifySubscribers()
 	}
+}
+
+// hasLinkRecovered reports whether a part of the newest delta arrives at the speed that rounds of roundSeconds, or of their
+// planned length, need.
+func (a *agent) hasLinkRecovered(ctx context.Context, roundSeconds float64) bool {
+	view := a.view.Load()
+	if view.Round != nil {
+		roundSeconds = max(roundSeconds, view.Round.RoundSeconds)
+	}
+	ctx, cancel := context.WithTimeout(ctx, protocol.ConvertSeconds(roundSeconds))
+	defer cancel()
+	manifest, _, err := a.cluster.GetMemberManifest(ctx, view.Run, view.Version, view.Member.ID, 0)
+	if err != nil || !manifest.HasDelta() {
+		return err == nil
+	}
+	ctx, cancel = context.WithTimeout(ctx, protocol.ConvertSeconds(probedDeltaShare*maximumDeltaShare*roundSeconds))
+	defer cancel()
+	reader, err := a.cluster.OpenDelta(ctx, manifest)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = reader.Close() }()
+	_, err = io.CopyN(io.Discard, reader, int64(probedDeltaShare*float64(manifest.Delta.Size)))
+	return err == nil
 }
 
 // recordDownload follows the download of one version, whose transfer of byteCount bytes took duration. It reports a link

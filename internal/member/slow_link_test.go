@@ -61,7 +61,9 @@ func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {
 			var err error
 			for version := uint32(0); err == nil && version <= view.Version; version++ {
 				require.Less(t, version, uint32(30))
+				resumeCounting := a.localTime.suspendCounting()
 				time.Sleep(time.Second)
+				resumeCounting()
 				a.bytesReceived.Add(bytesPerMegabit)
 				view.Version = 5 + uint32(deltaShare*float64(version))
 				err = a.checkLink(protocol.Manifest{Delta: protocol.BlobReference{Size: bytesPerMegabit}})
@@ -71,6 +73,23 @@ func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowMachineIsNotReportedAsASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, view := &agent{logger: slog.New(slog.DiscardHandler)}, new(timedView)
+		a.view.Store(view)
+		for range 20 {
+			resumeCounting := a.localTime.suspendCounting()
+			time.Sleep(time.Second)
+			resumeCounting()
+			time.Sleep(9 * time.Second)
+			a.bytesReceived.Add(1000)
+			view.Version += 2
+			require.NoError(t, a.checkLink(protocol.Manifest{Delta: protocol.BlobReference{Size: 1000}}))
+		}
+		require.Contains(t, a.lastError.Load().message, "this machine is too slow to reach the newest version: applying and storing the downloads takes 90%")
+	})
 }
 
 func TestRoundsWaitOnlyForAMemberThatHasCaughtUp(t *testing.T) {

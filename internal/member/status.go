@@ -55,6 +55,8 @@ type Status struct {
 	TaskReady bool              `json:"task_ready"`
 	Download  *DownloadProgress `json:"download"`
 	LastError string            `json:"last_error"`
+	// RequiredLinkMbit is the slowest_link_mbit that the agent asks the operator for, or 0.
+	RequiredLinkMbit float64 `json:"required_link_mbit"`
 }
 
 // GetStatus asks the directory's agent or, if none runs, reads the stored state.
@@ -105,7 +107,7 @@ func (a *agent) getStatus() Status {
 	current, view := a.state.Load(), a.view.Load()
 	status := describeState(a.directory, a.config, current)
 	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.bytesSent.Load(), a.bytesReceived.Load()
-	status.Readiness, status.Download = a.getReadiness(), a.download.Load()
+	status.Readiness, status.Download, status.RequiredLinkMbit = a.getReadiness(), a.download.Load(), a.cluster.GetRequiredLink()
 	if task := current.Run.getOpenTask(); task != nil {
 		status.TrainingSecondsRemaining = a.getTrainingRemainder(task, view).Seconds()
 		if view == nil { // Until a restarted agent learns otherwise, the trainer should go on with its task.

@@ -43,8 +43,9 @@ type Task struct {
 	// Progress and RemainingRounds are those of the round's descriptor. Neither changes in a round that saves no update.
 	Progress        float64 `json:"progress"`
 	RemainingRounds int     `json:"remaining_rounds"`
-	// Weight is the member's weight in the round.
-	Weight uint32 `json:"weight"`
+	// Weight is the member's weight in the round, and RosterCount the number of members that have one.
+	Weight      uint32 `json:"weight"`
+	RosterCount int    `json:"roster_count"`
 
 	// CoordinateMapPath is empty for a run without a coordinate map.
 	CoordinateMapPath string `json:"coordinate_map_path"`
@@ -98,7 +99,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
 		lag = schedule.MaximumVersionLag
 	}
-	if !a.isCurrent(run, view, lag) || run.getOutbox() != nil {
+	if !a.isCurrent(run, view, lag) || !a.hasSpecification(run) || run.getOutbox() != nil {
 		return nil
 	}
 	task := &Task{
@@ -106,10 +107,10 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.getCoordinateMapPath(run),
 	}
 	if mode != ModePipelined {
-		if len(run.Version.DeltaFactors) > 0 { // synchronizeVersion is writing the checkpoint.
+		task.VersionPath = a.getPath(run, kindVersion, uint64(view.Version))
+		if len(run.Version.DeltaFactors) > 0 || !isFilePresent(task.VersionPath) { // synchronizeVersion is writing the checkpoint.
 			return nil
 		}
-		task.VersionPath = a.getPath(run, kindVersion, uint64(view.Version))
 		task.StartPath = task.VersionPath
 	}
 	if view.RunState != protocol.RunFinished {
@@ -160,6 +161,7 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange
 	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain*view.Round.Plan.Anneal
 	task.Progress, task.RemainingRounds = view.Round.Progress, cmp.Or(view.Round.RemainingRounds, max(1, task.Rounds-int(task.Version)))
+	task.RosterCount = view.Round.RosterCount
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil
 }
@@ -182,7 +184,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 	if task.VersionPath == "" || !next.Run.hasStepAhead() {
 		return nil
 	}
-	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task {
+	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task && isFilePresent(task.StartPath) {
 		return nil
 	}
 	err := a.writeStartFile(task.Version, task.Round)

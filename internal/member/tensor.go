@@ -20,6 +20,8 @@ const (
 	// maximumLogLength is the number of logged changes after which the residual or the version gets a new checkpoint.
 	// It bounds the disk space and the replay after a restart.
 	maximumLogLength = 32
+	// maximumLogBytes per parameter also end a log, so that changes with a high entropy fit in peakVectorCount.
+	maximumLogBytes = 11
 	// garbageLimit is the number of bytes that the heap grows by between two collections.
 	garbageLimit = 8 << 20
 )
@@ -87,6 +89,22 @@ func writeRecomputable(path string, write func(io.Writer) error) error {
 
 func writeRecomputableContent(path string, content []byte) error {
 	return writeRecomputable(path, func(writer io.Writer) error { _, err := writer.Write(content); return err })
+}
+
+func isFilePresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// isLogTooLarge reports whether the length files of kind after the checkpoint have reached maximumLogBytes.
+func (a *agent) isLogTooLarge(run *runState, kind fileKind, checkpointNumber uint64, length int) bool {
+	var size int64
+	for index := range uint64(length) {
+		if info, err := os.Stat(a.getPath(run, kind, checkpointNumber+1+index)); err == nil { // An empty round has no file.
+			size += info.Size()
+		}
+	}
+	return size >= maximumLogBytes*int64(max(run.ParameterCount, chunkLength))
 }
 
 // removeFile unlinks path at once, and frees its pages and blocks in the background by closing the last descriptor there.

@@ -20,11 +20,11 @@ import (
 func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSource, view *timedView) error {
 	run := &a.state.Load().Run
 	held := run.Version
-	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && !a.isCheckpointDue(held) {
+	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && !a.isCheckpointDue(run, held) {
 		return nil
 	}
 	defer a.download.Store(nil)
-	startTime, startBytes := time.Now(), a.bytesReceived.Load()
+	startTime, startLocalTime, startBytes := time.Now(), a.localTime.getTotal(), a.bytesReceived.Load()
 	partitioning, err := codec.NewPartitioning(run.ParameterCount)
 	if err != nil {
 		return err
@@ -43,7 +43,8 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSour
 	receivedBytes := a.bytesReceived.Load() - startBytes
 	a.logger.Info("version verified", "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
 	if held != nil && next.Number == held.Number+1 {
-		a.recordDownload(receivedBytes, time.Since(startTime))
+		localTime := a.localTime.getTotal() - startLocalTime
+		a.recordDownload(receivedBytes, time.Since(startTime)-localTime)
 	}
 	if next.Number >= a.view.Load().Version {
 		a.link = linkState{}

@@ -9,16 +9,18 @@ import (
 	"sparsemerge/internal/format/weights"
 )
 
-// isCheckpointDue reports whether the log of version is too long, or the trainer's next task needs the version in one file.
-func (a *agent) isCheckpointDue(version *heldVersion) bool {
-	return len(version.DeltaFactors) > maximumLogLength ||
-		(len(version.DeltaFactors) > 0 && a.trainer.readsFiles.Load() && version.Number >= a.view.Load().Version)
+// isCheckpointDue reports whether the log of version is too long, its checkpoint was deleted, or the trainer's next task needs
+// the version in one file.
+func (a *agent) isCheckpointDue(run *runState, version *heldVersion) bool {
+	number, length := version.getCheckpointNumber(), len(version.DeltaFactors)
+	return length > maximumLogLength || a.isLogTooLarge(run, kindVersionDelta, number, length) || !isFilePresent(a.getPath(run, kindVersion, number)) ||
+		(length > 0 && a.trainer.readsFiles.Load() && version.Number >= a.view.Load().Version)
 }
 
 // storeVersion commits next, whose verified weights are values. delta is the last of its log, or nil if that needs no new file.
 func (a *agent) storeVersion(run *runState, next heldVersion, values []float32, delta []byte) error {
 	kind, content := kindVersionDelta, delta
-	if len(next.DeltaFactors) == 0 || a.isCheckpointDue(&next) {
+	if len(next.DeltaFactors) == 0 || a.isCheckpointDue(run, &next) {
 		next.DeltaFactors, kind, content = nil, kindVersion, weights.ViewBytes(values)
 	}
 	next.vector = a.retainVector(values, len(next.DeltaFactors))
@@ -40,23 +42,21 @@ func (a *agent) setVerifiedVersion(held *heldVersion) {
 	a.changes.NotifySubscribers()
 }
 
-// takeHeldVersion gives destination its Values, and makes it Valid if they are those of a held version. It hashes them
-// unless this process has already verified them. The caller then stores a version or resets verifiedVersion.
+// takeHeldVersion gives destination its Values, and makes it Valid if they are those of a held version. It hashes the
+// values that it reads from files. The caller then stores a version or resets verifiedVersion.
 func (a *agent) takeHeldVersion(run *runState, destination *model.Model) error {
 	held := run.Version
-	isVerified := held != nil && held == a.verifiedVersion.Load()
-	if isVerified && held.vector != nil {
-		destination.Values = held.vector.takeValues()
-	} else if destination.Values = allocateVector(run.ParameterCount); held == nil {
+	if held != nil && held == a.verifiedVersion.Load() && held.vector != nil {
+		destination.Values, destination.Valid, destination.Version, destination.Weights = held.vector.takeValues(), true, held.Number, held.Weights
 		return nil
-	} else if err := a.replayVersion(run, destination); err != nil {
+	}
+	if destination.Values = allocateVector(run.ParameterCount); held == nil {
+		return nil
+	}
+	if err := a.replayVersion(run, destination); err != nil {
 		return err
 	}
-	if !isVerified {
-		return destination.ValidateWeights(protocol.Manifest{Version: held.Number, Weights: held.Weights})
-	}
-	destination.Valid, destination.Version, destination.Weights = true, held.Number, held.Weights
-	return nil
+	return destination.ValidateWeights(protocol.Manifest{Version: held.Number, Weights: held.Weights})
 }
 
 func (a *agent) replayVersion(run *runState, destination *model.Model) error {

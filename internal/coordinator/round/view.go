@@ -39,6 +39,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	}
 	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.Manifests[run.GetVersion()]
 	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.TrainerLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
+	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
 	view.Member.ExpiredReservations = participant.ExpiredCount

@@ -84,6 +84,8 @@ type View struct {
 	// TargetSeconds is the time until every member's upload should be complete. It is absent once that time has
 	// passed, and in a run with local_steps.
 	TargetSeconds float64 `json:"target_seconds,omitzero"`
+	// SlowestLinkMbit is the run's setting. A member leaves a server whose transfers are slower.
+	SlowestLinkMbit float64 `json:"slowest_link_mbit,omitzero"`
 
 	Member MemberView `json:"member,omitzero"` // zero for the operator
 }
