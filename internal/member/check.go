@@ -36,7 +36,7 @@ type Finding struct {
 
 const (
 	// peakVectorCount is two residuals, two versions, the trainer's delta, and two logs of maximumLogBytes and one more change.
-	peakVectorCount   = 11
+	peakVectorCount   = 16
 	reservedDiskBytes = 64 << 20
 	checkAttemptLimit = 2
 )

@@ -78,6 +78,7 @@ func TestDiskFailureIsNotReportedAsASlowLink(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	m, other := cluster.joinMember("firm", ""), cluster.joinMember("other firm", "")
+	cluster.parameterCount = catchUpParameterCount // A delta must exceed a round's views and manifests.
 	cluster.createRun(func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
 	})

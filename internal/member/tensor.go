@@ -21,7 +21,7 @@ const (
 	// It bounds the disk space and the replay after a restart.
 	maximumLogLength = 32
 	// maximumLogBytes per parameter also end a log, so that changes with a high entropy fit in peakVectorCount.
-	maximumLogBytes = 11
+	maximumLogBytes = 20
 	// garbageLimit is the number of bytes that the heap grows by between two collections.
 	garbageLimit = 8 << 20
 )
