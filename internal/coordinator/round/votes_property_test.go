@@ -23,8 +23,8 @@ type simulatedMember struct {
 	isHostile bool
 	// The member reports each multiple of interval after delay rounds, from firstVersion on.
 	interval, delay, firstVersion uint32
-	// The loss falls from baseLoss by up to gain, and has a uniform error of up to noise.
-	baseLoss, gain, noise float64
+	// The loss falls from baseLoss minus initialGain by up to gain, and has a uniform error of up to noise.
+	baseLoss, initialGain, gain, noise float64
 }
 
 // simulatedRun is a consortium whose honest members agree: the loss falls until damagedVersion, and is then clearly higher.
@@ -40,6 +40,7 @@ type simulatedRun struct {
 
 func (s *simulatedRun) drawSample(member *simulatedMember) {
 	member.baseLoss, member.gain = 2+2*s.random.Float64(), 0.3+s.random.Float64()
+	member.initialGain = s.random.Float64() / float64(1+s.run.GetVersion()) // The adapter was trained on the first samples.
 }
 
 func (s *simulatedRun) joinMember(isHostile bool) {
@@ -97,7 +98,7 @@ func (s *simulatedRun) reportVersion(member *simulatedMember, version uint32) {
 	if s.damagedVersion > 0 && version >= s.damagedVersion {
 		progress = float64(s.damagedVersion-1)/200 - s.damage*member.baseLoss/member.gain
 	}
-	loss, baseLoss := member.baseLoss-member.gain*progress+member.noise*s.random.Float64(), member.baseLoss
+	loss, baseLoss := member.baseLoss-member.initialGain-member.gain*progress+member.noise*s.random.Float64(), member.baseLoss
 	if member.isHostile {
 		switch strategy := s.strategy; {
 		case strategy == 0 || (strategy == 1 && version%16 >= 8):
@@ -163,7 +164,7 @@ func TestHealthyRunDeliversItsLastVersionWhateverAMinorityReports(t *testing.T) 
 func TestDamagePausesARunAndIsNeverDeliveredWhateverAMinorityReports(t *testing.T) {
 	for seed := range uint64(400) {
 		s := startSimulation(t, seed)
-		// The smaller damage is below the base loss in longer runs. Both exceed the gain of one interval.
+		// The smaller damage often stays below the base loss. Both exceed the gain of one interval.
 		s.damagedVersion, s.damage = s.run.GetVersion()+1, []float64{0.06, 2}[s.random.IntN(2)]
 		endsEarly, endVersion := s.random.IntN(2) == 0, s.damagedVersion+damageDuration
 		if endsEarly {

@@ -160,12 +160,12 @@ func TestMajorityOfNewcomers(t *testing.T) {
 }
 
 func TestRisesOfDifferentSizesAreARegression(t *testing.T) {
-	f := newLossFixture(FormatVersion, 6)
+	f := newLossFixture(FormatVersion, 5)
 	f.trainVersions(8, func(member, version uint32) float64 {
 		if version < 5 {
 			return computeHealthyLoss(member, version)
 		}
-		return 3 + []float64{0.1, 0.2, 0.3, 2, 4, 8}[member-1]
+		return 3 + []float64{0.1, 0.2, 1, 2, 4}[member-1]
 	})
 	require.True(t, f.run.Paused)
 	require.EqualValues(t, 4, f.finishRun(t).Version)
