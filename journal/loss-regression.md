@@ -1,5 +1,7 @@
 # Pausing a run whose loss regresses
 
+This is the rule of 0.4.0. [result-votes.md](result-votes.md) describes its replacement.
+
 **Problem.** A run whose loss went 6.52, 6.13, 7.76 passed `status --strict` and was exported without comment. A pause must
 follow the members' median loss, and no hostile minority may cause one.
 

@@ -1,5 +1,7 @@
 # The result of a run
 
+This is the rule of 0.4.0. [result-votes.md](result-votes.md) describes its replacement.
+
 **Problem.** After a regression, `export` and each member's `adapter` were the damaged last version. Only `export --best` avoided it.
 A rollback is no option, because published versions never decrease.
 
