@@ -62,15 +62,11 @@ func (t *trainerActivity) recordPreviousTask(id string) {
 	t.previousTaskID = id
 }
 
-// mayEvaluate reports whether the trainer can be expected to report the loss of the finished run's last version. One that
-// waits for the task after the finished one will not, and one that has had no task can prepare for hours.
-func (t *trainerActivity) mayEvaluate(run *runState, finished *Task) bool {
+// isPastTask reports whether the trainer waits for the successor of task, which may be nil.
+func (t *trainerActivity) isPastTask(task *Task) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if finished != nil && finished.Run == run.ID {
-		return finished.ID != t.previousTaskID
-	}
-	return run.Task != nil || run.AcceptedSequence > 0 || t.taskRequestCount > 0
+	return task != nil && task.ID == t.previousTaskID
 }
 
 func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
@@ -159,8 +155,8 @@ func (a *agent) getReadiness() protocol.Readiness {
 	if view != nil && view.RunState == protocol.RunRunning && a.needsLongerRounds.Load() {
 		return protocol.ReadinessReady
 	}
-	// The result, and so the next run, waits for every trainer that is preparing.
-	if view != nil && view.RunState == protocol.RunFinished && !a.trainer.mayEvaluate(run, a.finishedTask.Load()) {
+	// The result, and so the next run, waits for a preparing trainer. One that is past the finished task does not evaluate.
+	if view != nil && view.RunState == protocol.RunFinished && a.trainer.isPastTask(a.finishedTask.Load()) {
 		return protocol.ReadinessIdle
 	}
 	readiness := a.trainer.getReadiness()

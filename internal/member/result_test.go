@@ -103,7 +103,7 @@ func TestResultWaitsOnlyForATrainerThatMayEvaluate(t *testing.T) {
 	}
 	announcePreparation()
 	cluster.controlRun(protocol.ActionStop)
-	waitForReadiness(protocol.RunFinished, protocol.ReadinessIdle)
+	waitForReadiness(protocol.RunFinished, protocol.ReadinessPreparing)
 
 	task := m.waitForTask()
 	announcePreparation()
