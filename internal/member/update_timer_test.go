@@ -1,6 +1,7 @@
 package member
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,7 +29,10 @@ func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
 		held := &heldVersion{Number: test.heldVersion, Manifest: digest.Digest{byte(test.heldVersion)}}
 		task := &issuedTask{Descriptor: protocol.Descriptor{Round: test.taskRound}}
 		current := &state{Run: runState{Version: held, Task: task, Residual: new(storedResidual), LastUpdateRound: 5}}
-		a := new(agent)
+		a := &agent{tensorDirectory: t.TempDir()}
+		for _, path := range []string{a.getSpecificationPath(&current.Run), a.getPath(&current.Run, kindVersion, uint64(held.Number))} {
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+		}
 		a.state.Store(current)
 		a.verifiedVersion.Store(held)
 		a.trainer.recordRequest(true)
