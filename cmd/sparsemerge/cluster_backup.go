@@ -14,6 +14,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup DIRECTORY",
 		Short: "Copy the members, runs, versions and audit log of a running cluster",
 		Long: "Write a consistent copy of the replicated state to a new DIRECTORY while rounds continue.\n" +
+			"If the open round has saved updates, the command first waits for its publication.\n" +
 			"The backup holds no private keys; keep the cluster directory too.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -33,7 +34,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup into an empty cluster",
 		Long: "Load a backup into a running cluster that has the original keys and empty data directories.\n\n" +
 			"Members may already hold versions newer than the backup, so a restored run never continues: export its last\n" +
-			"version and create a new run from it. Members keep their keys.",
+			"version and create a new run from it. Members keep their keys.\n" +
+			"Revocations, suspensions and other changes that were made with this cluster directory since the backup stay in force.",
 		Args: cobra.ExactArgs(1),
 	}
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
@@ -41,8 +43,9 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(command, summary, "Restored the backup of %s. Repeat the revocations made since then. To continue training with the run's settings:\n"+
-			"  sparsemerge run continue", summary.Time.Format(time.RFC3339))
+		return printMessage(command, summary, "Restored the backup of %s, and repeated the later changes to its members that this cluster directory has recorded (%d).\n"+
+			"Members that were invited, or that joined or changed their key since then, need a new invitation; see `sparsemerge member list`.\n"+
+			"To continue training with the run's settings:\n  sparsemerge run continue", summary.Time.Format(time.RFC3339), summary.MemberChangeCount)
 	})
 	return command
 }

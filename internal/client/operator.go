@@ -1,10 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -64,15 +68,29 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 	const attemptsPerReplica = 3
 	return c.retryAttempts(ctx, func(address string, _ time.Duration) error {
 		replica := c.SelectReplica(address, attemptsPerReplica)
-		for _, staged := range blobs {
-			message := newRequest(protocol.RoutePutBlob, staged.Digest)
-			message.content, message.contentSize = staged.Content, staged.Size
-			if err := replica.postMessage(ctx, message, nil); err != nil {
-				return err
-			}
+		if err := replica.stageBlobs(ctx, blobs); err != nil {
+			return err
 		}
 		return replica.sendCommand(ctx, command, input, true)
 	})
+}
+
+// stageBlobs uploads several blobs at a time, because a restore has one small blob per version, and each costs an fsync.
+func (c *Client) stageBlobs(ctx context.Context, blobs []StagedBlob) error {
+	const concurrency = 16
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, staged := range blobs {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			message := newRequest(protocol.RoutePutBlob, staged.Digest)
+			message.content, message.contentSize = staged.Content, staged.Size
+			return c.postMessage(groupContext, message, nil)
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // ControlRun pauses, resumes or stops run.
@@ -90,9 +108,20 @@ func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange)
 	return c.sendCommand(ctx, newCommand(protocol.RouteChangeMember), change, false)
 }
 
-// GetBackup returns the replicated state. Its blobs stay available through OpenBlob for at least the retention period.
+// GetBackup returns the replicated state.
 func (c *Client) GetBackup(ctx context.Context) (protocol.Backup, error) {
-	return callJSON[protocol.Backup](ctx, c, newRequest(protocol.RouteBackup), nil)
+	backup, _, err := c.OpenBackup(ctx)
+	return backup, err
+}
+
+// OpenBackup returns the replicated state, and a client of the only replica that keeps its blobs for OpenBlob.
+func (c *Client) OpenBackup(ctx context.Context) (backup protocol.Backup, source *Client, err error) {
+	const sourceAttemptLimit = 5 // The stall timeouts add up to a minute.
+	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+		source = c.SelectReplica(address, sourceAttemptLimit)
+		return c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteBackup), func(content []byte) error { return json.Unmarshal(content, &backup) })
+	})
+	return backup, source, err
 }
 
 // ReplaceReplica replaces a voter permanently.

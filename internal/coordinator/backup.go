@@ -44,5 +44,5 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}
-	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
+	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State, MemberChanges: backup.MemberChanges}}, blobs...)
 }

@@ -8,7 +8,7 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// blobLeases keeps the blobs of the operator's multi-request commands, which the state may not refer to.
+// blobLeases keeps the blobs of backups in progress, which the state may no longer refer to.
 type blobLeases struct {
 	mutex  sync.Mutex
 	leases []*blobLease // oldest first

@@ -54,16 +54,17 @@ type coordinator struct {
 	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
 	isConnected atomic.Bool
 	// wasLeader is the role at that time.
-	wasLeader                   atomic.Bool
-	members                     memberTracker
-	contacts                    contactTracker
-	uploads                     *uploadSlots
-	gate                        quorumGate
-	counts                      refusalCounts
-	weights                     weightsCache
-	backupLeases, stagingLeases blobLeases
-	manifests                   *lru.Cache[digest.Digest, protocol.Manifest]
-	partitioning                atomic.Pointer[codec.Partitioning]
+	wasLeader    atomic.Bool
+	members      memberTracker
+	contacts     contactTracker
+	uploads      *uploadSlots
+	gate         quorumGate
+	counts       refusalCounts
+	weights      weightsCache
+	backupLeases blobLeases
+	stagedPins   stagedPins
+	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
+	partitioning atomic.Pointer[codec.Partitioning]
 	// trimMutex lets one request at a time spend CPU time and memory on encoding a part of a delta.
 	trimMutex sync.Mutex
 }

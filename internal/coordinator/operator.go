@@ -19,7 +19,7 @@ func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Comma
 	_, err = c.executeCommand(call.request.Context(), command, blobs...)
 	if err == nil { // Otherwise the operator may repeat the command.
 		for _, staged := range blobs {
-			c.stagingLeases.startUse(staged.Digest)(true)
+			c.stagedPins.releasePin(staged.Digest)
 		}
 	}
 	return acknowledged, err

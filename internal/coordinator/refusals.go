@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 
 	"sparsemerge/internal/coordinator/round"
@@ -73,6 +74,19 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 	return err
 }
 
+// isRunEndedByRestore reports whether a restore has ended run or may have erased it. An update for it is not its member's fault.
+func (c *coordinator) isRunEndedByRestore(id protocol.RunID) (isEnded bool) {
+	c.machine.readState(func(state *round.State) {
+		isRestored := func(run *round.Run) bool { return run.Ending == protocol.RunRestored }
+		if run, err := state.FindRun(id); err == nil {
+			isEnded = isRestored(run)
+		} else {
+			isEnded = slices.ContainsFunc(state.Runs, isRestored)
+		}
+	})
+	return isEnded
+}
+
 // logRefusal commits the record of a refused update before the member learns of it, and returns the error to send.
 func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, cause error) error {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](cause)
@@ -81,6 +95,10 @@ func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, c
 	}
 	if refusal.Code.IsRetryable() {
 		c.counts.addRefusedUpdate(record.Member, refusal.Code)
+		return cause
+	}
+	if refusal.Code == protocol.CodeNotFound && c.isRunEndedByRestore(record.Run) {
+		c.counts.addRefusal(refusal.Code)
 		return cause
 	}
 	record.Refusal = *refusal

@@ -40,4 +40,7 @@ func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	}
 	_, err = f.cluster.Operator.Client.WaitForResult(ctx, f.run)
 	require.NoError(t, err)
+	status, err := f.cluster.Operator.Client.GetStatus(ctx)
+	require.NoError(t, err)
+	require.Zero(t, status.Members[0].CountRefusals(), "the member could not know of the restore")
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
@@ -12,11 +11,7 @@ import (
 	"sparsemerge/internal/replica"
 )
 
-const (
-	maximumBlobSize = 32 << 30
-	// stagingPeriod is how long a staged blob waits for its command.
-	stagingPeriod = time.Hour
-)
+const maximumBlobSize = 32 << 30
 
 func (e *apiCall) parseDigest() (digest.Digest, error) {
 	name, err := digest.ParseHex(e.request.PathValue("digest"))
@@ -34,6 +29,7 @@ func (c *coordinator) handlePutBlob(call *apiCall) (any, error) {
 	if size := call.request.ContentLength; size < 0 || size > maximumBlobSize {
 		return nil, protocol.NewRefusal(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
 	}
+	defer c.stagedPins.startUpload()()
 	actual, _, release, err := c.node.GetStore().PutStream(func(writer io.Writer) error {
 		_, err := io.Copy(writer, call.request.Body)
 		return err
@@ -45,7 +41,7 @@ func (c *coordinator) handlePutBlob(call *apiCall) (any, error) {
 		release()
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "blob has digest %s, expected %s", actual, expected)
 	}
-	c.stagingLeases.addLease([]digest.Digest{actual}, stagingPeriod, release)
+	c.stagedPins.addPin(actual, release)
 	return acknowledged, nil
 }
 

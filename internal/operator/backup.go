@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -27,6 +29,9 @@ const (
 	// backupBlobDirectory holds the state and each blob under its digest.
 	backupBlobDirectory = "blobs"
 	downloadConcurrency = 8
+	// publicationTimeout is how long after its deadline a round counts as overdue.
+	publicationTimeout      = 2 * time.Minute
+	publicationPollInterval = 500 * time.Millisecond
 )
 
 type backupIndex struct {
@@ -45,6 +50,13 @@ type BackupSummary struct {
 	ByteCount int64     `json:"byte_count"`
 }
 
+// RestoreSummary describes a restore.
+type RestoreSummary struct {
+	BackupSummary
+	// MemberChangeCount is how many changes to members the cluster directory has recorded since the backup.
+	MemberChangeCount int `json:"member_change_count"`
+}
+
 func getBackupBlobPath(directory string, name digest.Digest) string {
 	return filepath.Join(directory, backupBlobDirectory, name.String())
 }
@@ -58,12 +70,11 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	if err := durable.MakeDirectory(filepath.Join(directory, backupBlobDirectory)); err != nil {
 		return BackupSummary{}, err
 	}
-	summary := BackupSummary{Time: identity.GetWallTime()}
-	backup, err := o.Client.GetBackup(ctx)
-	if err != nil {
+	if err := o.waitForSavedUpdates(ctx); err != nil {
 		return BackupSummary{}, err
 	}
-	if summary.ByteCount, err = o.downloadBlobs(ctx, directory, backup.Blobs); err != nil {
+	backup, summary, err := o.downloadBackup(ctx, directory)
+	if err != nil {
 		return BackupSummary{}, fmt.Errorf("the backup in %q is incomplete; repeat the command: %w", directory, err)
 	}
 	summary.ByteCount += int64(len(backup.State))
@@ -79,14 +90,58 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	return summary, durable.WriteFile(indexPath, content)
 }
 
-// downloadBlobs returns the total size of the blobs.
-func (o *Operator) downloadBlobs(ctx context.Context, directory string, names []digest.Digest) (int64, error) {
+// waitForSavedUpdates returns once every update that is saved now is in a version, because a restore drops the
+// unpublished round. A cluster that cannot publish needs a backup most, so an overdue round only causes a warning.
+func (o *Operator) waitForSavedUpdates(ctx context.Context) error {
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil || len(status.Runs) == 0 {
+		return err
+	}
+	run := status.Runs[len(status.Runs)-1]
+	if run.Round == nil || run.Round.SavedCount == 0 {
+		return nil
+	}
+	remaining := protocol.ConvertSeconds(max(0, run.Round.Descriptor.DeadlineSeconds-run.Round.ElapsedSeconds))
+	slog.Info("waiting for the publication of the saved updates", "round", run.Version+1, "deadline_in", remaining.Round(time.Second))
+	for start := time.Now(); time.Since(start) < remaining+publicationTimeout; {
+		if !wait.SleepForDuration(ctx, publicationPollInterval) {
+			return context.Cause(ctx)
+		}
+		if current, err := o.FindRun(ctx, run.ID.String()); err != nil || current.Version > run.Version {
+			return err
+		}
+	}
+	slog.Warn("the round is overdue, so a restore of this backup will lack its updates", "round", run.Version+1)
+	return nil
+}
+
+// downloadBackup starts again with a newer state if the replica that keeps the blobs is lost.
+func (o *Operator) downloadBackup(ctx context.Context, directory string) (backup protocol.Backup, summary BackupSummary, err error) {
+	for range o.Client.GetCoordinators() {
+		summary.Time = identity.GetWallTime()
+		var source *client.Client
+		if backup, source, err = o.Client.OpenBackup(ctx); err != nil {
+			break
+		}
+		if summary.ByteCount, err = downloadBlobs(ctx, source, directory, backup.Blobs); err == nil {
+			break
+		}
+	}
+	return backup, summary, err
+}
+
+// downloadBlobs returns the total size of the blobs. It keeps those of an earlier attempt.
+func downloadBlobs(ctx context.Context, source *client.Client, directory string, names []digest.Digest) (int64, error) {
 	var byteCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(downloadConcurrency)
 	for _, name := range names {
 		group.Go(func() error {
-			content, err := o.Client.OpenBlob(ctx, name)
+			if size, err := blobFile(getBackupBlobPath(directory, name)).verifyDigest(name); err == nil {
+				byteCount.Add(size)
+				return nil
+			}
+			content, err := source.OpenBlob(ctx, name)
 			if err != nil {
 				return err
 			}
@@ -102,14 +157,14 @@ func (o *Operator) downloadBlobs(ctx context.Context, directory string, names []
 	return byteCount.Load(), err
 }
 
-// RestoreBackup verifies the backup in directory and loads it into an empty cluster.
-func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupSummary, error) {
+// RestoreBackup verifies the backup in directory and loads it into an empty cluster, with the later changes to members.
+func (o *Operator) RestoreBackup(ctx context.Context, directory string) (RestoreSummary, error) {
 	index, err := durable.ReadIndexFile[backupIndex](filepath.Join(directory, backupIndexFile), "sparsemerge cluster backup", backupFormatVersion)
 	if err != nil {
-		return BackupSummary{}, err
+		return RestoreSummary{}, err
 	}
 	if index.ClusterKey != nil && (!index.ClusterKey.Equal(o.Credentials.ClusterKey) || index.Authority != o.Credentials.AuthorityDigest) {
-		return BackupSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
+		return RestoreSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
 			"so its members could not connect; use the directory of the cluster with authority %s", index.Authority)
 	}
 	var blobs []client.StagedBlob
@@ -117,15 +172,20 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 		file := blobFile(getBackupBlobPath(directory, name))
 		size, err := file.verifyDigest(name)
 		if err != nil {
-			return BackupSummary{}, fmt.Errorf("the backup is damaged, so nothing was restored: %w", err)
+			return RestoreSummary{}, fmt.Errorf("the backup is damaged, so nothing was restored: %w", err)
 		}
 		blobs = append(blobs, client.StagedBlob{BlobReference: protocol.BlobReference{Digest: name, Size: size}, Content: file})
 	}
 	state, err := os.ReadFile(getBackupBlobPath(directory, index.State))
 	if err != nil {
-		return BackupSummary{}, err
+		return RestoreSummary{}, err
 	}
-	return index.BackupSummary, o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs}, blobs[1:]...)
+	changes, err := o.readMemberChanges(index.Time)
+	if err != nil {
+		return RestoreSummary{}, fmt.Errorf("a record of a change to members is unreadable, so nothing was restored: %w", err)
+	}
+	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: len(changes)}
+	return summary, o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs, MemberChanges: changes}, blobs[1:]...)
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a

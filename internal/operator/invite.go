@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -34,6 +35,7 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 	expiry := identity.GetWallTime().Add(options.Lifetime).Truncate(time.Second)
 	invitations := make([]Invitation, len(invitees))
 	requests := make([]protocol.InvitationRequest, len(invitees))
+	changes := make([]protocol.MemberChange, len(invitees))
 	for index, invitee := range invitees {
 		token := protocol.NewInvitationToken()
 		text, err := protocol.Invitation{
@@ -43,12 +45,16 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 			return nil, err
 		}
 		invitations[index] = Invitation{Invitee: invitee, Text: text, ExpiresAt: expiry}
+		changes[index] = protocol.MemberChange{Name: invitee.Name, Action: protocol.ActionInvalidateKey, ContractCount: invitee.ContractCount}
 		requests[index] = protocol.InvitationRequest{
 			Name: invitee.Name, ContractCount: invitee.ContractCount, TokenDigest: digest.ComputeSHA256([]byte(token)), ExpiresAt: expiry, Reinvite: options.Reinvite,
 		}
 	}
 	if err := o.Client.InviteMembers(ctx, requests); err != nil {
 		return nil, err
+	}
+	if err := o.recordMemberChanges(changes...); err != nil {
+		return nil, fmt.Errorf("the members are invited, but a restore would undo that; repeat the command with --reinvite once the cluster directory is writable: %w", err)
 	}
 	return invitations, nil
 }

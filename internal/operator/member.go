@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -20,6 +21,9 @@ func NormalizeName(name string) string {
 func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChange) (protocol.MemberStatus, error) {
 	if err := o.Client.ChangeMember(ctx, change); err != nil {
 		return protocol.MemberStatus{}, err
+	}
+	if err := o.recordMemberChanges(change); err != nil {
+		return protocol.MemberStatus{}, fmt.Errorf("the change has taken effect, but a restore would undo it; repeat the command once the cluster directory is writable: %w", err)
 	}
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {

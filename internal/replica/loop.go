@@ -17,6 +17,8 @@ import (
 const (
 	// maximumEventBatch bounds the events between two flushes.
 	maximumEventBatch = 256
+	// maximumFetchBatch bounds the goroutines for one snapshot or restore, which has a blob for every version.
+	maximumFetchBatch = 1024
 
 	collectionInterval = time.Second
 	// collectionGracePeriod keeps a pushed blob until the entry that refers to it arrives. Safety does not
@@ -92,15 +94,25 @@ func (n *Node) dispatchOutput(ctx context.Context, output consensus.Output) {
 	for _, result := range output.Results {
 		n.completeRequest(result)
 	}
-	for _, fetch := range output.Fetches {
-		n.fetches.Go(func() {
+	if len(output.Fetches) > 0 {
+		n.fetches.Go(func() { n.runFetches(ctx, output.Fetches) })
+	}
+}
+
+func (n *Node) runFetches(ctx context.Context, fetches []consensus.Fetch) {
+	var group errgroup.Group
+	group.SetLimit(maximumFetchBatch)
+	for _, fetch := range fetches {
+		group.Go(func() error {
 			err := n.transport.FetchBlob(ctx, fetch)
 			if errors.Is(err, blob.ErrWriteFailed) {
 				err = fmt.Errorf("%w: %w", consensus.ErrDiskFailed, err)
 			}
 			n.notifyCore(func() { n.core.CompleteFetch(fetch.Digest, err) })
+			return nil
 		})
 	}
+	_ = group.Wait() // CompleteFetch has received each error.
 }
 
 func (n *Node) runWrites(ctx context.Context, writes <-chan *consensus.Write) {

@@ -69,6 +69,7 @@ func TestWriteStoredFormats(t *testing.T) {
 		}
 	})
 
+	s.runCommand("cluster", "backup", backupPath) // With a saved update, it would wait for the end of the round.
 	s.submitDelta(saved, s.waitForTask(saved, run), 0)
 	s.waitUntil(func(t *assert.CollectT) {
 		status, err := member.GetStatus(s.t.Context(), saved.directory)
@@ -79,7 +80,6 @@ func TestWriteStoredFormats(t *testing.T) {
 	held, err := outbox.trainer.GetVector(t.Context(), run.ID, run.Version, false)
 	require.NoError(t, err)
 	require.Equal(t, run.Version, held.Version)
-	s.runCommand("cluster", "backup", backupPath)
 	s.runCommand("evidence", evidencePath)
 	events := s.listAuditEvents()
 	expected := storedState{

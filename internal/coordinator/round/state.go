@@ -95,31 +95,3 @@ func (s *State) FindRun(id protocol.RunID) (*Run, error) {
 	}
 	return nil, protocol.NewRefusal(protocol.CodeNotFound, "run %s does not exist", id)
 }
-
-// Restore replaces the state of an empty cluster with a backup. The backup may predate versions and receipts that
-// members have seen, so none of its runs continues or is shown to members.
-type Restore struct {
-	State json.RawMessage `json:"state"`
-}
-
-func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
-	if len(s.Members) > 0 || len(s.Runs) > 0 {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict,
-			"the cluster has %d members and %d runs; a backup can be restored only into an empty cluster", len(s.Members), len(s.Runs))
-	}
-	restored, err := ParseState(c.State)
-	if err != nil {
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
-	}
-	return newEffect(func(log auditor) {
-		if s.HasFormat(ReservationFormatVersion) {
-			restored.upgradeFormat(s.FormatVersion)
-		}
-		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
-		*s = *restored
-		for _, run := range s.Runs {
-			run.Ending, run.Round = protocol.RunRestored, nil
-		}
-		log(protocol.AuditRecord{Event: protocol.EventRestored})
-	}), nil
-}

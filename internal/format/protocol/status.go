@@ -250,6 +250,8 @@ type ReplicaReplacement struct {
 type Backup struct {
 	State json.RawMessage `json:"state"`
 	Blobs []digest.Digest `json:"blobs"`
+	// MemberChanges, in a restore, are those that the operator has made since the backup, oldest first.
+	MemberChanges []MemberChange `json:"member_changes,omitempty"`
 }
 
 // AuditRecord is one entry of the audit log.

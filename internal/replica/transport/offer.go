@@ -12,8 +12,13 @@ import (
 	"sparsemerge/internal/replica/consensus"
 )
 
-// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
-const offerGracePeriod = time.Second
+const (
+	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
+	offerGracePeriod = time.Second
+	// maximumOfferCount bounds the offers for one command, because a peer deletes an offered blob unless the command
+	// follows within 10 s. The peers fetch the other blobs, concurrently and pinned, when the command arrives.
+	maximumOfferCount = 16
+)
 
 // OfferBlobs asks the peers to fetch those of the local blobs that they lack, and waits for a majority.
 // Calling it before the proposal keeps a large transfer from holding up the log. Peers that fail are ignored.
@@ -30,7 +35,7 @@ func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error
 	finished := make(chan struct{}, len(targets))
 	for _, target := range targets {
 		go func() {
-			t.offerToPeer(target, names)
+			t.offerToPeer(target, names[:min(len(names), maximumOfferCount)])
 			finished <- struct{}{}
 		}()
 	}

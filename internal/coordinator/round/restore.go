@@ -1,0 +1,64 @@
+package round
+
+import (
+	"encoding/json"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// Restore replaces the state of an empty cluster with a backup. The backup may predate versions and receipts that
+// members have seen, so none of its runs continues or is shown to members.
+type Restore struct {
+	State json.RawMessage `json:"state"`
+	// MemberChanges were made after the backup. They are part of this command, so that no revoked key is valid in between.
+	MemberChanges []protocol.MemberChange `json:"member_changes,omitempty"`
+}
+
+func (c *Restore) computeDecision(s *State, command *Command) (decision, error) {
+	if len(s.Members) > 0 || len(s.Runs) > 0 {
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict,
+			"the cluster has %d members and %d runs; a backup can be restored only into an empty cluster", len(s.Members), len(s.Runs))
+	}
+	restored, err := ParseState(c.State)
+	if err != nil {
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
+	}
+	return newEffect(func(log auditor) {
+		if s.HasFormat(ReservationFormatVersion) {
+			restored.upgradeFormat(s.FormatVersion)
+		}
+		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
+		*s = *restored
+		for _, run := range s.Runs {
+			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
+				run.uncountSavedUpdates()
+			}
+			run.Ending, run.Round = protocol.RunRestored, nil
+		}
+		log(protocol.AuditRecord{Event: protocol.EventRestored})
+		for _, change := range c.MemberChanges {
+			s.repeatMemberChange(change, command, log)
+		}
+	}), nil
+}
+
+// uncountSavedUpdates removes the unpublished round from the participants' statistics.
+func (r *Run) uncountSavedUpdates() {
+	for member := range r.Round.Saved {
+		r.changeParticipant(member, func(participant *Participant) { participant.SavedCount-- })
+	}
+}
+
+// repeatMemberChange skips a change that the state refuses, because the backup lacks the member or includes the change.
+func (s *State) repeatMemberChange(change protocol.MemberChange, command *Command, log auditor) {
+	var repeated operation = (*ChangeMember)(&change)
+	if change.Action == protocol.ActionInvalidateKey {
+		// The original invitation may have been used, so this one has no token and has expired.
+		repeated = &Invite{Invitations: []protocol.InvitationRequest{{
+			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: command.Time, Reinvite: true,
+		}}}
+	}
+	if outcome, err := repeated.computeDecision(s, command); err == nil && outcome.effect != nil {
+		outcome.effect(log)
+	}
+}

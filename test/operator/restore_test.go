@@ -1,0 +1,163 @@
+package operator_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/testbed/knownbug"
+)
+
+func (c *consortium) eraseCoordinators() {
+	for _, node := range c.cluster.Coordinators {
+		c.eraseNode(node)
+	}
+	clustertest.StartNodes(c.t, c.cluster)
+}
+
+// enrolMember joins without an agent, and returns the invitation.
+func (s shell) enrolMember(directory string, inviteArguments ...string) string {
+	invitation := strings.TrimSpace(s.runCommand(append([]string{"member", "invite"}, inviteArguments...)...))
+	s.runCommand("member", "join", invitation, "--directory", directory)
+	return invitation
+}
+
+func (s shell) getMembersByName() map[string]protocol.MemberStatus {
+	members := map[string]protocol.MemberStatus{}
+	for _, listed := range runJSON[[]protocol.MemberStatus](s, "member", "list") {
+		members[listed.Name] = listed
+	}
+	return members
+}
+
+func TestChangesToMembersOutlastRestore(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	for _, name := range []string{"revoked", "suspended", "reinstated", "reinvited", "weighted"} {
+		c.enrolMember(name, name, "--contracts", "100")
+	}
+	c.runCommand("member", "suspend", "reinstated")
+	c.runCommand("cluster", "backup", "backup")
+	c.runCommand("member", "revoke", "revoked")
+	c.runCommand("member", "suspend", "suspended", "--reason", "under review")
+	c.runCommand("member", "reinstate", "reinstated")
+	c.runCommand("member", "set-weight", "weighted", "300")
+	c.runCommand("member", "set-weight", "weighted", "200")
+	usedInvitation := c.enrolMember("new-key", "reinvited", "--reinvite")
+	c.enrolMember("later", "later", "--contracts", "100")
+	expected := c.getMembersByName()
+
+	c.eraseCoordinators()
+	require.Equal(t, 7, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").MemberChangeCount)
+	actual := c.getMembersByName()
+	for _, name := range []string{"revoked", "suspended", "reinstated", "weighted"} {
+		require.Equal(t, expected[name], actual[name])
+	}
+	require.NotContains(t, actual, "later")
+	require.Empty(t, actual["reinvited"].PublicKey)
+	require.Contains(t, listWarnings(c.getReport()), `expired: "reinvited"`)
+	c.expectError(4, "has been replaced", "member", "join", usedInvitation, "--directory", "thief")
+	c.enrolMember("third-key", "reinvited", "--reinvite")
+}
+
+func TestRotatedKeyStaysInvalidAfterRestore(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.enrolMember("first", "first", "--contracts", "100")
+	oldKey := c.getMembersByName()["first"].PublicKey
+	c.runCommand("cluster", "backup", "backup")
+	c.runCommand("member", "rotate-key", "--directory", "first")
+	require.NotEqual(t, oldKey, c.getMembersByName()["first"].PublicKey)
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	var err error
+	if oldKey.Equal(c.getMembersByName()["first"].PublicKey) {
+		err = fmt.Errorf("key %x is valid again", oldKey)
+	}
+	knownbug.ExpectFailure(t, "A restore undoes a member's own key rotation", err)
+}
+
+func TestBackupIncludesTheUpdatesSavedBeforeIt(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	run := c.getRun()
+	c.submitDelta(firms[0], c.waitForTask(firms[0], run), 0)
+	c.waitUntil(func(collector *assert.CollectT) { require.Equal(collector, 1, c.getRun().Round.SavedCount) })
+
+	backup := c.newCommand("cluster", "backup", "backup")
+	diagnostics, err := backup.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, backup.Start())
+	line, _ := bufio.NewReader(diagnostics).ReadString('\n')
+	require.Contains(t, line, "waiting for the publication")
+	c.submitDelta(firms[1], c.waitForTask(firms[1], run), 1)
+	require.NoError(t, backup.Wait())
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	require.Equal(t, run.Version+1, c.getRun().Version)
+}
+
+// addManifests appends count blobs to the manifests of the backup's first run, which must not be its newest.
+func (s shell) addManifests(count int) {
+	writeBlob := func(content string) digest.Digest {
+		name := digest.ComputeSHA256([]byte(content))
+		s.writeFile("backup/blobs/"+name.String(), content)
+		return name
+	}
+	var index map[string]any
+	content, err := os.ReadFile(s.getPath("backup", "backup.json"))
+	require.NoError(s.t, err)
+	require.NoError(s.t, json.Unmarshal(content, &index))
+	content, err = os.ReadFile(s.getPath("backup", "blobs", fmt.Sprint(index["state"])))
+	require.NoError(s.t, err)
+	state, err := round.ParseState(content)
+	require.NoError(s.t, err)
+	for version := range count {
+		state.Runs[0].Manifests = append(state.Runs[0].Manifests, writeBlob(fmt.Sprintf("%750d", version)))
+	}
+	content, err = state.EncodeSnapshot()
+	require.NoError(s.t, err)
+	index["state"], index["blobs"] = writeBlob(string(content)), state.ListBlobs()
+	content, err = json.Marshal(index)
+	require.NoError(s.t, err)
+	s.writeFile("backup/backup.json", string(content))
+}
+
+// SPARSEMERGE_MANIFEST_COUNT=86400 measures a day of one-second rounds.
+func TestLongHistoryIsRestoredAndBackedUp(t *testing.T) {
+	t.Parallel()
+	manifestCount, err := strconv.Atoi(os.Getenv("SPARSEMERGE_MANIFEST_COUNT"))
+	if err != nil {
+		manifestCount = 1100 // more than one batch of fetches
+	}
+	c, _ := startTraining(t, 0)
+	c.runCommand("run", "stop")
+	c.createRun("initial")
+	c.runCommand("cluster", "backup", "backup")
+	c.addManifests(manifestCount)
+	c.eraseCoordinators()
+
+	start := time.Now()
+	c.runCommand("cluster", "restore", "backup")
+	restoreDuration := time.Since(start)
+	c.runCommand("cluster", "wait")
+	c.findLeader().KillProcess()
+	start = time.Now()
+	summary := runJSON[operator.BackupSummary](c.shell, "cluster", "backup", "second-backup")
+	t.Logf("%d manifests: restore %s, backup %s", manifestCount, restoreDuration, time.Since(start))
+	require.Greater(t, summary.ByteCount, int64(750*manifestCount))
+}
