@@ -10,6 +10,6 @@ certificate received a third of the operator's commands, which then reported cha
 **Fix.** `cluster wait` stores the committed revocations in the cluster directory, and every command loads them. The leader commits whatever its
 `revocations.json` has and the state lacks, which also covers removed aggregators. `cluster revoke` accepts a coordinator that has left the cluster.
 
-**Cost.** One more request in `cluster wait`. Changes to members since the backup must still be repeated by hand.
+**Cost.** One more request in `cluster wait`. Changes to members have [their own record](bug-member-changes-lost-in-restore.md).
 
 **Tests.** `TestRevocationOfReplacedCoordinatorOutlastsRestore`.

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/spreadsheet"
 )
@@ -32,6 +34,12 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().StringVar(&filter.Event, "event", "", "only this event, such as refused or version_published")
 	command.Flags().StringVar(&filter.MemberName, "member", "", "only the member with this `name`")
 	isCSV := command.Flags().Bool("csv", false, "print CSV for a spreadsheet")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if events := protocol.ListAuditEvents(); filter.Event != "" && !slices.Contains(events, filter.Event) {
+			return withExitCode(exitUsage, fmt.Errorf("--event is %q, expected one of %s", filter.Event, strings.Join(events, ", ")))
+		}
+		return nil
+	}
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		output := bufio.NewWriter(command.OutOrStdout())
 		printRecord := func(record operator.AuditRecord) error { return printAuditLine(output, record) }

@@ -110,6 +110,14 @@ func newRunContinueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		isUnconfirmed, err := cluster.IsUnconfirmedContinuation(ctx, previous)
+		if err != nil {
+			return err
+		}
+		if isUnconfirmed && settings == previous.Settings && cmp.Or(*name, previous.Name) == previous.Name {
+			return printCreatedRun(ctx, command, cluster, previous.ID, " in the previous attempt of this command,")
+		}
+		cluster.RecordContinuation(previous.ID)
 		id, version, err := cluster.ContinueRun(ctx, previous.ID, cmp.Or(*name, previous.Name), settings)
 		if err != nil {
 			return err
@@ -129,6 +137,9 @@ func printCreatedRun(ctx context.Context, command *cobra.Command, cluster *opera
 	}
 	status, err := cluster.Client.GetStatus(ctx)
 	if err != nil {
+		return err
+	}
+	if err := cluster.ClearContinuation(); err != nil {
 		return err
 	}
 	return printResult(command, run, func(output io.Writer) {

@@ -3,8 +3,10 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -154,13 +156,13 @@ func (a *admission) readPayload(ctx context.Context, plan recipe.Plan) (err erro
 	return a.header.CheckPayload(a.content[protocol.UpdateOverhead:])
 }
 
-// decideUpdate looks the update up first, so that a saved or pending update is unaffected by a key rotation.
+// decideUpdate looks the update up first, so that a saved, pending or stale update is unaffected by a key rotation.
 func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan recipe.Plan, parameterCount int) (protocol.Outcome, error) {
 	outcome, isPending, lookupError := a.lookUpOutcome(ctx, save)
 	if outcome == protocol.OutcomeSaved {
 		return outcome, nil
 	}
-	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) {
+	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) && (outcome != protocol.OutcomeStale || !a.isSignedWithRotatedKey()) {
 		return "", protocol.NewRefusal(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
 	}
 	if lookupError != nil {
@@ -187,6 +189,13 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	}
 	outcome, _, err = a.lookUpOutcome(ctx, save)
 	return outcome, err
+}
+
+func (a *admission) isSignedWithRotatedKey() (isRotated bool) {
+	a.machine.readState(func(state *round.State) {
+		isRotated = slices.ContainsFunc(state.GetMember(a.call.member).RotatedKeys, func(key ed25519.PublicKey) bool { return bytes.Equal(key, a.header.PublicKey[:]) })
+	})
+	return isRotated
 }
 
 // checkBounds ignores the request's context, so that a sender that disconnects does not escape the audit log.

@@ -39,6 +39,8 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 func TestAmbiguousInviteesAreRefused(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                                   `no header row with the columns "name,contracts"`,
+		"A,1\nname,contracts\nB,2":           `:1: "A" with 1 contracts is above the header`,
+		"name,contracts\nMüller,1\nB\xa0,2":  "line 3 is not UTF-8",
 		"name,contracts\n":                   "0 rows",
 		"name,firm,contracts\nA,B,1":         `both "name" and "firm"`,
 		"name,contracts\nM\x81ller,1":        "CSV UTF-8",

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -53,8 +54,10 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 	if err := o.Client.InviteMembers(ctx, requests); err != nil {
 		return nil, err
 	}
-	if err := o.recordMemberChanges(changes...); err != nil {
-		return nil, fmt.Errorf("the members are invited, but a restore would undo that; repeat the command with --reinvite once the cluster directory is writable: %w", err)
+	if err := o.recordMemberChanges(changes...); err != nil && options.Reinvite {
+		return nil, fmt.Errorf("the old keys are invalid, but a restore would undo that; repeat the command once the cluster directory is writable: %w", err)
+	} else if err != nil {
+		slog.Warn("the invitations are not recorded in the cluster directory", "error", err)
 	}
 	return invitations, nil
 }

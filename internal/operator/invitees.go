@@ -29,6 +29,12 @@ func ReadInvitees(path string) ([]Invitee, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	for _, row := range table.TitleRows {
+		if invitee, err := parseInvitee(row, table.Delimiter); err == nil {
+			return nil, fmt.Errorf("%s:%d: %q with %d contracts is above the header row, so nobody was invited; move the header to the top, or delete the line if it is a title",
+				path, row.Line, invitee.Name, invitee.ContractCount)
+		}
+	}
 	if count := len(table.Rows); count == 0 || count > protocol.MaximumMemberCount {
 		return nil, fmt.Errorf("%s has %d rows below its header, expected 1 to %d", path, count, protocol.MaximumMemberCount)
 	}

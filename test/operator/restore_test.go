@@ -111,7 +111,7 @@ func TestBackupIncludesTheUpdatesSavedBeforeIt(t *testing.T) {
 	require.Equal(t, run.Version+1, c.getRun().Version)
 }
 
-// addManifests appends count blobs to the manifests of the backup's first run, which must not be its newest.
+// addManifests appends count blobs to the manifests of the backup's first run.
 func (s shell) addManifests(count int) {
 	writeBlob := func(content string) digest.Digest {
 		name := digest.ComputeSHA256([]byte(content))
@@ -145,8 +145,6 @@ func TestLongHistoryIsRestoredAndBackedUp(t *testing.T) {
 		manifestCount = 1100 // more than one batch of fetches
 	}
 	c, _ := startTraining(t, 0)
-	c.runCommand("run", "stop")
-	c.createRun("initial")
 	c.runCommand("cluster", "backup", "backup")
 	c.addManifests(manifestCount)
 	c.eraseCoordinators()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (
@@ -82,7 +83,11 @@ func NewReport(observation Observation) Report {
 	if err := observation.CurveError; err != nil {
 		report.addWarning("evaluation_unreadable", SeverityWarning, "%s", escapeBackticks(err.Error()))
 	} else if len(observation.Curve.Points) > 0 {
-		report.Evaluation = new(observation.Curve.AssessTrend())
+		var trainedSeconds float64
+		if len(report.Runs) > 0 {
+			trainedSeconds = report.Runs[len(report.Runs)-1].TrainedSeconds
+		}
+		report.Evaluation = new(observation.Curve.AssessTrendAt(trainedSeconds))
 	}
 	return report
 }
@@ -129,6 +134,9 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	case replica.Error != "" && successorIndex >= 0:
 		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s does not answer; coordinator %d replaces it once that one has started and caught up",
 			replica.ID, replica.Address, r.Replicas[successorIndex].ID)
+	case strings.Contains(replica.Error, "is "+identity.ErrRevoked.Error()):
+		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s uses a revoked certificate; copy its new identity.pem from the cluster directory to its machine",
+			replica.ID, replica.Address)
 	case replica.Error != "" && replica.Replaces != 0:
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"the new coordinator %d at %s does not answer; install and start it or, if the address is wrong, "+

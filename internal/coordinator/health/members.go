@@ -42,7 +42,19 @@ func isOutOfContact(member protocol.MemberStatus) bool {
 }
 
 func isTooLate(member protocol.MemberStatus) bool {
-	return member.State == protocol.MemberActive && !member.Withdrawn && (member.ExpiredReservations >= protocol.LateMemberThreshold || (member.RequiredLinkMbit > 0 && !isOutOfContact(member)))
+	missesReservations := member.ExpiredReservations >= protocol.LateMemberThreshold && !isRefusedInsteadOfLate(member)
+	return member.State == protocol.MemberActive && !member.Withdrawn && (missesReservations || (member.RequiredLinkMbit > 0 && !isOutOfContact(member)))
+}
+
+// isRefusedInsteadOfLate reports whether refusals since the member's last saved update explain its expired reservations.
+func isRefusedInsteadOfLate(member protocol.MemberStatus) bool {
+	var count uint64
+	for code, refusals := range member.Refusals {
+		if !code.IsRetryable() && refusals.LastRound > member.LastSavedRound {
+			count += refusals.Count
+		}
+	}
+	return count >= uint64(member.ExpiredReservations)
 }
 
 func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {

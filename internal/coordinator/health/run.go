@@ -62,7 +62,7 @@ func (r *Report) checkTrainers(run protocol.RunStatus) {
 	for _, member := range r.Members {
 		switch {
 		case member.Weight == 0:
-		case member.Readiness.IsReady() || member.LastSavedRound == round.Descriptor.Round:
+		case member.Readiness.IsReady() || member.IsPresent || member.LastSavedRound == round.Descriptor.Round:
 			trainerCount++
 		default:
 			idle = append(idle, member.Name)

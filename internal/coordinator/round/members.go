@@ -23,6 +23,9 @@ type Member struct {
 	ContractCount uint32               `json:"contract_count"`
 	PublicKey     ed25519.PublicKey    `json:"public_key,omitempty"`
 
+	// RotatedKeys are the latest keys that the member itself has replaced, oldest first. They authenticate nothing.
+	RotatedKeys []ed25519.PublicKey `json:"rotated_keys,omitzero"`
+
 	// EnrolsSuspended holds the suspension of a member in the state MemberInvited.
 	EnrolsSuspended bool `json:"enrols_suspended,omitzero"`
 	// SuspensionEnd is the version whose publication ends an automatic suspension, or 0.
@@ -118,6 +121,7 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 				s.membersByName[member.Name] = member
 			}
 			s.setKey(member, nil)
+			member.RotatedKeys = nil
 			s.excludeMember(member.ID)
 			isSuspended := s.HasFormat(ResultFormatVersion) && (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
 			if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
@@ -205,6 +209,9 @@ func (c *RotateKey) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
 	}
 	return newEffect(func(log auditor) {
+		if s.HasFormat(ResultFormatVersion) {
+			member.RotatedKeys = append(member.RotatedKeys[max(0, len(member.RotatedKeys)+1-rotationLimit):], c.OldKey)
+		}
 		s.setKey(member, c.NewKey)
 		member.Logged.Rotations++
 		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})

@@ -45,6 +45,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 		}
 		if !participant.IsAbsent {
 			memberStatus.ExpiredReservations = participant.ExpiredCount
+			memberStatus.IsPresent = memberStatus.Weight > 0 && member.HasConnected
 		}
 		if member.State == protocol.MemberInvited {
 			memberStatus.InvitationExpiry = member.InvitationExpiry

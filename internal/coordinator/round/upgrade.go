@@ -69,10 +69,14 @@ func (s *State) upgradeFormat(version int) {
 // the derived minimum gets one that it can reach, because the operator cannot lower it once an update is saved.
 func (s *State) upgradeSettings(run *Run) {
 	const previousDefaultMinimum = 3
-	settings, rosterCount := &run.Settings, 0
+	settings, rosterCount, excludedCount := &run.Settings, 0, 0
 	for _, member := range s.Members {
 		if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
 			rosterCount++
+		}
+		// A suspension by screening ends by itself, but the operator's may be permanent.
+		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 && s.HasFormat(ResultFormatVersion) {
+			excludedCount++
 		}
 	}
 	// Only a run of BaseFormatVersion has no privacy.delta. An earlier upgrade has raised its minimum_updates from 0 to 1.
@@ -82,7 +86,7 @@ func (s *State) upgradeSettings(run *Run) {
 			settings.MinimumUpdates = min(previousDefaultMinimum, rosterCount)
 		}
 	}
-	if settings.MinimumUpdates == previousDefaultMinimum && rosterCount >= protocol.LeastDerivedRoster {
+	if settings.MinimumUpdates == previousDefaultMinimum && rosterCount >= protocol.LeastDerivedRoster && rosterCount-excludedCount >= protocol.LeastDerivedMinimum {
 		settings.MinimumUpdates = 0
 	}
 }

@@ -39,3 +39,14 @@ func TestUpgradeReplacesOnlyTheDefaultsOfEarlierReleases(t *testing.T) {
 		})
 	}
 }
+
+func TestUpgradeKeepsAMinimumThatTheUnsuspendedMembersReach(t *testing.T) {
+	state := round.NewState()
+	for index := range 6 {
+		state.Members = append(state.Members, &round.Member{ID: uint32(index + 1), State: []protocol.MemberState{protocol.MemberActive, protocol.MemberSuspended}[index%2]})
+	}
+	settings := protocol.RunSettings{MinimumUpdates: 3, Privacy: protocol.GetDefaultRunSettings().Privacy}
+	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
+	state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
+	require.Equal(t, 3, state.GetLastRun().Settings.GetLeastUpdateCount())
+}

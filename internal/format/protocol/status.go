@@ -138,6 +138,8 @@ type MemberStatus struct {
 	RequiredLinkMbit float64 `json:"required_link_mbit,omitzero"`
 	// Readiness is what the member's agent reports now. It is ReadinessIdle also if the member is out of contact.
 	Readiness Readiness `json:"readiness,omitempty"`
+	// IsPresent is true until the leader has found the member not ready for several seconds, so it outlasts a reconnection.
+	IsPresent bool `json:"is_present,omitzero"`
 	// HasConnected is true once any replica has ever answered a view request of the member.
 	HasConnected bool `json:"has_connected,omitempty"`
 	// LastContactSeconds is absent when no running replica has heard from the member.
@@ -290,3 +292,12 @@ const (
 	EventPublished       = "version_published"
 	EventRestored        = "backup_restored"
 )
+
+// ListAuditEvents returns every value of AuditRecord.Event.
+func ListAuditEvents() []string {
+	return []string{
+		EventRefused, EventRefusalsCounted, EventInvited, EventEnrolled, EventKeyRotated, EventMemberChanged, EventScreened, EventWeightLimited,
+		EventWeightRestored, EventSuspensionEnded, EventStateLoss, EventWithdrawn, EventRunCreated, EventRunUpdated, EventRunControlled,
+		EventRunPausedByLoss, EventRunFinished, EventPublished, EventRestored, EventCertificatesRevoked,
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 const testParameterCount = 5000
@@ -199,4 +201,17 @@ func TestChangeToAnyFileIsDetected(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, 12, fileCount)
+}
+
+func TestWrongScaleOrStepIsDetected(t *testing.T) {
+	for name, tamper := range map[string]func(*publisher, *draft){
+		"scale": func(_ *publisher, round *draft) { round.Scale = 1e-12 },
+		"step":  func(_ *publisher, round *draft) { round.Plan.Step /= 1000 },
+	} {
+		var missed error
+		if _, err := publishHistory(t, tamper).verifyEvidence(); err == nil {
+			missed = fmt.Errorf("a version with a tiny %s passes", name)
+		}
+		knownbug.ExpectFailure(t, "`verify` takes a version's scale and step on trust", missed)
+	}
 }

@@ -20,10 +20,11 @@ import (
 
 var delimiters = []rune{',', ';', '\t', '|'}
 
-// Table holds the requested columns of the rows below a header.
+// Table holds the requested columns of the rows around a header.
 type Table struct {
 	Delimiter rune
-	Rows      []Row
+	// TitleRows are above the header, and Rows below it.
+	TitleRows, Rows []Row
 }
 
 // Row holds the trimmed cells of one non-empty row, in the order of the requested columns.
@@ -36,6 +37,10 @@ type Row struct {
 // list of accepted headings in lowercase; letter case, spaces and punctuation in the file's headings are ignored.
 func ReadTable(content []byte, columns ...[]string) (Table, error) {
 	if !utf8.Valid(content) {
+		if bytes.ContainsFunc(bytes.ToValidUTF8(content, nil), func(character rune) bool { return character > unicode.MaxASCII }) {
+			line := slices.IndexFunc(bytes.Split(content, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }) + 1
+			return Table{}, fmt.Errorf(`line %d is not UTF-8, but other text in the file is; correct the line, and save the file as "CSV UTF-8"`, line)
+		}
 		// Excel's default CSV format in Western locales. Decoding cannot fail: an unassigned byte becomes U+FFFD.
 		content, _ = charmap.Windows1252.NewDecoder().Bytes(content)
 	}
@@ -45,6 +50,7 @@ func ReadTable(content []byte, columns ...[]string) (Table, error) {
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 		// Rows above the header are titles in any form.
 		reader.LazyQuotes = true
+		var titles []Row
 		for header, err := reader.Read(); err == nil; header, err = reader.Read() {
 			indices, err := findColumns(header, columns)
 			if err != nil {
@@ -53,8 +59,13 @@ func ReadTable(content []byte, columns ...[]string) (Table, error) {
 			if indices != nil {
 				reader.LazyQuotes = false
 				rows, err := readRows(reader, header, indices)
-				return Table{Delimiter: delimiter, Rows: rows}, err
+				for index, title := range titles {
+					titles[index].Cells = selectCells(title.Cells, indices)
+				}
+				return Table{Delimiter: delimiter, TitleRows: titles, Rows: rows}, err
 			}
+			line, _ := reader.FieldPos(0)
+			titles = append(titles, Row{Line: line, Cells: header})
 		}
 	}
 	var headings []string
@@ -108,14 +119,18 @@ func readRows(reader *csv.Reader, header []string, indices []int) ([]Row, error)
 		if isBlank(record) || slices.Equal(record, header) {
 			continue
 		}
-		row := Row{Line: line, Cells: make([]string, len(indices))}
-		for column, index := range indices {
-			if index < len(record) {
-				row.Cells[column] = strings.TrimSpace(record[index])
-			}
-		}
-		rows = append(rows, row)
+		rows = append(rows, Row{Line: line, Cells: selectCells(record, indices)})
 	}
+}
+
+func selectCells(record []string, indices []int) []string {
+	cells := make([]string, len(indices))
+	for column, index := range indices {
+		if index < len(record) {
+			cells[column] = strings.TrimSpace(record[index])
+		}
+	}
+	return cells
 }
 
 func isBlank(cells []string) bool {

@@ -24,7 +24,9 @@ function createLossTile(run) {
   const current = run?.current_loss;
   if (!current) return createTile(getLossLabel(run), "–", "no reports yet");
   const [first] = run.losses;
-  return createTile(`${getLossLabel(run)} at version ${current.version}`, current.loss.toFixed(4), `from ${first.loss.toFixed(4)} at version ${first.version}; ${current.report_count} reported`);
+  const describeReports = (point) => `${point.report_count} reported${point.representative ? "" : ", fewer than half of the members"}`;
+  const detail = `${describeReports(current)}; from ${first.loss.toFixed(4)} at version ${first.version} (${describeReports(first)})`;
+  return createTile(`${getLossLabel(run)} at version ${current.version}`, current.loss.toFixed(4), detail);
 }
 
 function createPrivacyBadge({ privacy }) {

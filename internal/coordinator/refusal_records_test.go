@@ -1,0 +1,56 @@
+package coordinator_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
+)
+
+func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 2, func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
+	first, second := f.members[0], f.members[1]
+	header := f.createHeader(second, 1)
+	late := f.signUpdate(second.key, header, 10, 1)
+	f.submitUpdate(first.Client, f.signUpdate(first.key, f.createHeader(first, 1), 10, 1), protocol.OutcomeSaved)
+	expected := f.submitUpdate(second.Client, late, protocol.OutcomeStale)
+
+	rotated := f.createMember()
+	require.NoError(t, second.RotateKey(f.getContext(), protocol.NewKeyRotation(second.key.Public().(ed25519.PublicKey), rotated.key)))
+	openHeader := f.createHeader(rotated, 2)
+	require.Equal(t, expected, f.submitUpdate(rotated.Client, late, protocol.OutcomeStale))
+	for name, update := range map[string][]byte{
+		"another key": f.signUpdate(first.key, header, 10, 1), "the old key in the open round": f.signUpdate(second.key, openHeader, 10, 1),
+	} {
+		_, _, err := rotated.SubmitUpdate(f.getContext(), f.run, update)
+		require.Equal(t, protocol.CodeBadSignature, protocol.GetCode(err), name)
+	}
+}
+
+func TestEveryRefusalIsCommittedBeforeItsResponse(t *testing.T) {
+	t.Parallel()
+	const refusalCount = 9
+	f := startRun(t, 1, func(*protocol.RunSettings) {})
+	forged := f.signUpdate(f.createMember().key, f.createHeader(f.members[0], 1), 10, 1)
+	for range refusalCount {
+		_, _, err := f.members[0].SubmitUpdate(f.getContext(), f.run, forged)
+		require.Equal(t, protocol.CodeBadSignature, protocol.GetCode(err))
+	}
+	recordCount := 0
+	require.NoError(t, f.cluster.Operator.Client.ReadAudit(f.getContext(), 0, func(record protocol.AuditRecord) error {
+		if record.Event == protocol.EventRefused {
+			recordCount++
+		}
+		return nil
+	}))
+	var err error
+	if recordCount < refusalCount {
+		err = fmt.Errorf("%d of %d refusals have a record", recordCount, refusalCount)
+	}
+	knownbug.ExpectFailure(t, "Refusals beyond eight per member and round are only counted", err)
+}
