@@ -17,6 +17,7 @@ type stagedPins struct {
 	// releases has one entry per upload, because concurrent commands may stage the same blob.
 	releases    map[digest.Digest][]func()
 	uploadCount int
+	lastUpload  time.Time
 	timer       *time.Timer
 }
 
@@ -32,6 +33,7 @@ func (p *stagedPins) startUpload() (finish func()) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.uploadCount--
+		p.lastUpload = time.Now()
 		p.timer.Reset(stagingPeriod)
 	}
 }
@@ -58,7 +60,7 @@ func (p *stagedPins) releasePin(name digest.Digest) {
 func (p *stagedPins) expirePins() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.uploadCount > 0 {
+	if p.uploadCount > 0 || time.Since(p.lastUpload) < stagingPeriod { // The timer may have fired just before its reset.
 		return
 	}
 	for _, releases := range p.releases {

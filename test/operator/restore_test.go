@@ -153,9 +153,23 @@ func TestLongHistoryIsRestoredAndBackedUp(t *testing.T) {
 	c.runCommand("cluster", "restore", "backup")
 	restoreDuration := time.Since(start)
 	c.runCommand("cluster", "wait")
-	c.findLeader().KillProcess()
 	start = time.Now()
 	summary := runJSON[operator.BackupSummary](c.shell, "cluster", "backup", "second-backup")
 	t.Logf("%d manifests: restore %s, backup %s", manifestCount, restoreDuration, time.Since(start))
 	require.Greater(t, summary.ByteCount, int64(750*manifestCount))
+
+	// The backup selects its replica at random, so each one is lost during one backup.
+	for _, node := range c.cluster.Coordinators {
+		backup := c.newCommand("cluster", "backup", node.Name+"-backup")
+		backup.Stderr = t.Output()
+		require.NoError(t, backup.Start())
+		c.waitUntil(func(collector *assert.CollectT) {
+			files, _ := os.ReadDir(c.getPath(node.Name+"-backup", "blobs"))
+			require.NotEmpty(collector, files)
+		})
+		node.KillProcess()
+		require.NoError(t, backup.Wait())
+		require.NoError(t, node.StartProcess())
+		c.runCommand("cluster", "wait")
+	}
 }
