@@ -91,8 +91,8 @@ func newRunContinueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "continue",
 		Short: "Start a new run from the result of a run",
-		Long: "Stop a run unless it has ended, and start a new one from its result: the best version if the last one is\n" +
-			"clearly worse, and otherwise the last. The new run has the same settings, except those that are given.\n" +
+		Long: "Stop a run unless it has ended, and start a new one from its result: the last version, unless the members\n" +
+			"found that clearly worse or did not confirm it. The new run has the same settings, except those that are given.\n" +
 			"Trainers that run with --follow join it.",
 		Example: "  sparsemerge run continue --rounds 40",
 		Args:    cobra.NoArgs,

@@ -43,7 +43,7 @@ export function renderSummary(run, members) {
   updateContent(
     "summary",
     createTile("Version", ...(run ? [run.version, describeProgress(run)] : ["–", "no run yet"])),
-    run && run.result_version !== run.version ? createTile("Result", `Version ${run.result_version}`, "the last version is clearly worse") : [],
+    run && run.result_version !== run.version ? createTile("Result", `Version ${run.result_version}`, run.is_last_unconfirmed ? "too few members confirmed the last version" : "the last version is clearly worse") : [],
     createLossTile(run),
     createTile("Active members", formatCount(activeCount), outOfContactCount ? `${outOfContactCount} out of contact` : `of ${formatCount(members.length)} invited`),
     createTile("Largest upload", ...(merge
