@@ -11,7 +11,7 @@ import (
 // runSchedule injects the share of the fault catalog that the seed puts first.
 func runSchedule(t *testing.T, replicaCount int, seed uint64, share float64) {
 	t.Helper()
-	options := getAsynchronousOptions(10)
+	options := getAsynchronousOptions(20)
 	options.CoordinatorCount, options.Seed, options.HostileCount = replicaCount, seed, 1
 	injectFaults(t, options, share)
 }
@@ -29,7 +29,7 @@ func injectFaults(t *testing.T, options bench.Options, share float64) {
 
 func TestEveryFaultWithThreeReplicas(t *testing.T) { runSchedule(t, 3, 1, 1) }
 
-func TestSeededFaultsWithFiveReplicas(t *testing.T) { runSchedule(t, 5, 2, 0.3) }
+func TestSeededFaultsWithFiveReplicas(t *testing.T) { runSchedule(t, 5, 2, 0.5) }
 
 // With 40 members and 400,000 parameters, the partitions take turns with a period of 2.
 func TestSeededFaultsWithCoordinateMap(t *testing.T) {

@@ -135,7 +135,7 @@ func TestRemainingTimeDoesNotRiseAfterLossOfMajority(t *testing.T) {
 
 func TestEveryRoleRestartsFiftyTimes(t *testing.T) {
 	const restartCount = 50
-	f := startFixture(t, getAsynchronousOptions(5))
+	f := startFixture(t, getAsynchronousOptions(20))
 	stop := f.startRounds()
 	for index := range restartCount {
 		leader, agent, trainer := f.findLeader(), f.Testbed.Agents[index%2], f.Trainers[1-index%2]

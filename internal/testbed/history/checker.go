@@ -75,6 +75,8 @@ type Member struct {
 	IsOpaque bool
 	// IsHonest marks a member that uploads in every round that it sees open, unless that round closes first.
 	IsHonest bool
+	// IsAlwaysOnline marks an honest member that calls RecordAttempt in every round, unless it waits for the cluster.
+	IsAlwaysOnline bool
 }
 
 // Checker checks one run. It is safe for concurrent use.
@@ -88,6 +90,8 @@ type Checker struct {
 	manifests      map[uint32]digest.Digest
 	newestVersion  uint32
 	checkedVersion uint32
+	// auditedVersion is that of the last publication that RecordAuditRecord has received.
+	auditedVersion uint32
 	// stoppedRound is the first round that the operator may have closed early, or 0.
 	stoppedRound   uint32
 	violations     []Violation
@@ -104,16 +108,10 @@ type memberRecord struct {
 	// excludedCount counts the rounds since lastSavedRound in which the member was live.
 	excludedCount int
 	refusalCounts map[protocol.Code]uint64
-	// wasWeightLimited is true once the audit log says that screening has limited the member's weight.
-	wasWeightLimited bool
-}
-
-// getMinimumWeight returns the lowest weight that the member can have before Config.WeightCapRatio.
-func (m *memberRecord) getMinimumWeight() uint32 {
-	if m.wasWeightLimited {
-		return 1
-	}
-	return m.Weight
+	// blockedTime is the close of the first of the consecutive rounds that the member could not attempt, or zero.
+	blockedTime time.Time
+	// limitedRounds are the rounds in which the audit log allows a limited weight.
+	limitedRounds []roundRange
 }
 
 // NewChecker returns a Checker with an empty history.
@@ -127,15 +125,6 @@ func newCheckerWithClock(config Config, now func() time.Time) *Checker {
 		members:   map[uint32]*memberRecord{},
 		rounds:    map[uint32]*roundRecord{0: {openAfter: config.StartTime}},
 		manifests: map[uint32]digest.Digest{},
-	}
-}
-
-// RecordWeightLimit allows a lower weight for a member that the audit log names in a protocol.EventWeightLimited.
-func (c *Checker) RecordWeightLimit(member uint32) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if record := c.members[member]; record != nil {
-		record.wasWeightLimited = true
 	}
 }
 

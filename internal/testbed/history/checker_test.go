@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"math"
@@ -44,6 +45,8 @@ type testHistory struct {
 	reader uint32
 	// plan applies from the next round on.
 	plan recipe.Plan
+	// weights replace the results of getWeight in updates.
+	weights map[uint32]uint32
 }
 
 func getWeight(member uint32) uint32 { return 10 * member }
@@ -84,7 +87,7 @@ func (h *testHistory) sendEntries(member uint32, entries codec.Entries, expected
 	payload, err := codec.EncodeUpdate(h.config.Partitioning, entries)
 	require.NoError(h.t, err)
 	header := protocol.UpdateHeader{
-		Run: h.config.Run, Member: member, Round: h.version.Manifest.Version + 1, PreviousRound: h.savedRounds[member], Weight: getWeight(member),
+		Run: h.config.Run, Member: member, Round: h.version.Manifest.Version + 1, PreviousRound: h.savedRounds[member], Weight: cmp.Or(h.weights[member], getWeight(member)),
 	}
 	content, err := protocol.SignUpdate(h.keys[member], header, payload)
 	require.NoError(h.t, err)
@@ -117,7 +120,7 @@ func (h *testHistory) buildVersion(listed, merged []testUpdate) Version {
 	manifest.Plan = h.rounds[manifest.Version].descriptor.Plan
 	for _, update := range listed {
 		member := update.update.Member
-		manifest.Updates = append(manifest.Updates, protocol.SavedUpdate{Member: member, Weight: getWeight(member), Update: update.digest})
+		manifest.Updates = append(manifest.Updates, protocol.SavedUpdate{Member: member, Weight: cmp.Or(h.weights[member], getWeight(member)), Update: update.digest})
 		h.savedRounds[member] = manifest.Version
 	}
 	sums := make([]int32, testParameterCount)
@@ -138,7 +141,12 @@ func (h *testHistory) buildVersion(listed, merged []testUpdate) Version {
 func (h *testHistory) publishVersion(version Version) {
 	require.NoError(h.t, h.CheckVersion(version))
 	h.version = version
+	h.recordEvent(protocol.EventPublished, 0)
 	h.readView(testDeadline)
+}
+
+func (h *testHistory) recordEvent(event string, member uint32) {
+	h.RecordAuditRecord(protocol.AuditRecord{Run: h.config.Run, Event: event, Round: h.version.Manifest.Version, Member: member})
 }
 
 func (h *testHistory) publishUpdates(updates ...testUpdate) {
@@ -373,7 +381,7 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 		}},
 		{"weight lowered without a limit in the audit log", WeightedSum, func(h *testHistory) {
 			h.members[1].Weight++
-			h.RecordWeightLimit(2)
+			h.recordEvent(protocol.EventWeightLimited, 2)
 			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
 		}},
 		{"refusal not logged", AuditLog, func(h *testHistory) {

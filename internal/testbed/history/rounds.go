@@ -24,15 +24,19 @@ type roundRecord struct {
 	minimumRemaining float64
 	// targetTime is the target time of the first view or, if that has none, the end of the round's training time.
 	targetTime time.Time
-	// readers saw the round open, with themselves in its roster.
+	// readers saw the round open. The value is true if they were in its roster.
 	readers map[uint32]bool
+	// hasAttempted holds the members that were able to train for the round.
+	hasAttempted map[uint32]bool
+	// referenceWeight is the result of checkWeights.
+	referenceWeight uint32
 }
 
 // getRound requires c.mutex.
 func (c *Checker) getRound(round uint32) *roundRecord {
 	record := c.rounds[round]
 	if record == nil {
-		record = &roundRecord{submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}}
+		record = &roundRecord{submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}, hasAttempted: map[uint32]bool{}}
 		c.rounds[round] = record
 	}
 	return record

@@ -37,11 +37,10 @@ type Version struct {
 // savedUpdate is an entry of a manifest with the bytes that it names.
 type savedUpdate struct {
 	protocol.SavedUpdate
-	member                       Member
-	previousRound                uint32
-	minimumWeight, maximumWeight uint32
-	content                      []byte
-	fingerprint                  uint64
+	member        Member
+	previousRound uint32
+	content       []byte
+	fingerprint   uint64
 }
 
 // CheckVersion checks the next version, starting at 0, and releases the record of its round. Calls must not overlap.
@@ -112,7 +111,6 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 	c.checkRoundClose(manifest)
 
 	record := c.getRound(round)
-	minimumCap, maximumCap := c.computeWeightCaps(record.descriptor)
 	var updates []savedUpdate
 	for _, saved := range manifest.Updates {
 		member, submission := c.members[saved.Member], record.submissions[saved.Update]
@@ -125,7 +123,6 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 			c.addViolation(ExactlyOnce, "version %d has update %s, which member %d did not send as a valid update for that round", round, saved.Update, saved.Member)
 		default:
 			update := savedUpdate{SavedUpdate: saved, member: member.Member, previousRound: member.lastSavedRound}
-			update.minimumWeight, update.maximumWeight = min(member.getMinimumWeight(), minimumCap), min(member.Weight, maximumCap)
 			if submission != nil {
 				submission.isInManifest = true
 				update.content, update.fingerprint = submission.update.Content, submission.update.Fingerprint
@@ -133,6 +130,9 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 			member.lastSavedRound = round
 			updates = append(updates, update)
 		}
+	}
+	if !c.config.IsPartial {
+		record.referenceWeight = c.checkWeights(manifest)
 	}
 	c.checkInclusion(manifest, record)
 	for _, submission := range record.submissions {
@@ -188,9 +188,8 @@ func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) c
 		c.ReportViolation(LateUpdates, "%s is signed for round %d", subject, header.Round)
 	case header.PreviousRound != update.previousRound:
 		c.ReportViolation(Conservation, "%s names previous round %d, but the member was last saved in round %d", subject, header.PreviousRound, update.previousRound)
-	case header.Weight != update.Weight || update.Weight < update.minimumWeight || update.Weight > update.maximumWeight:
-		c.ReportViolation(WeightedSum, "%s has weight %d in its header and %d in the manifest, expected %d to %d",
-			subject, header.Weight, update.Weight, update.minimumWeight, update.maximumWeight)
+	case header.Weight != update.Weight:
+		c.ReportViolation(WeightedSum, "%s has weight %d in its header and %d in the manifest", subject, header.Weight, update.Weight)
 	case !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint:
 		c.ReportViolation(WeightedSum, "%s decodes to other entries than the member encoded", subject)
 	}

@@ -75,12 +75,11 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 	return nil
 }
 
-// readWeightLimits passes the new weight limits in the audit log to the checker. Screening limits the agents, whose deltas are noise.
+// readWeightLimits passes the new records of the audit log to the checker. Screening limits the agents, whose deltas are noise.
 func (w *Workload) readWeightLimits(ctx context.Context) error {
 	return w.operator.Client.ReadAudit(ctx, w.auditSequence, func(record protocol.AuditRecord) error {
-		if w.auditSequence = record.Sequence; record.Event == protocol.EventWeightLimited && record.Run == w.Run {
-			w.Checker.RecordWeightLimit(record.Member)
-		}
+		w.auditSequence = record.Sequence
+		w.Checker.RecordAuditRecord(record)
 		return nil
 	})
 }

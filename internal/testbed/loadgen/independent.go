@@ -128,6 +128,7 @@ func (m *member) runRounds(ctx context.Context) (err error) {
 		if view == nil {
 			return ctx.Err()
 		}
+		m.workload.Checker.RecordAttempt(m.id, view.Round.Round)
 		if view.Version > m.workload.checkedVersion.Load()+maximumCheckLag {
 			wait.SleepForDuration(ctx, checkPollPeriod)
 		} else if attemptedRound = view.Round.Round; !m.isDelaying || attemptedRound%delayingUploadPeriod == 1 {

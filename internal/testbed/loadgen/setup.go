@@ -236,9 +236,10 @@ func (w *Workload) registerRoster(ctx context.Context) error {
 	for _, m := range slices.Concat(w.members, w.hostileMembers) {
 		keys[m.id] = ed25519.PublicKey(m.key[ed25519.SeedSize:])
 	}
-	isHonest := map[uint32]bool{}
+	isHonest, isAlwaysOnline := map[uint32]bool{}, map[uint32]bool{}
 	for _, m := range w.members {
 		isHonest[m.id] = !m.isDelaying && !w.config.isLockstep() // In lockstep, members wait for each other and not for the target.
+		isAlwaysOnline[m.id] = isHonest[m.id] && !m.isInCohort
 	}
 	for _, entry := range status.Members {
 		if contractCount, found := w.contractCounts[entry.Name]; found || w.config.isShared() {
@@ -246,7 +247,9 @@ func (w *Workload) registerRoster(ctx context.Context) error {
 			if !isSimulated {
 				key = entry.PublicKey
 			}
-			w.Checker.RegisterMember(history.Member{ID: entry.ID, Weight: contractCount, PublicKey: key, IsOpaque: !isSimulated, IsHonest: isHonest[entry.ID]})
+			w.Checker.RegisterMember(history.Member{
+				ID: entry.ID, Weight: contractCount, PublicKey: key, IsOpaque: !isSimulated, IsHonest: isHonest[entry.ID], IsAlwaysOnline: isAlwaysOnline[entry.ID],
+			})
 		}
 	}
 	return nil

@@ -1,0 +1,111 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+func (h *testHistory) listViolatedGuarantees() (guarantees []Guarantee) {
+	violations, _ := h.GetViolations()
+	for _, violation := range violations {
+		guarantees = append(guarantees, violation.Guarantee)
+	}
+	return slices.Compact(guarantees)
+}
+
+// Every round closes after its target time, and member 5 begins no upload in it.
+func TestCheckerReportsAMemberThatTheClusterBlocks(t *testing.T) {
+	const roundLength = testTarget + 100*time.Millisecond
+	recordAttempt := func(h *testHistory) { h.RecordAttempt(5, h.version.Manifest.Version+1) }
+	for name, test := range map[string]struct {
+		reader      uint32
+		roundCount  int
+		recordRound func(*testHistory)
+		expected    []Guarantee
+	}{
+		"upload unanswered for 55 rounds":       {5, 55, func(*testHistory) {}, []Guarantee{Inclusion}},
+		"view request unanswered for 55 rounds": {0, 55, func(*testHistory) {}, []Guarantee{Inclusion}},
+		"ten rounds after failoverTimeout":      {5, 15, func(*testHistory) {}, []Guarantee{Inclusion}},
+		"nine rounds after failoverTimeout":     {5, 14, func(*testHistory) {}, nil},
+		"training exceeds every round":          {5, 55, recordAttempt, nil},
+		"outside the roster":                    {0, 55, func(h *testHistory) { h.getRound(h.version.Manifest.Version + 1).readers[5] = false }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHistory(t)
+			h.reader, h.members[5].IsAlwaysOnline = test.reader, true
+			recordAttempt(h)
+			h.sendUpdate(5)
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			for range test.roundCount {
+				test.recordRound(h)
+				h.time = h.time.Add(roundLength)
+				h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			}
+			require.Equal(t, test.expected, h.listViolatedGuarantees())
+		})
+	}
+}
+
+func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
+	limit, restore := protocol.EventWeightLimited, protocol.EventWeightRestored
+	// One round with full weights follows each event but the last. Member 1 has weight in the round after the last event.
+	for name, test := range map[string]struct {
+		events  []string
+		weight  uint32
+		isValid bool
+	}{
+		"a tenth":                         {[]string{limit}, 100, true},
+		"a hundredth":                     {[]string{limit, ""}, 10, true},
+		"full, for the minimum":           {[]string{limit, ""}, 1000, true},
+		"roster precedes the restoration": {[]string{limit, restore}, 100, true},
+		"limited again":                   {[]string{limit, restore, "", limit}, 100, true},
+		"never limited":                   {[]string{""}, 100, false},
+		"a half":                          {[]string{limit}, 500, false},
+		"a fiftieth":                      {[]string{limit}, 20, false},
+		"its contract count":              {[]string{limit}, 5000, false},
+		"after the restoration":           {[]string{limit, restore, ""}, 100, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHistory(t)
+			h.config.WeightCapRatio, h.weights = 1, map[uint32]uint32{1: 1000, 2: 1000, 3: 1000}
+			for id, member := range h.members {
+				member.Weight = 6000 - 1000*id
+			}
+			for index, event := range test.events {
+				if h.recordEvent(event, 1); index == len(test.events)-1 {
+					require.Empty(t, h.listViolatedGuarantees())
+					h.weights[1] = test.weight
+				}
+				h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			}
+			require.Equal(t, map[bool][]Guarantee{false: {WeightedSum}}[test.isValid], h.listViolatedGuarantees())
+		})
+	}
+}
+
+func TestCheckerRequiresOneEqualWeightInAnIncompleteRoster(t *testing.T) {
+	for weight, expected := range map[uint32][]Guarantee{20: nil, 10: {WeightedSum}} {
+		h := newTestHistory(t)
+		h.config.WeightCapRatio, h.weights = 1, map[uint32]uint32{2: 20, 3: 20, 4: weight}
+		h.getRound(1).descriptor.RosterCount--
+		h.publishUpdates(h.saveUpdates(2, 3, 4)...)
+		require.Equal(t, expected, h.listViolatedGuarantees())
+	}
+}
+
+func TestCheckerDerivesTheMinimumEntriesFromTheAdmittedIndices(t *testing.T) {
+	const minimumCount = testParameterCount / 2 / nearlyEmptyDivisor
+	for entryCount, expected := range map[int][]Guarantee{minimumCount: nil, minimumCount - 1: {MinimumUpdates}} {
+		h := newTestHistory(t)
+		h.config.MinimumUpdates = 3
+		manifest := protocol.Manifest{Version: 1, Plan: testPlan, Updates: make([]protocol.SavedUpdate, 3)}
+		manifest.Plan.EntryLimit, manifest.Plan.PartitionPeriod = testParameterCount, 2
+		h.checkMinimumUpdates(manifest, []int{minimumCount, minimumCount, entryCount})
+		require.Equal(t, expected, h.listViolatedGuarantees())
+	}
+}

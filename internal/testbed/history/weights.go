@@ -1,0 +1,99 @@
+package history
+
+import (
+	"math"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// weightLimitDivisor divides the reference weight once or twice for a member that screening has limited.
+const weightLimitDivisor = 10
+
+// roundRange is an inclusive range of rounds.
+type roundRange struct{ first, last uint32 }
+
+// RecordAuditRecord must receive the audit log in order, up to the publication of a version before that version is checked.
+func (c *Checker) RecordAuditRecord(record protocol.AuditRecord) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if record.Run != c.config.Run {
+		return
+	}
+	// The roster of the round after the last publication was formed either before or after the record.
+	switch member := c.members[record.Member]; {
+	case record.Event == protocol.EventPublished:
+		c.auditedVersion = record.Round
+	case member == nil:
+	case record.Event == protocol.EventWeightLimited:
+		member.limitedRounds = append(member.limitedRounds, roundRange{c.auditedVersion + 1, math.MaxUint32})
+	case record.Event == protocol.EventWeightRestored && len(member.limitedRounds) > 0:
+		member.limitedRounds[len(member.limitedRounds)-1].last = c.auditedVersion + 1
+	}
+}
+
+func (m *memberRecord) isWeightLimited(round uint32) bool {
+	return slices.ContainsFunc(m.limitedRounds, func(limited roundRange) bool { return limited.first <= round && round <= limited.last })
+}
+
+func (c *Checker) hasEqualWeights() bool {
+	return c.config.WeightCapRatio > 0 && c.config.WeightCapRatio <= 1
+}
+
+// checkWeights verifies that one reference weight explains all weights of manifest, and returns it. It requires c.mutex.
+func (c *Checker) checkWeights(manifest protocol.Manifest) (reference uint32) {
+	candidates := c.listReferenceWeights(manifest.Version)
+	findUnexpected := func(reference uint32) int {
+		return slices.IndexFunc(manifest.Updates, func(update protocol.SavedUpdate) bool {
+			member := c.members[update.Member]
+			return member != nil && !slices.Contains(c.listExpectedWeights(member, manifest.Version, reference), update.Weight)
+		})
+	}
+	if index := slices.IndexFunc(candidates, func(reference uint32) bool { return findUnexpected(reference) < 0 }); index >= 0 {
+		return candidates[index]
+	}
+	update := manifest.Updates[findUnexpected(candidates[0])]
+	c.addViolation(WeightedSum, "member %d has weight %d in version %d, expected one of %v, and none of %d reference weights explains all updates",
+		update.Member, update.Weight, manifest.Version, c.listExpectedWeights(c.members[update.Member], manifest.Version, candidates[0]), len(candidates))
+	return candidates[0]
+}
+
+// listReferenceWeights returns the possible values of the weight from which a round derives the others: the roster's
+// smallest with equal weights, and otherwise the median of its members without a limit. There is one value unless members
+// are outside the roster or limited, because the descriptor does not name them. It requires c.mutex.
+func (c *Checker) listReferenceWeights(round uint32) []uint32 {
+	var weights []uint32
+	fullCount := 1
+	if descriptor := c.getRound(round).descriptor; descriptor != nil {
+		fullCount = min(descriptor.RosterCount, len(c.members))
+	}
+	for _, member := range c.members {
+		if c.hasEqualWeights() {
+			weights = append(weights, max(member.Weight, weightLimitDivisor))
+		} else if weights = append(weights, member.Weight); member.isWeightLimited(round) {
+			fullCount = max(1, fullCount-1)
+		}
+	}
+	slices.Sort(weights)
+	first := 0
+	if !c.hasEqualWeights() {
+		first = (fullCount - 1) / 2
+	}
+	return weights[first : first+len(weights)-fullCount+1]
+}
+
+// listExpectedWeights includes the full weight also for a limited member, which keeps it if minimum_updates needs that
+// member. The history does not show which members the leader considered to be in contact.
+func (c *Checker) listExpectedWeights(member *memberRecord, round, reference uint32) []uint32 {
+	full := member.Weight
+	if c.hasEqualWeights() {
+		full = reference
+	} else if c.config.WeightCapRatio > 1 {
+		full = uint32(min(float64(full), c.config.WeightCapRatio*float64(reference)))
+	}
+	if !member.isWeightLimited(round) {
+		return []uint32{full}
+	}
+	limit := reference / weightLimitDivisor
+	return []uint32{full, min(full, max(1, limit)), min(full, max(1, limit/weightLimitDivisor))}
+}
