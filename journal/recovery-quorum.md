@@ -33,8 +33,8 @@ voters had to answer, it was among them.
 | The silent voter is a candidate with R's vote. Lost vote requests have taken its term to 7 while the others are at 3. R recovers at 4 and can vote again in 7 | A replica adopts a pre-candidate's term before it answers |
 | A recovery itself raises the highest term, which a majority may not have reached | A middle probe round spreads it first |
 
-Together they keep an invariant: no term exceeds by more than 1 the term of a majority. The first two are scripted tests that
-fail without their change. The third rests on the argument alone. In 300 random schedules each, turning off the fence, the
+Together they keep an invariant: no term exceeds by more than 1 the term of a majority. Each is a scripted test that
+fails without its change; the third shows a recovered term below that of the lost disk, not a lost entry. In 300 random schedules each, turning off the fence, the
 pre-vote rule or the later rounds lost nothing, so the random schedules would have passed the unsafe protocol. They do find the
 weaker counts: 47 of 300 lose data with one answer fewer, and 19 if empty disks count.
 

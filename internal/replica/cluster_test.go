@@ -73,6 +73,8 @@ type testReplica struct {
 	// isolation is write-locked while the replica's connections carry no bytes in either direction.
 	isolation     sync.RWMutex
 	receivedBytes atomic.Int64
+	// submitCount counts the calls of SubmitCommand, including the repeated ones.
+	submitCount atomic.Int64
 }
 
 // testCluster runs replicas in one process on loopback TLS sockets.
@@ -82,7 +84,6 @@ type testCluster struct {
 	replicas      map[uint64]*testReplica
 	peers         map[uint64]string
 	retainedCount int
-	retryCount    atomic.Int64
 }
 
 func newTestCluster(t testing.TB, voterCount uint64) *testCluster {
@@ -234,13 +235,13 @@ func (c *testCluster) retryWhileUnavailable(request func(context.Context) error)
 		if err := request(ctx); !errors.Is(err, ErrUnavailable) {
 			return err
 		}
-		c.retryCount.Add(1)
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
 func (c *testCluster) submitBlob(id uint64, submitted Blob) error {
 	return c.retryWhileUnavailable(func(ctx context.Context) error {
+		c.replicas[id].submitCount.Add(1)
 		result, err := c.getNode(id).SubmitCommand(ctx, submitted.Digest[:], submitted)
 		if err == nil && !slices.Equal(result, submitted.Digest[:]) {
 			return fmt.Errorf("result %x belongs to another command", result)

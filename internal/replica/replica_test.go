@@ -18,41 +18,31 @@ import (
 	"sparsemerge/internal/replica/blob"
 )
 
-// measureConcurrentSubmits returns the largest ratio of the bytes that a replica receives to those of its peers' blobs.
-func (c *testCluster) measureConcurrentSubmits() (byteRatio float64) {
-	const blobCount, blobSize = 60, 200_000
-	var names []digest.Digest
-	var submits errgroup.Group
-	for index := range blobCount {
-		submitted := newRandomBlob(blobSize)
-		names = append(names, submitted.Digest)
-		submits.Go(func() error { return c.submitBlob(uint64(index%len(c.replicas)+1), submitted) })
-	}
-	require.NoError(c.t, submits.Wait())
-	expectedBytes := max(1, blobSize*(blobCount-blobCount/len(c.replicas)))
-	for id, replica := range c.replicas {
-		c.requireReplicated(id, names)
-		require.Equal(c.t, c.replicas[1].machine.listNames(), replica.machine.listNames())
-		byteRatio = max(byteRatio, float64(replica.receivedBytes.Load())/float64(expectedBytes))
-	}
-	return byteRatio
-}
-
 func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {
-	const maximumClusterCount = 5
+	const blobCount, blobSize = 60, 200_000
 	for _, voterCount := range []uint64{1, 3, 5} {
 		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
-			// A starved replica can lose its leader. Its submits are then repeated, and rightly send their blobs again.
-			for clusterCount := 1; ; clusterCount++ {
-				cluster := startTestCluster(t, voterCount)
-				cluster.retryCount.Store(0)
-				byteRatio := cluster.measureConcurrentSubmits()
-				if byteRatio <= 1.5 {
-					return
+			cluster := startTestCluster(t, voterCount)
+			var names []digest.Digest
+			var submits errgroup.Group
+			for index := range uint64(blobCount) {
+				submitted := newRandomBlob(blobSize)
+				names = append(names, submitted.Digest)
+				submits.Go(func() error { return cluster.submitBlob(index%voterCount+1, submitted) })
+			}
+			require.NoError(t, submits.Wait())
+			for id, replica := range cluster.replicas {
+				cluster.requireReplicated(id, names)
+				require.Equal(t, cluster.replicas[1].machine.listNames(), replica.machine.listNames())
+				// A client repeats a submit after a change of the leader, and each call may send its blob once.
+				var peerSubmitCount int64
+				for _, peer := range cluster.replicas {
+					if peer != replica {
+						peerSubmitCount += peer.submitCount.Load()
+					}
 				}
-				t.Logf("a replica received %.2f times the bytes after %d repeated requests", byteRatio, cluster.retryCount.Load())
-				require.Positive(t, cluster.retryCount.Load(), "a second transfer would double the bytes")
-				require.Less(t, clusterCount, maximumClusterCount)
+				slackBytes := blobSize * (blobCount - blobCount/int64(voterCount)) / 2
+				require.LessOrEqual(t, replica.receivedBytes.Load(), peerSubmitCount*blobSize+slackBytes, "a second transfer would double the bytes")
 			}
 		})
 	}

@@ -11,6 +11,8 @@ const (
 	withoutNewTerm  mutation = "new-term"
 	// withoutLaterRounds ends the probing after readTermRound.
 	withoutLaterRounds mutation = "later-rounds"
+	// withoutSpreadRound starts fenceRound without waiting for the reports of spreadTermRound.
+	withoutSpreadRound mutation = "spread-round"
 	// withoutFence leaves the peers' terms unchanged by probes.
 	withoutFence mutation = "fence"
 	// withoutPreVoteTerm grants a pre-vote without reaching the candidate's term, as plain Raft does.
@@ -32,6 +34,9 @@ func (m mutation) deliverMessage(core *Core, message Message) {
 		m.alterReport(core.config.ID, core.recovery.probing, message.Report)
 	}
 	core.ReceiveMessage(message)
+	if m == withoutSpreadRound && core.recovery != nil && core.recovery.probing != nil && core.recovery.probing.roundIndex == spreadTermRound {
+		core.finishProbeRound()
+	}
 }
 
 func (m mutation) alterReport(receiver uint64, probing *probingState, report *Report) {

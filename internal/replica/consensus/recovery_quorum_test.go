@@ -176,6 +176,34 @@ func TestRecoveredTermCoversVoteForCandidateThatDoesNotAnswer(t *testing.T) {
 	})
 }
 
+// Interrupted recoveries raise the term of one voter only. That voter then loses its disk, and recovers from the others.
+func TestRecoveredTermCoversFencesOfInterruptedRecoveries(t *testing.T) {
+	requireViolationOnlyWith(t, withoutSpreadRound, func(s *simulator, leader *simulatedReplica, followers []*simulatedReplica) {
+		interrupted, fenced, silent, majorityTerm := followers[0], followers[1], followers[2], leader.core.term
+		s.isDropped = func(message Message) bool {
+			return message.Raft != nil || message.Probe != nil && message.To != fenced.id && (message.To == silent.id || message.Probe.Term > majorityTerm)
+		}
+		for range 3 {
+			interrupted.replaceDisk(newSimulatedDisk())
+			interrupted.startProcess()
+			s.runFor(time.Second)
+			require.Nil(t, interrupted.core.node, "the probing ended")
+		}
+		interrupted.crashProcess(false)
+		lostTerm := fenced.core.term
+		require.Greater(t, lostTerm, majorityTerm)
+		require.Equal(t, majorityTerm, leader.core.term)
+
+		s.isDropped = func(message Message) bool { return message.Raft != nil }
+		fenced.replaceDisk(newSimulatedDisk())
+		fenced.startProcess()
+		require.True(t, s.runUntil(time.Second, func() bool { return fenced.core.node != nil }))
+		if fenced.core.term < lostTerm {
+			s.reportViolation(false, "replica %d has term %d, below term %d that it reported to a fence", fenced.id, fenced.core.term, lostTerm)
+		}
+	})
+}
+
 func (s *simulator) connectReplicas(first, second *simulatedReplica) {
 	delete(s.blockedLinks, link{first.id, second.id})
 	delete(s.blockedLinks, link{second.id, first.id})
