@@ -14,8 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +35,8 @@ const (
 	parameterCount = 64 * 1024
 	waitTimeout    = time.Minute
 	pollInterval   = 20 * time.Millisecond
+	// longMergeTimeout keeps a leader from reassigning the shards of a descheduled aggregator.
+	longMergeTimeout = "SPARSEMERGE_MERGE_TIMEOUT=10m"
 )
 
 func TestMain(m *testing.M) { clustertest.RunTests(m) }
@@ -129,16 +129,21 @@ type firm struct {
 	trainer   *member.TrainerClient
 }
 
-func startConsortium(t *testing.T, aggregatorCount int) *consortium {
+// startConsortium adds environment, which holds NAME=VALUE pairs, to that of the nodes.
+func startConsortium(t *testing.T, aggregatorCount int, environment ...string) *consortium {
 	t.Helper()
-	cluster := clustertest.StartCluster(t, 3, aggregatorCount)
+	cluster := clustertest.CreateCluster(t, 3, aggregatorCount)
+	for _, node := range cluster.ListNodes() {
+		node.Environment = append(node.Environment, environment...)
+	}
+	clustertest.StartNodes(t, cluster)
 	return &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
 }
 
 // startTraining returns a consortium whose run has published version 1 from two members.
-func startTraining(t *testing.T, aggregatorCount int) (*consortium, []*firm) {
+func startTraining(t *testing.T, aggregatorCount int, environment ...string) (*consortium, []*firm) {
 	t.Helper()
-	c := startConsortium(t, aggregatorCount)
+	c := startConsortium(t, aggregatorCount, environment...)
 	firms := []*firm{c.inviteFirm("first"), c.inviteFirm("second")}
 	c.writeAdapter("initial")
 	c.createRun("initial")
@@ -276,20 +281,6 @@ func (s shell) completeRound(firms []*firm, submit func(index int, task *member.
 	})
 	require.Equal(s.t, len(firms), run.LastPublication.SavedCount)
 	return run
-}
-
-// countMergedEntries returns the entries that each server merges in the round that trainRound completes. It repeats the
-// round only if a coordinator has logged that it reassigned a late shard, which a descheduled aggregator causes.
-func (c *consortium) countMergedEntries(trainRound func() protocol.RunStatus) map[string]int64 {
-	const maximumRoundCount = 5
-	for roundCount := 1; ; roundCount++ {
-		run := trainRound()
-		lateShard := regexp.MustCompile(fmt.Sprintf(`"shard reassigned".* job=%s/%d .*aggregator is too slow`, run.ID, run.Version))
-		if !slices.ContainsFunc(c.cluster.Coordinators, func(node *localcluster.Node) bool { return lateShard.MatchString(node.ReadLogTail()) }) {
-			return run.LastPublication.EntryCounts
-		}
-		require.Less(c.t, roundCount, maximumRoundCount, "a shard was late in every round")
-	}
 }
 
 // attachTrainers keeps a task request of each firm open. Without one, a firm is reported as not training after 15 s.

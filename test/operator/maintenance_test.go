@@ -79,14 +79,14 @@ func TestRollingRestartKeepsTheRunGoing(t *testing.T) {
 
 func TestAddAndRemoveAggregator(t *testing.T) {
 	t.Parallel()
-	c, firms := startTraining(t, 1)
+	c, firms := startTraining(t, 1, longMergeTimeout)
 	c.attachTrainers(firms)
 	trainRound := func() protocol.RunStatus { return c.trainRound(firms...) }
 	added := runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress())
 	require.Contains(t, listWarnings(c.getReport()), "aggregator_missing")
 	process := c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
 	c.runCommand("cluster", "wait")
-	require.Positive(t, c.countMergedEntries(trainRound)[added.Address])
+	require.Positive(t, trainRound().LastPublication.EntryCounts[added.Address])
 
 	c.runCommand("cluster", "remove-aggregator", "2")
 	require.NoError(t, process.StopProcess())

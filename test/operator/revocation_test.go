@@ -85,10 +85,10 @@ func (c *consortium) requireRevocation(credentials *identity.Credentials, nodes 
 
 func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	t.Parallel()
-	c, firms := startTraining(t, 1)
+	c, firms := startTraining(t, 1, longMergeTimeout)
 	removed := c.cluster.Aggregators[0]
 	trainRound := func() protocol.RunStatus { return c.trainRound(firms...) }
-	require.Positive(t, c.countMergedEntries(trainRound)[removed.Address])
+	require.Positive(t, trainRound().LastPublication.EntryCounts[removed.Address])
 	c.runCommand("cluster", "remove-aggregator", "1")
 	require.Zero(t, trainRound().LastPublication.EntryCounts[removed.Address])
 	require.True(t, removed.IsRunning())
@@ -99,7 +99,7 @@ func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	require.Equal(t, removed.Name, added.Name)
 	c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
 	c.runCommand("cluster", "wait")
-	require.Positive(t, c.countMergedEntries(trainRound)[added.Address])
+	require.Positive(t, trainRound().LastPublication.EntryCounts[added.Address])
 }
 
 func TestRevocationEndsEveryEarlierCertificate(t *testing.T) {

@@ -3,9 +3,11 @@ package operator_test
 import (
 	"archive/zip"
 	"bytes"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/operator/evidence"
+	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
@@ -42,7 +45,7 @@ func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	previousBinary, cluster := buildRelease(t, commit), clustertest.CreateCluster(t, 3, 2)
 	for _, node := range cluster.ListNodes() {
-		node.Binary = previousBinary
+		node.Binary, node.Environment = previousBinary, append(node.Environment, longMergeTimeout)
 	}
 	clustertest.StartNodes(t, cluster)
 	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
@@ -61,6 +64,7 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		run = c.trainWithCommonDirection(firms[len(firms)-run.Round.Descriptor.RosterCount:], nil)
 		return run
 	}
+	addresses := []string{cluster.Aggregators[0].Address, cluster.Aggregators[1].Address}
 	for _, node := range cluster.ListNodes() {
 		require.NoError(t, node.StopProcess())
 		node.Binary = clustertest.GetBinary(t)
@@ -69,7 +73,10 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		if !acceptsMembers {
 			continue
 		}
-		require.Len(t, c.countMergedEntries(trainRound), len(cluster.Aggregators), "aggregators of both releases merge")
+		// A leader of the earlier release ignores longMergeTimeout. It leads only while all aggregators have its release.
+		if trainRound(); !slices.ContainsFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node.Binary == previousBinary }) {
+			require.ElementsMatch(t, addresses, slices.Collect(maps.Keys(run.LastPublication.EntryCounts)), "aggregators of both releases merge")
+		}
 	}
 	if commit != "5e530a3" && !acceptsMembers { // The coordinators refuse an agent of 0.1.0 itself.
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
