@@ -125,3 +125,16 @@ func TestInvalidInputIsRefusedWhileRoundsCloseOnTime(t *testing.T) {
 	require.Less(t, report.PeakResidentBytes, int64(256<<20))
 	require.Less(t, report.Usage[len(report.Usage)-1].DiskBytes, int64(16<<20))
 }
+
+// The pipelined agent misses each of these rounds, because its trainer waits for the checker.
+func TestResidualsAreCheckedAfterEmptyRounds(t *testing.T) {
+	const emptyRoundCount = 10
+	options := getAsynchronousOptions(5)
+	options.DeadlineSeconds = 2
+	f := startFixture(t, options)
+	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetProgress().Version >= 3 }))
+	lastVersion := f.getStatus().Runs[0].Version + emptyRoundCount
+	f.waitUntil("the empty rounds have passed", func() bool { return f.getStatus().Runs[0].Version >= lastVersion })
+	require.Empty(t, f.getManifest(lastVersion).Updates)
+	f.requireNoViolation()
+}

@@ -104,9 +104,6 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 // waitForAgents waits until every agent has offered a task, and so had its residual checked, after the last round.
 func (s *Session) waitForAgents(ctx context.Context) error {
 	version := s.Workload.GetProgress().Version
-	for _, trainer := range s.Trainers {
-		trainer.SwitchToLockstep()
-	}
 	for {
 		index := slices.IndexFunc(s.Trainers, func(trainer *loadgen.Trainer) bool { return trainer.GetCheckedRound() <= version })
 		if index < 0 {

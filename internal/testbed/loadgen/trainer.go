@@ -100,14 +100,6 @@ func (t *Trainer) SimulateCrash() (restart func()) {
 	return t.startTasks
 }
 
-// SwitchToLockstep stops the agent from taking updates without a delta. After several empty rounds it would take one as
-// soon as each round opens, which leaves no task at which the residual can be checked.
-func (t *Trainer) SwitchToLockstep() {
-	t.Stop()
-	t.client.Mode = agent.ModeLockstep
-	t.startTasks()
-}
-
 // PauseTraining holds the next delta back, so that it misses its round.
 func (t *Trainer) PauseTraining() (resume func()) {
 	t.pauseMutex.Lock()
