@@ -7,10 +7,10 @@ work also used. One failure was the system's; see the returning member in [reser
 | --- | --- | --- |
 | a former sign flipper's honest delta arrives within a 1 s round (failed 3 of 3 runs) | its agent sent the negated residual, and screening suspended it again | trains that member in lockstep mode |
 | a client has an idle connection when replies begin to be dropped | it reconnected, and no handshake could end | lets handshakes pass |
-| the final residual check happens within about five empty rounds | the agent's backoff made it take an update as each round opened | switches the trainers to lockstep mode for that check |
+| the final residual check happens within about five empty rounds | the agent's backoff made it take an update as each round opened | is unchanged; that was [a bug](bug-no-task-after-empty-rounds.md) |
 | a member without requests is not absent within 3 s | closed the round empty | keeps the members polling |
-| no aggregator is descheduled for 600 ms | reassigned the shard | repeats the round if that was logged, at most four times |
-| no replica loses its leader during 60 submits | transferred blobs again | repeats the measurement if a request was repeated, at most four times |
+| no aggregator is descheduled for 600 ms | reassigned the shard | sets a long merge timeout in the test binary |
+| no replica loses its leader during 60 submits | transferred blobs again | allows one transfer for each submit that it made |
 | the status is read within 15 s of a round | warned of too few trainers | keeps task requests open |
 | 530 handshakes take less than 20 s | timed out the first stalled upload | connects first |
 | two reports are requested in the same second | stated two different durations | ignores that duration |

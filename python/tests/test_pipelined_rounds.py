@@ -4,6 +4,7 @@ import itertools
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy
 import pytest
@@ -71,12 +72,18 @@ def test_every_step_is_submitted_once_while_the_weights_follow_the_versions(cons
     assert {point["version"] for point in consortium.get_run()["losses"]} == member.losses.keys() >= {0, 5}
 
 
+def read_scheduled_time():
+    """Returns the monotonic time, less this thread's waits for a processor if the kernel reports them."""
+    path = Path("/proc/thread-self/schedstat")
+    return time.monotonic() - (int(path.read_text().split()[1]) / 1e9 if path.exists() else 0)
+
+
 def test_training_outlasts_a_stopped_agent_for_a_bounded_time(consortium, base_directory, deltas):
     model = create_model(base_directory)
     directory = start_run(consortium, model, base_directory, rounds=3, **SETTINGS)
     agent = consortium.start_process("agent", consortium.binary, "member", "agent", "--directory", directory)
     wait_until((directory / "agent.address").exists)
-    first_round_times, later_times = [], []
+    first_round_times, later_times, round_start_times = [], [], {}
 
     def resume_agent():
         """Returns the start times of the steps after round 1 that preceded the resumption."""
@@ -92,9 +99,12 @@ def test_training_outlasts_a_stopped_agent_for_a_bounded_time(consortium, base_d
             if not first_round_times:
                 agent.send_signal(signal.SIGSTOP)
                 resumption = executor.submit(resume_agent)
+            round_start_times.setdefault(current_round.number, read_scheduled_time())
             (first_round_times if current_round.number == 1 else later_times).append(time.monotonic())
 
     overlap_times = resumption.result()
+    first_time, second_time, *_ = round_start_times.values()
+    assert second_time - first_time < 4, "round 2 waited for the agent"
     # The process can be descheduled between the last check of the time and the start of the last step.
     assert all(step_time - overlap_times[0] < 3.5 for step_time in overlap_times[:-1])
     assert deltas[0][0] == len(first_round_times)

@@ -60,9 +60,8 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
 		run = c.trainWithCommonDirection(firms, firms[0])
 	}
-	trainRound := func() protocol.RunStatus {
+	trainRound := func() {
 		run = c.trainWithCommonDirection(firms[len(firms)-run.Round.Descriptor.RosterCount:], nil)
-		return run
 	}
 	addresses := []string{cluster.Aggregators[0].Address, cluster.Aggregators[1].Address}
 	for _, node := range cluster.ListNodes() {
