@@ -5,6 +5,7 @@ import http.server
 import io
 import json
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -12,6 +13,7 @@ import types
 
 import torch
 from consortium import wait_until
+from tiny_models import VOCABULARY_SIZE
 from transformers import AutoModelForCausalLM
 
 from sparsemerge.agent.progress import format_wait, show_downloads
@@ -20,6 +22,38 @@ LOAD_SCRIPT = """
 from sparsemerge.training.models import create_lora_config, load_model
 load_model("example/base", create_lora_config(4, "CAUSAL_LM"))
 """
+
+OUTAGE_SCRIPT = """
+import sys
+from sparsemerge import SparsemergeError
+from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
+print(len(load_tokenizer("example/base", "1" * 40)))
+load_model("example/base", create_lora_config(4, "CAUSAL_LM"), revision="1" * 40)
+try:
+    load_tokenizer("example/absent", "1" * 40)
+except SparsemergeError as error:
+    print(error)
+"""
+
+
+def test_cached_model_loads_while_the_proxy_cannot_reach_the_hub(base_directory, tmp_path):
+    shutil.copytree(base_directory, tmp_path / "models--example--base" / "snapshots" / ("1" * 40))
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_CONNECT(self):
+            self.send_error(502)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{server.server_port}"
+        variables = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
+        variables |= {"HF_ENDPOINT": f"https://{address}", "https_proxy": f"http://{address}"}
+        variables |= {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "0"}
+        output = subprocess.check_output([sys.executable, "-c", OUTAGE_SCRIPT], env=variables, text=True)
+        server.shutdown()
+
+    assert output.startswith(f"{VOCABULARY_SIZE}\ncannot load the base model 'example/absent'")
+    assert "--base-model" in output
 
 
 def test_model_with_only_bin_files_needs_no_conversion_service(base_directory, tmp_path):

@@ -1,16 +1,20 @@
 """Loads base models and tokenizers."""
 
+import contextlib
 import copy
+import functools
 import importlib.util
 import logging
 import os
 import re
 import warnings
+from pathlib import Path
 from typing import Any
 
 import huggingface_hub.constants
 import torch
 import transformers.modeling_utils
+from huggingface_hub.errors import HfHubHTTPError
 from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model
 from transformers.modeling_layers import GradientCheckpointingLayer
 from transformers.pytorch_utils import Conv1D
@@ -21,6 +25,8 @@ from sparsemerge.training.attention import register_attention
 MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
 # The fused kernels of state-space mixers read these layers' weights directly, which bypasses an adapter.
 FUSED_MIXER_LAYERS = ("x_proj", "dt_proj", "out_proj")
+# The releases of huggingface_hub use different HTTP libraries, from whose base error this class derives.
+DOWNLOAD_ERRORS: tuple[type[Exception], ...] = (OSError, *HfHubHTTPError.__bases__)
 
 
 def create_lora_config(rank: int, task_type: str) -> LoraConfig:
@@ -147,13 +153,20 @@ def _load_pretrained(auto_class: Any, base_model: str, **options: Any) -> Any:
     os.environ["DISABLE_SAFETENSORS_CONVERSION"] = "1"
     if transformers.__version__.startswith("4."):  # These releases ignore the variable.
         transformers.modeling_utils.auto_conversion = lambda *arguments, **keywords: None
+    # The operator chooses the model name, so code from the model's repository must never run at a member.
+    load_files = functools.partial(auto_class.from_pretrained, trust_remote_code=False, **options)
     try:
-        # The operator chooses the model name, so code from the model's repository must never run at a member.
-        return auto_class.from_pretrained(base_model, trust_remote_code=False, **options)
+        return load_files(base_model)
     except ValueError as error:  # Such as an unsupported architecture; the later lines list all supported ones.
         cause = str(error).partition("\n")[0]
         raise SparsemergeError(f"cannot load the base model {base_model!r}: {cause}") from error
-    except OSError as error:
+    except DOWNLOAD_ERRORS as error:
+        # transformers uses its cache after a refused connection, but not after a proxy's error or a timeout. It also
+        # sends requests despite local_files_only, unless it is given a directory.
+        with contextlib.suppress(OSError, ValueError, TypeError):  # The cached files can be incomplete.
+            location = {key: options.get(key) for key in ("revision", "cache_dir")}
+            if isinstance(path := huggingface_hub.try_to_load_from_cache(base_model, "config.json", **location), str):
+                return load_files(str(Path(path).parent))
         raise SparsemergeError(
             f"cannot load the base model {base_model!r}: {error}\n"
             "Without access to huggingface.co, copy the model's directory here and pass it with --base-model"
