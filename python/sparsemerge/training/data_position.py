@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import torch
 from accelerate import skip_first_batches
 from transformers.trainer_utils import has_length
 
@@ -43,7 +44,12 @@ class RepeatingLoader:
             for item in (self._loader, loader):
                 if hasattr(item, "set_epoch"):
                     item.set_epoch(record.epoch)
-            for batch in _iterate_loader(loader):
+            batches = _iterate_loader(loader)
+            # A sampler without its own seed draws the epoch's order from the global generator, at the first batch.
+            with torch.random.fork_rng(devices=[]):
+                torch.default_generator.manual_seed((torch.initial_seed() + record.epoch) % 2**64)
+                first_batches = list(itertools.islice(batches, 1))
+            for batch in itertools.chain(first_batches, batches):
                 record.batch_index += 1
                 yield batch
             if not record.batch_index:
