@@ -136,16 +136,16 @@ def test_quantized_model_with_other_predictions_is_refused(base_directory, tmp_p
             check_model(model, None, "text", specification)
 
 
-def test_running_statistics_must_be_frozen_or_shared():
+def test_running_statistics_must_be_frozen():
     def create_normalized_model(**options):
         layers = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4))
         return get_peft_model(layers, LoraConfig(target_modules=["0"], **options))
 
     shared, unshared = create_normalized_model(modules_to_save=["1"]), create_normalized_model()
-    check_running_statistics(shared.train(), AdapterLayout(shared))
-    check_running_statistics(unshared.eval(), AdapterLayout(unshared))
-    with pytest.raises(SparsemergeError, match=r"1\.running_mean"):
-        check_running_statistics(unshared.train(), AdapterLayout(unshared))
+    for model in (shared, unshared):
+        check_running_statistics(model.eval())
+        with pytest.raises(SparsemergeError, match=r"1\..*running_mean"):
+            check_running_statistics(model.train())
 
 
 def test_text_objective_admits_left_padding_but_no_masked_prompt(base_directory):
@@ -155,6 +155,18 @@ def test_text_objective_admits_left_padding_but_no_masked_prompt(base_directory)
         model(TOKENS.masked_fill(is_prompt, 0), labels=labels)
     with watch_labels(model, "text"), pytest.raises(SparsemergeError, match="labels leave out a prompt"):
         model(input_ids=TOKENS, labels=labels)
+
+
+@pytest.mark.parametrize("padding_count", [0, 3])
+def test_completion_objective_does_not_take_padding_or_the_first_token_for_a_prompt(base_directory, padding_count):
+    model, positions = create_model(base_directory), torch.arange(24).expand_as(TOKENS)
+    inputs = {"input_ids": TOKENS.masked_fill(positions < padding_count, 0)}
+    if padding_count:
+        inputs["attention_mask"] = (positions >= padding_count).long()
+    with watch_labels(model, "completion"), pytest.raises(SparsemergeError, match="labels include the prompts"):
+        model(**inputs, labels=TOKENS.masked_fill(positions < padding_count + 1, -100))
+    with watch_labels(model, "completion"):
+        model(**inputs, labels=TOKENS.masked_fill(positions < padding_count + 2, -100))
 
 
 @pytest.mark.parametrize(

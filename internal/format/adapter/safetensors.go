@@ -24,10 +24,12 @@ const (
 	// maximumParameterCount keeps flat indices within an int32.
 	maximumParameterCount = math.MaxInt32
 	chunkLength           = 1 << 16
+	// counterSuffix ends the name of batch normalization's I64 counter. PEFT needs that tensor, and loads it from F32 too.
+	counterSuffix = ".num_batches_tracked"
 )
 
 var (
-	elementSizes = map[string]int64{"F32": 4, "F16": 2, "BF16": 2, "U8": 1}
+	elementSizes = map[string]int64{"F32": 4, "F16": 2, "BF16": 2, "U8": 1, "I64": 8}
 	floatDTypes  = []string{"F32", "F16", "BF16"}
 )
 
@@ -111,7 +113,8 @@ func checkEntries(entries map[string]headerEntry, dataSize int64) (int, error) {
 	for _, name := range names {
 		entry := entries[name]
 		elementSize, isFactors := elementSizes[entry.DType], entry.DType == "U8" && strings.HasSuffix(name, factorsSuffix)
-		if !isFactors && !slices.Contains(floatDTypes, entry.DType) {
+		isCounter := entry.DType == "I64" && strings.HasSuffix(name, counterSuffix)
+		if !isFactors && !isCounter && !slices.Contains(floatDTypes, entry.DType) {
 			return 0, fmt.Errorf("tensor %q has dtype %q, expected F32, F16 or BF16", name, entry.DType)
 		}
 		elementCount, err := countElements(name, entry.Shape)
@@ -158,6 +161,10 @@ func appendValues(values []float32, dtype string, content []byte) []float32 {
 	case "U8":
 		for _, value := range content {
 			values = append(values, float32(value))
+		}
+	case "I64":
+		for ; len(content) >= 8; content = content[8:] {
+			values = append(values, float32(int64(binary.LittleEndian.Uint64(content))))
 		}
 	case "F16":
 		for ; len(content) >= 2; content = content[2:] {

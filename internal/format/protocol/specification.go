@@ -6,7 +6,7 @@ import "encoding/json"
 type Tensor struct {
 	Name  string `json:"name"`
 	Shape []int  `json:"shape"`
-	DType string `json:"dtype"` // safetensors name: F32, F16 or BF16
+	DType string `json:"dtype"` // safetensors name: F32, F16, BF16, or I64 for a counter
 }
 
 // Format versions of stored specifications.

@@ -52,7 +52,7 @@ class AdapterLayout:
     def split_values(self, values: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Pairs each model tensor with its view of `values`. Leading dimensions of `values` are preserved."""
         for tensor, part in zip(self.tensors, values.split(self.sizes, dim=-1), strict=True):
-            yield tensor, part.view(*values.shape[:-1], *tensor.shape)
+            yield tensor, part.view(values.shape[:-1] + tensor.shape)
 
     @torch.no_grad()
     def load_values(self, values: torch.Tensor) -> None:

@@ -60,7 +60,8 @@ class ModelChange:
     def scale_values(self, factor: float) -> None:
         """Implements LocalChange."""
         for tensor, part in self._layout.split_values(self._reference):
-            tensor.lerp_(part.to(tensor), 1 - factor)
+            if tensor.is_floating_point():  # The counter of batch normalization is an integer.
+                tensor.lerp_(part.to(tensor), 1 - factor)
 
     def shrink_singular_values(self) -> None:
         """Implements LocalChange."""

@@ -97,15 +97,16 @@ def check_trainable_tensors(model: PeftModel, layout: AdapterLayout) -> None:
         )
 
 
-def check_running_statistics(model: PeftModel, layout: AdapterLayout) -> None:
-    """Refuses a model in training mode that updates normalization statistics outside the adapter."""
-    shared = set(layout.tensors)
+def check_running_statistics(model: PeftModel) -> None:
+    """Refuses a model in training mode that updates normalization statistics.
+
+    Outside the adapter, the export would lack them. Inside it, the run's gain could make a variance negative.
+    """
     for name, module in model.named_modules():
         is_updated = module.training and getattr(module, "track_running_stats", False)
-        if is_updated and module.running_mean not in shared and "original_module" not in name:
+        if is_updated and "original_module" not in name:
             raise SparsemergeError(
-                f"training updates {name}.running_mean, which is not part of the run's adapter; "
-                "call eval() on that module, or have it added to modules_to_save"
+                f"training updates {name}.running_mean, which a run cannot merge; call eval() on that module"
             )
 
 
@@ -126,7 +127,7 @@ class ModelMonitor:
         if has_same_children and all(getattr(owner, name) == value for owner, name, value in self._flags):
             return
         check_trainable_tensors(self._model, self._layout)
-        check_running_statistics(self._model, self._layout)
+        check_running_statistics(self._model)
         self._flags = [(item, "requires_grad", item.requires_grad) for item in self._model.parameters()]
         modules = list(self._model.modules())
         self._views = [table.values() for module in modules for table in (module._modules, module._parameters)]
@@ -146,7 +147,7 @@ def watch_labels(model: PeftModel, objective: str | None) -> RemovableHandle:
         if tokens is None or labels is None or not torch.is_grad_enabled():
             return
         handle.remove()
-        check_labels(model, objective, {"input_ids": tokens, "labels": labels})
+        check_labels(model, objective, {**keywords, "input_ids": tokens})
 
     handle = model.register_forward_pre_hook(check_batch, with_kwargs=True)
     return handle
@@ -160,10 +161,12 @@ def check_labels(model: PeftModel, objective: str | None, batch: Mapping[str, to
     if tokens is None or labels is None or tokens.shape != labels.shape:
         return
     is_prompt = (labels == IGNORED_LABEL).cummin(-1).values
+    if isinstance(attention_mask := batch.get("attention_mask"), torch.Tensor) and attention_mask.shape == labels.shape:
+        is_prompt &= attention_mask.bool()
     prompt_token_count = max(len(row[mask].unique()) for row, mask in zip(tokens, is_prompt, strict=True))
     if objective == "text" and prompt_token_count > SPECIAL_PREFIX_TOKEN_COUNT:
         problem = "leave out a prompt; label every token, or have the operator declare 'completion' or 'chat'"
-    elif objective != "text" and prompt_token_count == 0:
+    elif objective != "text" and prompt_token_count <= 1:  # The first token is no target, so collators may mask it.
         problem = f"include the prompts; set the labels outside the responses to {IGNORED_LABEL}"
     else:
         return
