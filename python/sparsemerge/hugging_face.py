@@ -74,6 +74,8 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         objective: The name of what the Trainer trains. It must be the one that the run declares.
     """
     keep_quantized_layers_differentiable(trainer.model)
+    # Outside Trainer.train, an evaluation would permanently round the model and the adapter to 16 bits.
+    trainer.args.bf16_full_eval = trainer.args.fp16_full_eval = False
     _check_trainer(trainer)
     tokenizer = getattr(trainer.processing_class, "tokenizer", trainer.processing_class)
     tokenizer = tokenizer if isinstance(tokenizer, PreTrainedTokenizerBase) else None

@@ -20,7 +20,7 @@ from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
-from sparsemerge.training.attention import register_attention
+from sparsemerge.training.attention import correct_direct_attention, register_attention
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import keep_quantized_layers_differentiable
@@ -168,6 +168,7 @@ class Member:
             if self.coordinate_map:
                 self._model_changes.enter_context(self.coordinate_map.attach_to_model(model, layout))
             self._model_changes.enter_context(master_weights.cast_on_access())
+            self._model_changes.enter_context(correct_direct_attention())
             self._model_changes.enter_context(watch_labels(model, settings.objective))
             if privacy:
                 check_private_tensors(layout)

@@ -16,6 +16,16 @@ def register_attention() -> None:
     transformers.AttentionInterface.register("sdpa", _compute_attention)
 
 
+def correct_direct_attention() -> contextlib.AbstractContextManager[Any]:
+    """Gives the same correct gradients to a model that calls PyTorch's attention directly."""
+    compute_attention = torch.nn.functional.scaled_dot_product_attention
+
+    def compute_centered_attention(query: Any, key: Any, *arguments: Any, **options: Any) -> torch.Tensor:
+        return compute_attention(query, key if key.is_nested else _center_keys(key), *arguments, **options)
+
+    return mock.patch.object(torch.nn.functional, "scaled_dot_product_attention", compute_centered_attention)
+
+
 def assume_unpacked_sequences() -> contextlib.AbstractContextManager[Any]:
     """Skips the search for several sequences in one row, for which transformers waits for the GPU in every pass."""
     return mock.patch("transformers.masking_utils.find_packed_sequence_indices", lambda position_ids: None)
@@ -32,12 +42,16 @@ def _compute_attention(module: Any, query: Any, key: Any, value: Any, attention_
         and _is_plain_causal(module, options)
     ):
         return _compute_causal_attention(query, key, value, options.get("scaling") or query.shape[-1] ** -0.5), None
-    # Subtracting the mean key adds a constant to each query's logits, and so leaves the softmax unchanged.
-    # The fused backward pass recomputes the probabilities from a rounded log-sum-exp. Where the keys share a large
-    # component, as in Pythia, the logits reach 77,000 and that rounding dominates (journal/attention-gradients.md).
-    if torch.is_grad_enabled():
-        key = key - key.detach().mean(-2, keepdim=True)
-    return sdpa_attention_forward(module, query, key, value, attention_mask, **options)
+    return sdpa_attention_forward(module, query, _center_keys(key), value, attention_mask, **options)
+
+
+def _center_keys(key: torch.Tensor) -> torch.Tensor:
+    """Subtracts the mean key, which adds a constant to each query's logits and so leaves the softmax unchanged.
+
+    The fused backward pass recomputes the probabilities from a rounded log-sum-exp. Where the keys share a large
+    component, as in Pythia, the logits reach 77,000 and that rounding dominates (journal/attention-gradients.md).
+    """
+    return key - key.detach().mean(-2, keepdim=True) if torch.is_grad_enabled() else key
 
 
 def _is_plain_causal(module: Any, options: dict[str, Any]) -> bool:

@@ -6,6 +6,7 @@ import logging
 import re
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
+from unittest import mock
 
 import torch
 from torch.nn.utils import parametrize
@@ -49,12 +50,40 @@ def check_precision(model: Any, tokens: list[list[int]], autocast_dtype: torch.d
     if list_quantized_modules(model) or len(devices) > 1 or "flash" in str(model.config._attn_implementation):
         return
     autocast = functools.partial(torch.autocast, model.device.type, dtype, enabled=bool(autocast_dtype))
-    divergence = _compare_with_float32(model, torch.tensor(tokens), model.device, autocast)
+    # Accelerate wraps the outermost forward method in autocast, which would also apply to the float32 pass.
+    with torch.autocast(model.device.type, enabled=False):
+        divergence = _compare_with_float32(model.get_base_model(), torch.tensor(tokens), model.device, autocast)
     if not divergence <= REFUSED_DIVERGENCE:
         raise SparsemergeError(
             f"{dtype} changes this model's predictions by {divergence:.3f} nats, more than {REFUSED_DIVERGENCE}, so "
             "it would train another model than the export; use float32, without mixed precision"
         )
+
+
+class AutocastMonitor:
+    """Applies check_precision to the mixed precision that the training passes use, whoever has enabled it."""
+
+    def __init__(self, model: Any, tokens: list[list[int]]) -> None:
+        self._model, self._tokens = model, tokens
+        self._used_dtypes: set[torch.dtype] = set()
+        self._checked_dtypes: set[torch.dtype] = set()
+
+    def watch_passes(self) -> contextlib.AbstractContextManager[object]:
+        """Records the autocast dtype of each forward pass with gradients."""
+
+        def record_dtype(embedding: torch.nn.Module, arguments: object, output: torch.Tensor) -> None:
+            if torch.is_grad_enabled() and torch.is_autocast_enabled(output.device.type):
+                self._used_dtypes.add(torch.get_autocast_dtype(output.device.type))
+
+        if not self._tokens:
+            return contextlib.nullcontext()
+        return self._model.get_input_embeddings().register_forward_hook(record_dtype)
+
+    def check_used_dtypes(self) -> None:
+        """Checks each recorded dtype once. It must precede a submission, and be called outside a forward pass."""
+        for dtype in self._used_dtypes - self._checked_dtypes:
+            check_precision(self._model, self._tokens, dtype)
+            self._checked_dtypes.add(dtype)
 
 
 @torch.no_grad()
@@ -89,6 +118,8 @@ def _convert_model(model: torch.nn.Module, device: torch.device, dtype: torch.dt
 
         model_scope.enter_context(_convert_tensors(model.buffers(), device, None))
         model_scope.enter_context(_convert_tensors(set(model.parameters()) - block_parameters, device, dtype))
+        for cast in (module for module in model.modules() if isinstance(module, _Cast)):
+            model_scope.enter_context(mock.patch.object(cast, "dtype", dtype))
         for block in blocks:
             model_scope.enter_context(block.register_forward_pre_hook(convert_block))
             model_scope.enter_context(block.register_forward_hook(lambda *_: block_scope.close()))

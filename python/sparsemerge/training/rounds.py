@@ -22,6 +22,7 @@ from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.pipeline import Pipeline
+from sparsemerge.training.precision import AutocastMonitor
 from sparsemerge.training.probes import ModelChange
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
@@ -96,6 +97,7 @@ class RoundLoop:
         self._versions: dict[str, tuple[int, torch.Tensor]] = {}
         self._change = ModelChange(model, layout, self._reference, torch.tensor(probe_tokens))
         self._monitor = ModelMonitor(model, layout)
+        self._autocast_monitor = AutocastMonitor(model, probe_tokens)
         self._controller = RateController()
         self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
         self._unchanged_round_count = self._token_count = 0
@@ -126,6 +128,7 @@ class RoundLoop:
         with (
             tqdm(desc="rounds", unit="round", initial=self.task.version, disable=True if get_rank() else None) as bar,
             self._count_tokens(),
+            self._autocast_monitor.watch_passes(),
             self._pipeline,
         ):
             while self.task.state == "train":
@@ -237,6 +240,7 @@ class RoundLoop:
         if not is_pipelined:
             release_memory()  # The probes, the evaluation and the agent need it next.
         self._monitor.check_model()
+        self._autocast_monitor.check_used_dtypes()
         start_time = time.monotonic()
         self._agent.check_contracts()  # It precedes the ledger's entry, so a withdrawn round spends no budget.
         self._check_seconds = time.monotonic() - start_time

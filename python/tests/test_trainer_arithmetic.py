@@ -1,0 +1,113 @@
+"""Mixed precision and attention kernels that a caller of the Python API has chosen."""
+
+import copy
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+import transformers
+from member_runs import TOKENS, check_equal_logits, load_export, start_run
+from tiny_models import create_model
+from transformers.integrations.sdpa_attention import sdpa_attention_forward
+
+import sparsemerge
+
+# Accelerate's state is global, so a Trainer with mixed precision needs its own process.
+TRAINER_SCRIPT = """
+import sys, sparsemerge, transformers
+from tiny_models import create_model
+rows = [{"input_ids": [1, 2, 3, 4], "labels": [1, 2, 3, 4]}] * 4
+arguments = transformers.TrainingArguments(sys.argv[3], use_cpu=True, report_to="none")
+trainer = transformers.Trainer(create_model(sys.argv[1]), arguments, train_dataset=rows)
+sparsemerge.train(trainer, member_directory=sys.argv[2])
+"""
+
+
+@pytest.fixture
+def sensitive_directory(base_directory, tmp_path):
+    model = create_model(base_directory).unload()
+    model.transformer.h[0].attn.c_proj.bias.data += 100  # Layer normalization removes it, after bfloat16 has rounded.
+    model.save_pretrained(tmp_path / "sensitive")
+    return tmp_path / "sensitive"
+
+
+def train_under_autocast(model, member_directory, is_whole_loop=False):
+    optimizer = torch.optim.AdamW(model.parameters())
+    outer_autocast = torch.autocast("cpu", torch.bfloat16, enabled=is_whole_loop, cache_enabled=False)
+    with sparsemerge.Member(member_directory) as member, outer_autocast:
+        for current_round in member.iterate_rounds(model):
+            for _ in current_round.iterate_steps():
+                optimizer.param_groups[0]["lr"] = current_round.learning_rate
+                optimizer.zero_grad()
+                with torch.autocast("cpu", torch.bfloat16):
+                    loss = model(TOKENS, labels=TOKENS).loss
+                loss.backward()
+                optimizer.step()
+
+
+def count_accepted_deltas(consortium, member_directory):
+    return consortium.run_command("member", "status", "--directory", member_directory)["accepted_sequence"]
+
+
+def test_autocast_that_changes_the_predictions_is_refused(consortium, base_directory, sensitive_directory, tmp_path):
+    member_directory = start_run(consortium, create_model(sensitive_directory), base_directory, rounds=1)
+    for is_whole_loop in (False, True):
+        with pytest.raises(sparsemerge.SparsemergeError, match="bfloat16 changes this model's predictions"):
+            train_under_autocast(create_model(sensitive_directory), member_directory, is_whole_loop)
+    result = subprocess.run(
+        [sys.executable, "-c", TRAINER_SCRIPT, sensitive_directory, member_directory, tmp_path / "output"],
+        cwd=Path(__file__).parent,
+        env={**os.environ, "ACCELERATE_MIXED_PRECISION": "bf16"},
+        capture_output=True,
+        text=True,
+    )
+    assert "bfloat16 changes this model's predictions" in result.stderr
+    assert count_accepted_deltas(consortium, member_directory) == 0
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_autocast_that_preserves_the_predictions_trains(consortium, base_directory, dtype):
+    initial_model = create_model(base_directory, modules_to_save=["ln_f"])
+    member_directory = start_run(consortium, initial_model, base_directory, rounds=2)
+    train_under_autocast(create_model(base_directory, dtype, modules_to_save=["ln_f"]), member_directory)
+    assert count_accepted_deltas(consortium, member_directory) == 2
+
+
+def test_16_bit_evaluation_does_not_round_the_model(consortium, base_directory, tmp_path):
+    member_directory = start_run(consortium, create_model(base_directory), base_directory, rounds=1)
+    rows = [{"input_ids": row, "labels": row} for row in TOKENS]
+    for _ in range(2):  # The second Trainer starts after the run has finished.
+        arguments = transformers.TrainingArguments(tmp_path, use_cpu=True, report_to="none", bf16_full_eval=True)
+        trainer = transformers.Trainer(create_model(base_directory), arguments, train_dataset=rows, eval_dataset=rows)
+        sparsemerge.train(trainer, member_directory=member_directory)
+        assert {parameter.dtype for parameter in trainer.model.parameters()} == {torch.float32}
+    check_equal_logits(trainer.model, load_export(consortium, base_directory))
+
+
+def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(consortium, base_directory, tmp_path):
+    transformers.AttentionInterface.register("direct", sdpa_attention_forward)
+    base_model = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
+    for block in base_model.transformer.h:  # The keys share a large component, as those of Pythia do.
+        block.attn.c_attn.bias.data[:64], block.attn.c_attn.bias.data[64:128] = 3, 5000
+    base_model.save_pretrained(tmp_path / "changed")
+    model = create_model(tmp_path / "changed", init_lora_weights=False)
+    model.config._attn_implementation = "direct"
+    reference = copy.deepcopy(model).double()
+    reference(TOKENS, labels=TOKENS).loss.backward()
+    member_directory = start_run(consortium, model, base_directory, calibrate=False, rounds=1)
+    original_attention = torch.nn.functional.scaled_dot_product_attention
+
+    with sparsemerge.Member(member_directory) as member:
+        for _ in member.iterate_rounds(model):
+            model(TOKENS, labels=TOKENS).loss.backward()
+            break
+
+    actual, expected = (
+        torch.cat([parameter.grad.flatten() for parameter in item.parameters() if parameter.requires_grad])
+        for item in (model, reference)
+    )
+    assert (actual - expected).norm() < 0.01 * expected.norm()
+    assert torch.nn.functional.scaled_dot_product_attention is original_attention
