@@ -1,8 +1,10 @@
+import dataclasses
 import math
 
 import pytest
 
 from sparsemerge import SparsemergeError
+from sparsemerge.agent.client import Task
 from sparsemerge.training.step_size import (
     LIMIT_RATIO,
     MEASUREMENT_INTERVAL,
@@ -108,10 +110,11 @@ def test_a_change_that_is_not_finite_is_an_error():
     ("round_change", "round_number", "epoch_count", "expected_share"),
     [
         (2e-3, 100, 0.9, 1),
-        (2e-3, 100, 5, 0.2),
+        (2e-3, 100, 5, 0.008),
+        (2e-3, 100, 20, 0.001),
         (2e-3, 4, 1000, 1),
-        (2e-3, 8, 1000, 0.5),
-        (0, 100, 5, 0.2),
+        (2e-3, 8, 1000, 0.125),
+        (0, 100, 5, 0.008),
         (0, 0, 5, 1),
     ],
 )
@@ -121,6 +124,28 @@ def test_a_change_is_divided_by_the_passes_over_the_data(round_change, round_num
     controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, round_change, round=round_number))
     controller.finish_round(change, 1, epoch_count)
     assert change.rms == pytest.approx(expected_share * INITIAL_RATE / 2)
+
+
+def test_later_passes_together_count_less_than_the_first():
+    shares = []
+    for number in range(1, 1001):  # 50 passes of 20 rounds.
+        change = RandomWalk(0)
+        change.rms = INITIAL_RATE / 2
+        controller = RateController(dataclasses.replace(PLANNED, round=number))
+        controller.finish_round(change, 1, number / 20)
+        shares.append(change.rms / (INITIAL_RATE / 2))
+    assert sum(shares[20:]) < 0.6 * sum(shares[:20])
+
+
+@pytest.mark.parametrize(
+    ("round_count", "remaining_count", "expected_number"),
+    [(500, 497, 4), (0, 497, 300), (400, 497, 300), (5000, 497, 300)],
+    ids=["after empty rounds", "new duration", "shortened", "extended"],
+)
+def test_round_number_omits_empty_rounds(round_count, remaining_count, expected_number):
+    task = Task("", "train", "", 299, "", "", 300, 1, "", "", 1, 0, INITIAL_RATE)
+    task = dataclasses.replace(task, rounds=round_count, remaining_rounds=remaining_count)
+    assert StepSizes.from_task(task).round == expected_number
 
 
 @pytest.mark.parametrize(("round_number", "is_expected"), [(0, False), (1, True), (SHRINKAGE_ROUND_COUNT + 1, False)])

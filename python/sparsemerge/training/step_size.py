@@ -24,6 +24,10 @@ UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
 SHRINKAGE_ROUND_COUNT = 256
 # A round counts as at most this many passes over the data, so that a member with very little of it still learns.
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
+# All later passes together then count for half of the first one. With an exponent of 1 or 2, the loss rises.
+EPOCH_EXPONENT = 3
+# A smaller change could vanish in the rounding of the weights, and an empty update does not count towards a round.
+MAXIMUM_EPOCH_DIVISOR = 1000
 # Stands for NaN or infinity.
 LARGEST_DIVERGENCE = 100.0
 
@@ -48,8 +52,8 @@ class LocalChange(Protocol):
 class StepSizes:
     """A round's values of the task's fields.
 
-    With `local_divergence` 0, the rate is fixed and the change is submitted as trained. `round` is 0 for private steps
-    and baselines, whose change is only limited.
+    With `local_divergence` 0, the rate is fixed and the change is submitted as trained. `round` omits the empty rounds
+    from the round's number. It is 0 for private steps and baselines, whose change is only limited.
     """
 
     learning_rate: float = 0
@@ -68,7 +72,10 @@ class StepSizes:
         """A member that takes private steps passes their rate, which replaces the planned change."""
         if private_learning_rate is not None:
             return cls(private_learning_rate, task.local_divergence)
-        return cls(task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens, task.round)
+        # `rounds` and `remaining_rounds` count no empty round, but disagree during a change of the run's length.
+        trained_round_count = task.rounds - task.remaining_rounds
+        number = trained_round_count + 1 if task.rounds and 0 <= trained_round_count < task.round else task.round
+        return cls(task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens, number)
 
 
 @dataclasses.dataclass
@@ -100,16 +107,16 @@ class RateController:
     def finish_round(self, change: LocalChange, step_count: int, epoch_count: float = 0) -> None:
         """Limits the change that is about to be submitted, and chooses the next round's rate.
 
-        The change is divided by `epoch_count`, the member's passes over its data in this run, if that exceeds 1.
-        Otherwise the run would memorize the data of small members (journal/repeated-data.md).
+        The change is divided by a power of `epoch_count`, the member's passes over its data in this run, if that
+        exceeds 1. Otherwise the run would memorize the data of small members (journal/repeated-data.md).
         """
         if self.sizes.local_divergence:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
             if self.sizes.has_shrinkage:
                 change.shrink_singular_values()
-            if (divisor := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
-                change.scale_values(1 / divisor)
+            if (epoch_count := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
+                change.scale_values(1 / min(epoch_count**EPOCH_EXPONENT, MAXIMUM_EPOCH_DIVISOR))
         self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
 
     def _limit_change(self, change: LocalChange, step_count: int, progress: float) -> float:
