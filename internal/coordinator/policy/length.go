@@ -24,7 +24,15 @@ const (
 	// fixedTrainingSeconds applies where steps do not follow the round: with local_steps, and in a private run, whose
 	// members size one batch by the round.
 	fixedTrainingSeconds = 60
+	// unmeasuredRoundCount is the least estimate before such a round was measured. It ends with its steps, possibly in a
+	// fraction of its planned length, and a private member cannot recover the budget that a low estimate has spent.
+	unmeasuredRoundCount = 64
 )
+
+// hasFixedSteps reports whether the steps of a round are independent of the time that remains in it.
+func hasFixedSteps(run *round.Run) bool {
+	return run.Settings.LocalSteps > 0 || run.Settings.Privacy.IsRequired()
+}
 
 // getTransferSeconds returns the time that size bytes take on the slowest supported link.
 func getTransferSeconds(run *round.Run, size int64) float64 {
@@ -39,7 +47,7 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 		deltaSize = firstDeltaUpdateCount * uploadSize
 	}
 	transferSeconds := getTransferSeconds(run, uploadSize+deltaSize)
-	isFixed := settings.LocalSteps > 0 || settings.Privacy.IsRequired()
+	isFixed := hasFixedSteps(run)
 	longestSeconds := settings.DeadlineSeconds * latestExpiryPercent / reservationPercent
 	switch trainingSeconds = settings.TrainingSeconds; {
 	case trainingSeconds > 0:
@@ -97,6 +105,9 @@ func countRemainingRounds(run *round.Run, roundSeconds float64) int {
 		roundSeconds = statistics.ComputeMedian(append(slices.Clone(run.RecentRoundTimes), protocol.ConvertSeconds(roundSeconds))).Seconds()
 		if len(run.RecentRoundTimes) == 0 {
 			leastCount = 2 // A quorum can close the round long before its planned end.
+			if hasFixedSteps(run) {
+				leastCount = unmeasuredRoundCount
+			}
 		}
 	}
 	count := math.Round((run.Settings.DurationSeconds - run.TrainedTime.Seconds()) / roundSeconds)

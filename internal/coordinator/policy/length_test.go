@@ -84,6 +84,42 @@ func TestARunWithADurationAnnouncesItsLastRoundAndEndsOnTime(t *testing.T) {
 	}
 }
 
+func TestFirstRoundWithFixedStepsIsNoLargerAShareThanLaterOnes(t *testing.T) {
+	for _, isPrivate := range []bool{false, true} {
+		c := newConsortium(t, 6)
+		c.run.Settings.DurationSeconds, c.run.Settings.TrainingSeconds, c.run.Settings.LocalSteps = 40, 0, 2
+		if isPrivate {
+			c.run.Settings.LocalSteps, c.run.Settings.Privacy = 0, protocol.Privacy{Epsilon: 8, Delta: 1e-7}
+		}
+		firstCount := c.openRound().Descriptor.RemainingRounds
+		for c.run.Round != nil {
+			c.trainRound(time.Second)
+		}
+		require.Equal(t, 40, c.run.TrainedRoundCount)
+		require.GreaterOrEqual(t, firstCount, c.run.TrainedRoundCount)
+	}
+}
+
+func TestPrivateRunCanBeExtendedOnlyBeforeItsLastRound(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.run.Settings.Rounds, c.run.Settings.Privacy = 2, protocol.Privacy{Epsilon: 8, Delta: 1e-7}
+	extendRun := func() int {
+		update := protocol.RunUpdate{Previous: c.run.Settings, Settings: c.run.Settings}
+		update.Settings.Rounds++
+		c.state.ApplyCommand(&round.Command{UpdateRun: &round.UpdateRun{Update: update}})
+		return c.run.Settings.Rounds
+	}
+	c.openRound()
+	require.Equal(t, 3, extendRun())
+	c.trainRound(time.Second)
+	c.trainRound(time.Second)
+	require.Equal(t, 1, c.run.Round.Descriptor.RemainingRounds)
+	require.Equal(t, 3, extendRun())
+	c.trainRound(time.Second)
+	require.Equal(t, 3, extendRun())
+	require.Equal(t, protocol.RunFinished, c.run.GetState())
+}
+
 func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
 	c := newConsortium(t, 6)
 	c.openRound()

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -28,7 +29,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if err := run.checkUpdate(c.Update); err != nil {
 		return decision{}, err
 	}
-	if err := s.checkMinimum(run, c.Update.Settings); err != nil {
+	if err := cmp.Or(s.checkMinimum(run, c.Update.Settings), s.checkPrivateExtension(run, c.Update.Settings)); err != nil {
 		return decision{}, err
 	}
 	return newEffect(func(log auditor) {
@@ -102,6 +103,17 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 			next, memberCount, run.Name)
 	}
 	return nil
+}
+
+// checkPrivateExtension refuses further rounds after the one for which the members spend the rest of the run's budget.
+func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) error {
+	hasOpenedLastRound := run.IsComplete() || (run.Round != nil && run.Round.Descriptor.RemainingRounds == 1)
+	hasSameLength := settings.DurationSeconds == run.Settings.DurationSeconds && (settings.DurationSeconds > 0 || settings.Rounds == run.Settings.Rounds)
+	if !s.HasFormat(ResultFormatVersion) || !settings.Privacy.IsRequired() || !hasOpenedLastRound || hasSameLength {
+		return nil
+	}
+	return protocol.NewRefusal(protocol.CodeConflict,
+		"cannot extend run %q, because its last round uses up privacy.epsilon; `sparsemerge run continue` starts a run with a further budget", run.Name)
 }
 
 func refuseLowerMinimum(previous, next int) error {
