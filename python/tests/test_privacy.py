@@ -72,6 +72,7 @@ def test_repeated_rounds_and_an_extension_stay_within_the_budget(tmp_path, epsil
     plans = spend_rounds(tmp_path, "a", [1, 1, 2, 2], epsilon) + spend_rounds(
         tmp_path, "a", [3, 5, 6, 6], epsilon, rounds=6
     )
+    assert plans.pop().sample_rate == 0, "the repeated last round has no budget, and so must read no contract"
     assert len(plans) == 7
     assert 0.999 * epsilon < Ledger.read_file(tmp_path).compute_spent_epsilon() <= epsilon
     accountant = PRVAccountant()

@@ -358,8 +358,9 @@ def test_processes_together_sample_a_contract_at_most_once(consortium, adapter_d
 
 @pytest.mark.parametrize("batch_size", [320, 640])
 def test_step_along_the_gradient_does_not_grow_with_the_batch(
-    consortium, adapter_directory, base_directory, batch_size
+    consortium, adapter_directory, base_directory, batch_size, monkeypatch
 ):
+    monkeypatch.setattr("sparsemerge.privacy.step_size.FULL_RATE_MEMBER_COUNT", 1)
     directory = consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)
     model = create_model(base_directory)

@@ -68,6 +68,7 @@ class Task:
     noise_tokens: float = 0
     progress: float = 0
     remaining_rounds: int = 0
+    roster_count: int = 0
     privacy: dict[str, float] | None = None
 
 

@@ -81,7 +81,11 @@ class BudgetAccount:
         return self._entry.step_count > 0 and task.progress == self._entry.last_progress
 
     def plan_round(self, task: Task, sample_rate: float, step_count: int) -> RoundPlan | None:
-        """Returns a plan that spends the round's share of the tighter budget, or None if a budget is used up."""
+        """Returns a plan that spends the round's share of the tighter budget, or None if a budget is used up.
+
+        If a lost delta of the same round has used it up, the plan samples no contract, which costs nothing. Its noise
+        still gives an update, without which a small run could not finish.
+        """
         if task.privacy != self._run.privacy:
             raise SparsemergeError(
                 f"round {task.round} has privacy {task.privacy}, but the run has {self._run.privacy}"
@@ -106,6 +110,8 @@ class BudgetAccount:
         plan = max(plans, key=lambda plan: plan.noise_multiplier)
         if math.isfinite(plan.noise_multiplier):
             return plan
+        if self.is_round_repeated(task):
+            return RoundPlan(step_count, sample_rate=0, noise_multiplier=1)
         if ledger.budget_source == "unknown" and not entry.step_count:  # Leaving the run could not be undone.
             raise SparsemergeError(
                 f"earlier runs have used up the privacy budget: {self.describe_budget()}; pass --no-epsilon once if "

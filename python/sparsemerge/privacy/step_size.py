@@ -18,6 +18,8 @@ ORDINARY_GAIN_RATIO = 3
 MAXIMUM_ROUND_NOISE = 0.025
 # Below this batch size per unit of noise multiplier, that limit falls in proportion, or noise would damage the model.
 FULL_RATE_SIGNAL = 50
+# Fewer members average less noise away and get no lower gain, so each of them needs proportionally more signal.
+FULL_RATE_MEMBER_COUNT = 16
 # A round takes as many stable steps as keep the root mean square of its noise at this value.
 EXPECTED_ROUND_NOISE = 0.015
 
@@ -38,7 +40,8 @@ def compute_learning_rate(task: Task, sequence_length: int, step_count: int, sig
     stable_rate = _compute_stable_rate(sequence_length, signal)
     if not task.privacy:
         return min(task.learning_rate, stable_rate / (ORDINARY_GAIN_RATIO * step_count))
-    noise_limit = MAXIMUM_ROUND_NOISE * min(step_count**-0.5, signal / FULL_RATE_SIGNAL)
+    member_share = min(1, task.roster_count / FULL_RATE_MEMBER_COUNT) or 1  # An earlier agent omits the count.
+    noise_limit = MAXIMUM_ROUND_NOISE * min(step_count**-0.5, member_share * signal / FULL_RATE_SIGNAL)
     return min(stable_rate, max(task.learning_rate / math.sqrt(step_count), noise_limit))
 
 
@@ -54,4 +57,4 @@ def _is_rate_derived(task: Task) -> bool:
 
 
 def _compute_stable_rate(sequence_length: int, signal: float) -> float:
-    return STABLE_STEP_SIZE / (math.sqrt(sequence_length) * signal)
+    return STABLE_STEP_SIZE / (math.sqrt(sequence_length) * signal) if signal else math.inf

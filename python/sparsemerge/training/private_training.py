@@ -101,15 +101,13 @@ class PrivateTraining:
     def skip_repeated_round(self, task: Task) -> bool:
         """Returns whether the last delta's round closed empty, and if so records a zero delta for `task`.
 
-        The same holds for a last round that was charged before a restart, because it has spent the whole remainder.
         The agent then builds the update from the residual. That is post-processing, so it spends nothing.
         It precedes start_round, and raises SparsemergeError if the ledger lacks a release.
         """
 
         def record_zero_delta() -> bool:
             self._account.check_ledger(status)
-            needs_no_steps = status["is_delta_unsent"] or task.remaining_rounds == 1
-            if is_repeated := needs_no_steps and self._account.is_round_repeated(task):
+            if is_repeated := status["is_delta_unsent"] and self._account.is_round_repeated(task):
                 self._account.record_delta(task)
             return is_repeated
 
