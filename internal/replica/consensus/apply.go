@@ -27,6 +27,8 @@ type Task struct {
 	snapshot  bool
 
 	termStarts termStarts // of the snapshot to restore
+	// requiresAllBlobs discards a snapshot with a missing blob, because no follower could install it.
+	requiresAllBlobs bool
 
 	state  []byte
 	blobs  []digest.Digest
@@ -136,7 +138,7 @@ func (c *Core) isSnapshotDue() bool {
 func (c *Core) queueCompaction(task *Task) {
 	applied := &c.applied
 	applied.snapshotRunning = false
-	if applied.position.Index <= applied.restoredIndex {
+	if applied.position.Index <= max(applied.snapshotIndex, applied.restoredIndex) || task.requiresAllBlobs && !c.hasBlobs(task.blobs) {
 		return
 	}
 	applied.snapshotIndex, applied.blobBytes = applied.position.Index, 0

@@ -46,11 +46,17 @@ type Health struct {
 
 // getDiskError returns the reason why this replica should not lead, or nil.
 func (c *Core) getDiskError() error {
+	if c.storage.failure == nil && c.isDiskHung() {
+		return fmt.Errorf("a file operation has not returned for %v", diskTimeout)
+	}
+	return c.getDiskFailure()
+}
+
+// getDiskFailure returns the recent error of a file operation, or nil. It is nil for a disk that only hangs.
+func (c *Core) getDiskFailure() error {
 	switch {
 	case c.storage.failure != nil:
 		return c.storage.failure
-	case c.isDiskHung():
-		return fmt.Errorf("a file operation has not returned for %v", diskTimeout)
 	case c.tickCount < c.election.blobFailureTick+blobFailureTicks:
 		return c.election.blobFailure
 	default:
@@ -147,7 +153,7 @@ func (c *Core) checkLeaderDisk() {
 	if age := c.getBlobOperationAge(); age >= hungBlobDuration {
 		latency = max(latency, age)
 	}
-	diskError := c.getDiskError()
+	diskError := c.getDiskFailure() // A hung disk counts only by its latency, because the followers may share the stall.
 	if diskError == nil && latency < slowDiskMargin {
 		return
 	}

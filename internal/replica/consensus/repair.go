@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"sparsemerge/internal/format/digest"
@@ -19,8 +20,8 @@ const (
 var ErrNoCopy = errors.New("no member has the blob")
 
 type repair struct {
-	isRunning, isLost bool
-	retryTick         int
+	isRunning, hasFailed, isLost bool
+	retryTick                    int
 }
 
 // repairState holds the blobs that the log refers to and that the disk lacks. They are fetched until they are present.
@@ -30,6 +31,7 @@ type repairState struct {
 	queue                   []digest.Digest
 	runningCount, lostCount int
 	nextPassTick            int
+	nextSnapshotTick        int
 }
 
 // ReportMissingBlob tells the Core that a blob has turned out to be corrupt or absent.
@@ -57,6 +59,7 @@ func (c *Core) tickRepairs() {
 	if len(repairs.blobs) == 0 || len(repairs.queue) > 0 || c.tickCount < repairs.nextPassTick {
 		return
 	}
+	c.compactAfterFailedRepair()
 	remaining := make(map[digest.Digest]*repair)
 	repairs.runningCount, repairs.lostCount, repairs.nextPassTick = 0, 0, c.tickCount+repairPassTicks
 	for _, name := range c.listReferencedBlobs() {
@@ -77,6 +80,26 @@ func (c *Core) tickRepairs() {
 	c.startRepairs()
 }
 
+// compactAfterFailedRepair drops the log's references to blobs that no reachable peer has and that the state no longer
+// retains. A follower cannot append an entry without its blobs, but it can install a later snapshot.
+func (c *Core) compactAfterFailedRepair() {
+	repairs, applied, storage := &c.repairs, &c.applied, &c.storage
+	if c.recovery != nil || !slices.ContainsFunc(slices.Collect(maps.Values(repairs.blobs)), func(pending *repair) bool { return pending.hasFailed }) {
+		return
+	}
+	if c.hasBlobs(storage.snapshotBlobs) {
+		c.compactEntries(storage.snapshotIndex)
+	}
+	if !applied.snapshotRunning && c.tickCount >= repairs.nextSnapshotTick {
+		applied.snapshotRunning, repairs.nextSnapshotTick = true, c.tickCount+lostRepairTicks
+		c.output.Tasks = append(c.output.Tasks, &Task{snapshot: true, requiresAllBlobs: true})
+	}
+}
+
+func (c *Core) hasBlobs(names []digest.Digest) bool {
+	return !slices.ContainsFunc(names, func(name digest.Digest) bool { return !c.config.Blobs.HasBlob(name) })
+}
+
 func (c *Core) startRepairs() {
 	repairs := &c.repairs
 	for ; len(repairs.queue) > 0 && repairs.runningCount < maximumRepairCount; repairs.queue = repairs.queue[1:] {
@@ -93,7 +116,7 @@ func (c *Core) completeRepair(name digest.Digest, err error) {
 	if pending == nil || !pending.isRunning {
 		return
 	}
-	pending.isRunning = false
+	pending.isRunning, pending.hasFailed = false, err != nil && !errors.Is(err, ErrDiskFailed)
 	repairs.runningCount--
 	if errors.Is(err, ErrNoCopy) {
 		if pending.retryTick = c.tickCount + lostRepairTicks; !pending.isLost {

@@ -262,10 +262,16 @@ func (c *Core) compactLog(completed *batch) {
 	index := snapshot.GetMetadata().GetIndex()
 	_, err := log.CreateSnapshot(index, snapshot.GetMetadata().GetConfState(), snapshot.GetData())
 	checkInvariant(err)
-	if firstIndex, _ := log.FirstIndex(); previousIndex >= firstIndex {
-		checkInvariant(log.Compact(previousIndex))
-	}
+	c.compactEntries(previousIndex)
 	c.setDurableSnapshot(index, completed.content.Blobs, previousIndex)
+}
+
+// compactEntries drops the entries up to lastIndex, which a durable snapshot must cover, and unpins their blobs.
+func (c *Core) compactEntries(lastIndex uint64) {
+	if firstIndex, _ := c.config.Disk.Log.FirstIndex(); lastIndex >= firstIndex {
+		checkInvariant(c.config.Disk.Log.Compact(lastIndex))
+	}
+	c.storage.entryReferences = releaseReferences(c.storage.entryReferences, lastIndex)
 }
 
 func (c *Core) deliverResponses(completed *batch) {
