@@ -10,4 +10,4 @@
 
 **Cost.** The scrubber reads all blobs once an hour, in at most 5% of the disk's time.
 
-**Tests.** `TestMissingBlobsAreFetchedUntilTheyArePresent`, `TestStatusCountsMissingAndLostBlobs`, `TestScrubberRepairsBlobThatNobodyReads`, `TestOpenSurvivesTemporaryFileThatCannotBeDeleted`. The damaged inode needs a mounted image, and was checked only on real processes.
+**Tests.** `TestMissingBlobsAreFetchedUntilTheyArePresent`, `TestStatusCountsMissingAndLostBlobs`, `TestScrubberRepairsBlobThatNobodyReads`, `TestOpenSurvivesTemporaryFileThatCannotBeDeleted`. `TestFileWithUnreadableInodeCountsAsMissingAtStart` makes `lstat` fail through a directory without the search permission.

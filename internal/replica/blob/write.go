@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -86,6 +87,24 @@ func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) 
 	}
 	staged.name = digest.Digest(hash.Sum(nil))
 	return staged, nil
+}
+
+// RestoreFromFile makes a blob present if its file is intact, as after a transient read error. It stores the
+// content again, because the file may never have been synced.
+func (s *Store) RestoreFromFile(name digest.Digest) error {
+	file, err := os.Open(s.getPath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := new(record).verifyFile(name, file, &s.health); err != nil {
+		return err
+	}
+	staged, err := s.StageBlob(name, file)
+	if err != nil {
+		return err
+	}
+	return staged.CommitBlob()
 }
 
 func (s *Store) recordWriteFailure(err error) error {

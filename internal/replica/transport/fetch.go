@@ -71,8 +71,12 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 		delay = fetchRetryInterval
 	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(t.addresses)), func(id uint64) bool { return !isLacking[id] }) {
+	memberIDs := slices.Collect(maps.Keys(t.addresses))
+	t.mutex.Unlock()
+	if !slices.ContainsFunc(memberIDs, func(id uint64) bool { return !isLacking[id] }) {
+		if t.config.Store.RestoreFromFile(fetch.Digest) == nil {
+			return nil
+		}
 		cause = consensus.ErrNoCopy
 	}
 	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
