@@ -6,6 +6,7 @@
 
 **Cause.** A restored run is hidden from members, and every conclusive refusal was logged.
 
-**Fix.** An update for a run that a restore has ended or erased is counted without a member.
+**Fix.** A request for a restored run is refused before admission. After the restore of a run, an update for an unknown run,
+which may have been created after the backup, is counted without a member.
 
 **Test.** `TestEveryMemberRouteHidesARestoredRun`.

@@ -74,17 +74,13 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 	return err
 }
 
-// isRunEndedByRestore reports whether a restore has ended run or may have erased it. An update for it is not its member's fault.
-func (c *coordinator) isRunEndedByRestore(id protocol.RunID) (isEnded bool) {
+// isRunErasedByRestore reports whether run id may have been created after a restored backup. An update for it is not its member's fault.
+func (c *coordinator) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
 	c.machine.readState(func(state *round.State) {
-		isRestored := func(run *round.Run) bool { return run.Ending == protocol.RunRestored }
-		if run, err := state.FindRun(id); err == nil {
-			isEnded = isRestored(run)
-		} else {
-			isEnded = slices.ContainsFunc(state.Runs, isRestored)
-		}
+		_, err := state.FindRun(id)
+		isErased = err != nil && slices.ContainsFunc(state.Runs, func(run *round.Run) bool { return run.Ending == protocol.RunRestored })
 	})
-	return isEnded
+	return isErased
 }
 
 // logRefusal commits the record of a refused update before the member learns of it, and returns the error to send.
@@ -97,7 +93,7 @@ func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, c
 		c.counts.addRefusedUpdate(record.Member, refusal.Code)
 		return cause
 	}
-	if refusal.Code == protocol.CodeNotFound && c.isRunEndedByRestore(record.Run) {
+	if refusal.Code == protocol.CodeNotFound && c.isRunErasedByRestore(record.Run) {
 		c.counts.addRefusal(refusal.Code)
 		return cause
 	}

@@ -40,6 +40,10 @@ func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	}
 	_, err = f.cluster.Operator.Client.WaitForResult(ctx, f.run)
 	require.NoError(t, err)
+
+	laterHeader := protocol.UpdateHeader{Run: protocol.NewRunID(), Member: 1, Round: 1, Weight: memberWeight}
+	_, _, err = member.SubmitUpdate(ctx, laterHeader.Run, f.signUpdate(member.key, laterHeader, 100, 1))
+	require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err), "a run that was created after the backup")
 	status, err := f.cluster.Operator.Client.GetStatus(ctx)
 	require.NoError(t, err)
 	require.Zero(t, status.Members[0].CountRefusals(), "the member could not know of the restore")
