@@ -136,5 +136,6 @@ func TestResidualsAreCheckedAfterEmptyRounds(t *testing.T) {
 	lastVersion := f.getStatus().Runs[0].Version + emptyRoundCount
 	f.waitUntil("the empty rounds have passed", func() bool { return f.getStatus().Runs[0].Version >= lastVersion })
 	require.Empty(t, f.getManifest(lastVersion).Updates)
+	require.NoError(t, f.Workload.ReadView(t.Context())) // The final check needs a task after the newest version that a client has seen.
 	f.requireNoViolation()
 }
