@@ -11,5 +11,7 @@ scrape_configs:
           - c1.consortium.example:7400
           - c2.consortium.example:7400
           - c3.consortium.example:7400
+          - c4.consortium.example:7400
+          - c5.consortium.example:7400
           - 192.0.2.21:7401
           - 192.0.2.22:7401
