@@ -2,7 +2,9 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"path/filepath"
 
@@ -39,10 +41,10 @@ func OpenDirectory(directory string) (*Operator, error) {
 		return nil, fmt.Errorf("the certificate in %q has role %q, expected %q",
 			filepath.Join(directory, provision.OperatorDirectory), credentials.Role, identity.RoleOperator)
 	}
-	// Releases up to 0.4.0 stored the revocations only in the coordinators' directories.
+	// Releases up to 0.4.0 stored the revocations only in the coordinators' directories, which another user may own.
 	for _, stored := range listRevocationDirectories(directory, cluster) {
 		revocations, err := identity.ReadRevocations(stored)
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		}
 		credentials.AddRevocations(revocations)
