@@ -110,11 +110,11 @@ def test_a_change_that_is_not_finite_is_an_error():
     ("round_change", "round_number", "epoch_count", "expected_share"),
     [
         (2e-3, 100, 0.9, 1),
-        (2e-3, 100, 5, 0.008),
+        (2e-3, 100, 5, 0.0016),
         (2e-3, 100, 20, 0.001),
         (2e-3, 4, 1000, 1),
-        (2e-3, 8, 1000, 0.125),
-        (0, 100, 5, 0.008),
+        (2e-3, 8, 1000, 0.0625),
+        (0, 100, 5, 0.0016),
         (0, 0, 5, 1),
     ],
 )
@@ -134,7 +134,7 @@ def test_later_passes_together_count_less_than_the_first():
         controller = RateController(dataclasses.replace(PLANNED, round=number))
         controller.finish_round(change, 1, number / 20)
         shares.append(change.rms / (INITIAL_RATE / 2))
-    assert sum(shares[20:]) < 0.6 * sum(shares[:20])
+    assert sum(shares[20:]) < 0.4 * sum(shares[:20])
 
 
 @pytest.mark.parametrize(

@@ -24,8 +24,8 @@ UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
 SHRINKAGE_ROUND_COUNT = 256
 # A round counts as at most this many passes over the data, so that a member with very little of it still learns.
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
-# All later passes together then count for half of the first one. With an exponent of 1 or 2, the loss rises.
-EPOCH_EXPONENT = 3
+# All later passes together then count for a third of the first one. With a lower exponent, the loss rises.
+EPOCH_EXPONENT = 4
 # A smaller change could vanish in the rounding of the weights, and an empty update does not count towards a round.
 MAXIMUM_EPOCH_DIVISOR = 1000
 # Stands for NaN or infinity.
