@@ -22,9 +22,9 @@ ADAPTER_OPTIONS = {
 }
 
 
-def test_whitening_equalizes_scales_and_correlated_directions():
+def whiten_correlated_samples(factor):
     torch.manual_seed(0)
-    samples = (torch.randn(4000, 96) + 0.6 * torch.randn(4000, 5) @ torch.randn(5, 96)) * torch.logspace(0, 1, 96)
+    samples = (torch.randn(4000, 96) + factor * torch.randn(4000, 5) @ torch.randn(5, 96)) * torch.logspace(0, 1, 96)
     moment = SecondMoment(96, 32, samples.device)
     for pass_index in range(3):
         if pass_index:
@@ -33,8 +33,20 @@ def test_whitening_equalizes_scales_and_correlated_directions():
             moment.add_samples(batch)
     whitened = moment.compute_whitening().whiten_rows(samples)
     assert whitened.square().mean().item() == pytest.approx(1, rel=0.05)
+    return samples, whitened
+
+
+def test_whitening_equalizes_scales_and_correlated_directions():
+    samples, whitened = whiten_correlated_samples(0.6)
     assert torch.linalg.cond(samples) > 25
     assert torch.linalg.cond(whitened) < 2.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="whitening does not equalize very dominant directions")
+def test_whitening_equalizes_very_dominant_directions():
+    samples, whitened = whiten_correlated_samples(10)
+    assert torch.linalg.cond(samples) > 300
+    assert torch.linalg.cond(whitened) < 5
 
 
 @pytest.mark.parametrize("name", ADAPTER_OPTIONS)

@@ -234,6 +234,22 @@ def test_fused_layer_with_a_wrong_gradient_is_replaced(base_directory, monkeypat
     assert not check_loaded_trainer(base_directory).uses_fast_kernels
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bfloat16 gradient check admits an error of 25%")
+def test_bfloat16_kernel_with_a_gradient_that_is_15_percent_wrong_is_replaced(base_directory, monkeypatch):
+    compute_gradients = kernels._FrozenLinear.backward
+
+    def compute_wrong_gradients(*arguments):
+        gradients = compute_gradients(*arguments)
+        if gradients[5] is not None:  # That of lora_B.
+            gradients[5].mul_(1.15)
+        return gradients
+
+    monkeypatch.setattr(kernels._FrozenLinear, "backward", staticmethod(compute_wrong_gradients))
+    options = ModelOptions(str(base_directory), "cpu", "bfloat16")
+    trainer, _ = load_trainer(create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
+    assert not trainer.uses_fast_kernels
+
+
 def test_bfloat16_is_chosen_only_if_it_preserves_the_predictions(base_directory, monkeypatch):
     monkeypatch.setattr(precision, "supports_bfloat16", lambda device: True)
     model = create_model(base_directory)

@@ -1,6 +1,7 @@
 package recipe_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/sparsify"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 const (
@@ -42,6 +44,7 @@ func trainQuadratic(t *testing.T, settings recipe.Settings) float64 {
 	}
 
 	for ; input.TrainedRoundCount < roundCount; input.TrainedRoundCount++ {
+		input.Progress = float64(input.TrainedRoundCount) / roundCount
 		plan := recipe.PlanRound(settings, state, input)
 		sums, savedWeight := make([]int32, parameterCount), 0.0
 		for member, residual := range residuals {
@@ -93,12 +96,24 @@ func computeLoss(version []float32) float64 {
 // The loss stays at 1 if the residual is lost.
 func TestErrorFeedbackLearnsWhatTopKAloneMisses(t *testing.T) {
 	settings := recipe.GetDefaultSettings()
-	settings.Density, settings.Decay = 0.03, 0.85
-	require.Less(t, trainQuadratic(t, settings), 0.55, "decay 0.85")
+	settings.Density = 0.03
+	require.Less(t, trainQuadratic(t, settings), 0.4, "default decay")
+	settings.Decay, settings.AnnealFraction = 0.85, 0
+	require.Less(t, trainQuadratic(t, settings), 0.4, "decay 0.85")
 	settings.Decay = 1
 	require.Less(t, trainQuadratic(t, settings), 0.3, "decay 1 keeps all gradient mass")
 	settings.Decay = 0
 	require.Greater(t, trainQuadratic(t, settings), 0.9, "the problem must be unsolvable without error feedback")
+}
+
+func TestErrorFeedbackWithoutDecayLearnsDuringAnnealing(t *testing.T) {
+	settings := recipe.GetDefaultSettings()
+	settings.Density, settings.Decay = 0.03, 1
+	var err error
+	if loss := trainQuadratic(t, settings); loss >= 0.2 {
+		err = fmt.Errorf("the loss is %.2f, expected less than 0.2", loss)
+	}
+	knownbug.ExpectFailure(t, "learning.decay=1 learns slowly beside noisy parameters", err)
 }
 
 func TestDefaultDecaySendsAPersistentEntryThatIsNeverTheLargest(t *testing.T) {
