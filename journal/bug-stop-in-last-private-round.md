@@ -6,6 +6,6 @@
 
 **Cause.** The last round spends the whole remainder before its submission, so its repetition had no budget.
 
-**Fix.** The trainer submits a zero delta for a last round that is already charged, which resends the residual and costs nothing.
+**Fix.** The repeated round [reads no contract](bug-last-private-round.md), which costs nothing.
 
 **Test.** `test_private_trainer_that_dies_after_charging_the_last_round_finishes_the_run`.
