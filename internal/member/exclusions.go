@@ -76,8 +76,9 @@ type exclusionFile struct {
 	path      string
 	isMissing bool
 	// patterns has the digests of those that apply, and namedPatterns also of the lifted ones, in the file's order.
+	// A further line for a pattern has its own digest there, so that an old copy cannot lift a pattern that was added again.
 	patterns, namedPatterns []digest.Digest
-	// knownDigests has namedPatterns, and the digests of untrimmed lines, which releases before 0.5.0 stored.
+	// knownDigests has the digest of each named pattern, and of the untrimmed lines, which releases before 0.5.0 stored.
 	knownDigests map[digest.Digest]bool
 	codes        []string
 }
@@ -91,6 +92,7 @@ func readExclusionFile(directory string) (*exclusionFile, error) {
 	if bytes.IndexByte(content, 0) >= 0 {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "%s contains NUL characters; save it as UTF-8", file.path)
 	}
+	lineCounts := map[digest.Digest]int{}
 	for line := range strings.FieldsFuncSeq(string(content), func(character rune) bool { return character == '\n' || character == '\r' }) {
 		text := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
 		if code, isCode := strings.CutPrefix(text, confirmedPrefix); isCode || text == "" {
@@ -102,9 +104,11 @@ func readExclusionFile(directory string) (*exclusionFile, error) {
 		if !isLifted {
 			file.patterns = append(file.patterns, patternDigest)
 		}
-		if !file.knownDigests[patternDigest] {
-			file.namedPatterns = append(file.namedPatterns, patternDigest)
+		lineDigest := patternDigest
+		if lineCounts[patternDigest]++; lineCounts[patternDigest] > 1 {
+			lineDigest = digest.ComputeSHA256(fmt.Appendf(nil, "%s\n%d", patternDigest, lineCounts[patternDigest]))
 		}
+		file.namedPatterns = append(file.namedPatterns, lineDigest)
 		file.knownDigests[patternDigest], file.knownDigests[digest.ComputeSHA256([]byte(line))] = true, true
 	}
 	return file, nil

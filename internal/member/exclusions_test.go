@@ -64,6 +64,26 @@ func TestRestoredDirectoryRefusesToTrainWithoutItsNewestExclusions(t *testing.T)
 	m.trainRounds(1)
 }
 
+func TestRestoredDirectoryDoesNotLiftAPatternThatWasAddedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	const lifted, addedAgain = "lifted: acme\n", "lifted: acme\nacme\n"
+	oldCopies := map[string]string{}
+	for _, content := range []string{"acme\n", lifted, addedAgain} {
+		m.writeMemberFile("exclusions.txt", content)
+		m.startAgent()
+		m.trainRounds(1)
+		m.waitForTask()
+		oldCopies[content] = m.copyState()
+	}
+	m.restoreOldCopy(oldCopies[lifted])
+	m.requireRefusal("lost or restored")
+	m.writeMemberFile("exclusions.txt", addedAgain)
+	m.trainRounds(1)
+}
+
 func TestOwnBudgetDoesNotReplaceALostPattern(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
