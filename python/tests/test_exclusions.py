@@ -117,6 +117,81 @@ def test_moved_directory_stays_excluded(has_birth_times):
     assert scan_texts("Closed") == PUBLIC
 
 
+def save_by_rename(path, text):
+    """Replaces the inode, as Word does."""
+    Path("saved.tmp").write_text(text)
+    Path("saved.tmp").replace(path)
+
+
+@pytest.mark.parametrize("route", ["move", "symbolic link", "hard link"])
+def test_covered_file_stays_excluded_when_a_save_replaces_its_inode(route):
+    write_files("data/Acme/a.txt")
+    if not fingerprints.compute_fingerprints("member").is_permanent and route == "move":
+        pytest.skip("without birth times, a move stops the scan")
+    scan_texts("Acme")
+    if route == "hard link":
+        Path("data/b.txt").hardlink_to("data/Acme/a.txt")
+    else:
+        Path("data/Acme/a.txt").rename("data/b.txt")
+    if route == "symbolic link":
+        create_link("data/Acme/link.txt", "../b.txt")
+    assert scan_texts() == PUBLIC
+    shutil.rmtree("data/Acme")
+    save_by_rename("data/b.txt", "revised")
+    assert scan_texts() == PUBLIC
+
+
+def test_file_that_is_moved_and_saved_between_two_scans_stops_the_scan(has_birth_times):
+    write_files("data/Acme/a.txt")
+    scan_texts("Acme")
+    save_by_rename(Path("data/Acme/a.txt").rename("data/Sales/a.txt"), "revised")
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match=r"Sales/a.txt may be a file that --exclude 'Acme'"):
+            scan_texts()
+    assert scan_texts("Sales/a.txt") == PUBLIC
+
+
+def test_name_of_a_covered_file_alone_does_not_stop_a_scan(has_birth_times):
+    write_files("data/Acme/public.txt", "data/Acme/a.txt", "data/Acme/b.txt", "other data/b.txt")
+    scan_texts("Acme")
+    assert scan_texts(data="other data") == {"other data/b.txt"}
+    write_files("data/Sales/a.txt")
+    assert scan_texts() == PUBLIC | {"data/Sales/a.txt"}
+    shutil.rmtree("data/Acme")
+    assert scan_texts() == PUBLIC | {"data/Sales/a.txt"}
+    write_files("data/Sales/b.txt")
+    assert scan_texts() == PUBLIC | {"data/Sales/a.txt", "data/Sales/b.txt"}
+
+
+def test_skipped_directory_in_a_covered_one_stays_excluded_after_a_move():
+    write_files("data/Acme/Snapshots/a.txt")
+    if not fingerprints.compute_fingerprints("member").is_permanent:
+        pytest.skip("a directory has no permanent identity without birth times")
+    scan_texts("Acme")
+    Path("data/Acme/Snapshots").rename("data/Evidence")
+    assert scan_texts() == PUBLIC
+
+
+def test_remedy_for_a_copy_with_the_original_time_ends_the_refusal():
+    write_files("data/Acme/a.txt")
+    os.utime("data/Acme/a.txt", (1, 1))
+    scan_texts("Acme")
+    shutil.copy2("data/Acme/a.txt", "data/b.txt")
+    shutil.rmtree("data/Acme")
+    with pytest.raises(SparsemergeError, match="new name and modification time"):
+        scan_texts()
+    Path("data/b.txt").touch()
+    assert scan_texts() == PUBLIC | {"data/Acme/a.txt"}
+
+
+def test_line_of_an_earlier_release_whose_directory_was_deleted_names_its_file():
+    EXCLUSIONS_PATH.write_text("Acme\n")
+    with pytest.raises(SparsemergeError, match=r"'Acme' matches nothing.*member/exclusions.txt"):
+        scan_texts("Acme")
+    EXCLUSIONS_PATH.write_text("")
+    assert scan_texts() == PUBLIC
+
+
 def test_move_between_file_systems_stops_training_and_review():
     write_files("data/Active/Acme/a.txt")
     scan_texts("Active/Acme")

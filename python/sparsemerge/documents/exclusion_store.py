@@ -29,7 +29,7 @@ FORMAT_VERSION = 1
 SCHEMA = """CREATE TABLE exclusions (
     pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_refused INTEGER DEFAULT 0,
     may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
-    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'')"""
+    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'')"""
 LOCK_TIMEOUT_SECONDS = 60
 
 
@@ -78,7 +78,8 @@ def store_patterns(directory: Path, flags: Sequence[str]) -> None:
 def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]:
     """Returns `patterns` with what is stored about them. Writes nothing."""
     with _open_database(directory, is_writable=False) as database:
-        query = "SELECT roots, forms, identities, traits, may_have_character_class FROM exclusions WHERE pattern = ?"
+        query = """SELECT roots, forms, identities, traits, name_traits, may_have_character_class
+            FROM exclusions WHERE pattern = ?"""
         rows = {pattern: database.execute(query, [os.fsencode(pattern)]).fetchone() for pattern in patterns}
     return [_decode_exclusion(pattern, *row) if row else Exclusion(pattern) for pattern, row in rows.items()]
 
@@ -88,18 +89,25 @@ def save_exclusions(directory: Path, exclusions: Sequence[Exclusion]) -> None:
     if not _parse_lines(directory)[0]:
         return
     query = """UPDATE exclusions SET is_refused = ?, may_have_character_class = ?, roots = ?, forms = ?,
-        identities = ?, traits = ? WHERE pattern = ?"""
+        identities = ?, traits = ?, name_traits = ? WHERE pattern = ?"""
     with _open_database(directory, is_writable=True) as database:
         _insert_lines(database, directory)
         for item in exclusions:
             texts = [json.dumps(sorted(values)) for values in (item.roots, item.forms)]
-            blobs = [numpy.fromiter(values, "<i8").tobytes() for values in (item.identities, item.traits)]
+            hash_sets = (item.identities, item.traits, item.name_traits)
+            blobs = [numpy.fromiter(values, "<i8").tobytes() for values in hash_sets]
             flags = [not item.roots, item.may_have_character_class]
             database.execute(query, [*flags, *texts, *blobs, os.fsencode(item.pattern)])
 
 
 def _decode_exclusion(
-    pattern: str, roots: str, forms: str, identities: bytes, traits: bytes, may_have_character_class: int
+    pattern: str,
+    roots: str,
+    forms: str,
+    identities: bytes,
+    traits: bytes,
+    name_traits: bytes,
+    may_have_character_class: int,
 ) -> Exclusion:
     return Exclusion(
         pattern,
@@ -107,6 +115,7 @@ def _decode_exclusion(
         forms=set(json.loads(forms)),
         identities=set(numpy.frombuffer(identities, "<i8").tolist()),
         traits=set(numpy.frombuffer(traits, "<i8").tolist()),
+        name_traits=set(numpy.frombuffer(name_traits, "<i8").tolist()),
         may_have_character_class=bool(may_have_character_class),
     )
 

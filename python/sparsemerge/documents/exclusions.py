@@ -16,8 +16,9 @@ class Exclusion:
     Attributes:
         roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
-        identities: The permanent identity of each file and directory that it has covered.
+        identities: The permanent identity and the path identity of each file and directory that it has covered.
         traits: The traits of the files that it has covered, except those that another file already had.
+        name_traits: The name traits of the files that it covered at the last scan, except those of other files.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
     """
 
@@ -26,6 +27,7 @@ class Exclusion:
     forms: set[str] = dataclasses.field(default_factory=set)
     identities: set[int] = dataclasses.field(default_factory=set)
     traits: set[int] = dataclasses.field(default_factory=set)
+    name_traits: set[int] = dataclasses.field(default_factory=set)
     may_have_character_class: bool = False
 
 

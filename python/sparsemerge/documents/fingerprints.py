@@ -38,6 +38,16 @@ def compute_fingerprints(real_path: str) -> Fingerprints:
     return Fingerprints(identity, bool(birth_time), tuple(map(_compute_hash, traits)))
 
 
+def compute_path_identity(real_path: str) -> int:
+    """Identifies a file that a save has replaced by another inode, as word processors do."""
+    return _compute_hash(("path", real_path))
+
+
+def compute_name_trait(real_root: str, real_path: str) -> int:
+    """Is all that remains of a file below `real_root` that is moved and then replaced by a save."""
+    return _compute_hash(("name", real_root, real_path.rpartition("/")[2]))
+
+
 def _get_birth_time(path: str) -> int:
     """Returns nanoseconds, or 0 if the file system does not report them."""
     buffer = ctypes.create_string_buffer(STATX_SIZE)

@@ -13,10 +13,15 @@ from pathlib import Path
 import numpy
 from tqdm import tqdm
 
-from sparsemerge.documents.exclusion_store import LIFTED_PREFIX, load_exclusions, save_exclusions
+from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, load_exclusions, save_exclusions
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints
+from sparsemerge.documents.fingerprints import (
+    Fingerprints,
+    compute_fingerprints,
+    compute_name_trait,
+    compute_path_identity,
+)
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -146,37 +151,45 @@ class _Walker:
     def find_covered_files(self) -> list[str]:
         """Adds all that the exclusions cover now to them. Returns the reasons for which no file may be read."""
         known_traits = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.traits}
+        known_names = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.name_traits}
+        covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
         covered_traits, matched = set[int](), set[Exclusion]()
         other_traits = array.array("q")  # Pairs of an identity and a trait.
-        suspects: list[tuple[Path, Fingerprints, list[Exclusion]]] = []
+        suspects: list[tuple[Path, int, tuple[int, ...], list[Exclusion]]] = []
+        suspect_traits = known_names | known_traits
         for entry in self.walk_entries(visits_all_routes=True):
             matched |= entry.matches
             if not (fingerprints := entry.fingerprints):
                 continue
+            name_traits = [compute_name_trait(self._real_root, entry.real_path)] if fingerprints.traits else []
+            traits = (*fingerprints.traits, *name_traits)
             if entry.covers:
-                self._add_covers([fingerprints.identity], entry.covers)
-                covered_traits.update(fingerprints.traits)
+                path_identity = compute_path_identity(entry.real_path)
+                self._add_covers([fingerprints.identity, path_identity], entry.covers)
+                covered_traits.update(traits)
                 for exclusion in entry.covers:
                     exclusion.identities.update([fingerprints.identity] if fingerprints.is_permanent else [])
+                    exclusion.identities.add(path_identity)
                     exclusion.traits.update(fingerprints.traits)
+                    covered_names[exclusion].update(name_traits)
             elif not entry.problem:
-                other_traits.extend(value for trait in fingerprints.traits for value in (fingerprints.identity, trait))
+                other_traits.extend(value for trait in traits for value in (fingerprints.identity, trait))
                 class_matches = self._matcher.match_character_classes(entry.route)
-                if class_matches or not known_traits.keys().isdisjoint(fingerprints.traits):
-                    suspects.append((entry.path, fingerprints, class_matches))
+                if class_matches or not suspect_traits.keys().isdisjoint(traits):
+                    suspects.append((entry.path, fingerprints.identity, traits, class_matches))
 
         errors: dict[Exclusion, str] = {}
-        for path, fingerprints, class_matches in suspects:
-            if fingerprints.identity in self._covers:  # A later route has covered it.
+        for path, identity, traits, class_matches in suspects:
+            if identity in self._covers:  # A later route has covered it.
                 continue
             for exclusion in class_matches:
                 errors.setdefault(exclusion, _describe_character_class(exclusion, path))
-            for trait in fingerprints.traits:
-                if trait in known_traits and trait not in covered_traits:  # A copy leaves its original in place.
-                    errors.setdefault(known_traits[trait], _describe_moved_file(known_traits[trait], path))
-        identities, traits = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 2).T
+            for trait in traits:
+                if trait in suspect_traits and trait not in covered_traits:  # A copy leaves its original in place.
+                    errors.setdefault(suspect_traits[trait], _describe_moved_file(suspect_traits[trait], path))
+        identities, trait_values = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 2).T
         is_other = numpy.isin(identities, numpy.fromiter(self._covers, numpy.int64), invert=True)
-        shared_traits = covered_traits.intersection(map(int, traits[is_other])) - known_traits.keys()
+        shared_traits = covered_traits.intersection(map(int, trait_values[is_other])) - known_traits.keys()
         for exclusion in self._exclusions:
             exclusion.traits -= shared_traits
             if exclusion in matched:
@@ -184,8 +197,13 @@ class _Walker:
                 self._matcher.record_match(exclusion)
             elif exclusion.roots:
                 logger.warning("--exclude %r no longer matches a path below %s", exclusion.pattern, self._root)
+            if exclusion in errors:
+                exclusion.name_traits |= covered_names[exclusion] - shared_traits
+            elif self._real_root in exclusion.roots:  # Names are common, so only those of the last scan are kept.
+                exclusion.name_traits = covered_names[exclusion] - shared_traits
         unmatched = [exclusion for exclusion in self._exclusions if not exclusion.roots and exclusion not in errors]
-        return [*errors.values(), *([_describe_unmatched(unmatched, self._root)] if unmatched else [])]
+        location = f", in the command line and in {self._own_directory}/{EXCLUSIONS_FILE_NAME}"
+        return [*errors.values(), *([_describe_unmatched(unmatched, self._root) + location] if unmatched else [])]
 
     def walk_entries(self, visits_all_routes: bool) -> Iterator[_Entry]:
         """With `visits_all_routes`, enters covered directories, and a directory again where other entries may match."""
@@ -240,7 +258,7 @@ class _Walker:
                 entry.matches = self._matcher.match_path(entry.route) if entry.route != location else set()
                 self._match_entry(entry, steps)
             if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
-                entry.covers, entry.problem = set(), Problem(str(entry.path), "skipped", reason)
+                entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
         except OSError as error:
             entry.problem = Problem(str(entry.path), "unreadable", str(error.strerror))
         if is_link and entry.covers and any(is_inside(path, entry.real_path) for path in (location, self._real_root)):
@@ -259,6 +277,7 @@ class _Walker:
         for step in steps:
             fingerprints = entry.fingerprints if step == entry.real_path else compute_fingerprints(step)
             entry.covers.update(self._covers.get(fingerprints.identity, ()))
+            entry.covers.update(self._covers.get(compute_path_identity(step), ()))
 
     def _add_covers(self, identities: Iterable[int], exclusions: set[Exclusion]) -> None:
         added = frozenset(exclusions)
@@ -269,8 +288,8 @@ class _Walker:
 def _describe_moved_file(exclusion: Exclusion, path: Path) -> str:
     return (
         f"{path} may be a file that --exclude {exclusion.pattern!r} has covered, moved from another path; exclude it "
-        f"or its directory, or, to train on it, replace it by a copy with a new name, or change the pattern's line to "
-        f"`{LIFTED_PREFIX} {exclusion.pattern}`"
+        f"or its directory, or, to train on it, replace it by a copy with a new name and modification time, or change "
+        f"the pattern's line to `{LIFTED_PREFIX} {exclusion.pattern}`"
     )
 
 
