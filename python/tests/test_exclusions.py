@@ -172,6 +172,18 @@ def test_skipped_directory_in_a_covered_one_stays_excluded_after_a_move():
     assert scan_texts() == PUBLIC
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="some moves out of an excluded directory are not noticed")
+@pytest.mark.parametrize("path", ["data/Acme/a.txt", "data/Acme/Snapshots/a.txt"])
+def test_file_without_a_recorded_fingerprint_is_not_read_after_a_move(path):
+    write_files(path)
+    scan_texts("Acme")
+    Path(path).rename("data/b.txt")
+    if "Snapshots" not in path:
+        save_by_rename("data/b.txt", "revised")
+    with contextlib.suppress(SparsemergeError):
+        assert scan_texts() == PUBLIC
+
+
 def test_remedy_for_a_copy_with_the_original_time_ends_the_refusal():
     write_files("data/Acme/a.txt")
     os.utime("data/Acme/a.txt", (1, 1))
