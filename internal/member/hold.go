@@ -27,10 +27,15 @@ const (
 
 var errSendingBlocked = errors.New("a contract may have been withdrawn")
 
+// openHoldLock requests write access, without which NFS refuses every exclusive flock: see flock(2).
+func openHoldLock(directory string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(directory, holdLockFileName), os.O_RDWR, 0)
+}
+
 func (a *agent) isHoldLocked() bool {
 	a.holdProbeMutex.Lock() // Two probes would conflict with each other.
 	defer a.holdProbeMutex.Unlock()
-	file, err := os.Open(filepath.Join(a.directory, holdLockFileName))
+	file, err := openHoldLock(a.directory)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}

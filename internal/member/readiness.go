@@ -56,6 +56,13 @@ func (t *trainerActivity) recordRunRequest() {
 	t.isPreparing, t.previousTaskID = true, ""
 }
 
+// resetReadiness makes a trainer without a model idle: no result awaits its evaluation, and no round 1 opens for it.
+func (t *trainerActivity) resetReadiness() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isPreparing, t.lastActive = false, time.Time{}
+}
+
 func (t *trainerActivity) recordPreviousTask(id string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -48,6 +48,8 @@ type adapterResult struct {
 
 // handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
 func (a *agent) handleResult(request *http.Request) (any, error) {
+	a.trainer.beginTaskRequest(a.trainer.getProfile().Mode) // This ends the preparation that the trainer announced for its last evaluation.
+	a.trainer.endTaskRequest(nil)
 	run, selected, isCurrentRun, err := a.waitForResult(request)
 	if err != nil {
 		return nil, err
@@ -65,6 +67,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 
 // handleAdapter serves a trainer that has no model of the run.
 func (a *agent) handleAdapter(request *http.Request) (any, error) {
+	a.trainer.resetReadiness()
 	run, selected, _, err := a.waitForResult(request)
 	if err != nil || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
 		return adapterResult{RunResult: selected}, err
@@ -88,8 +91,6 @@ func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, select
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
 		return run, selected, false, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
 	}
-	a.trainer.beginTaskRequest(a.trainer.getProfile().Mode) // This ends the preparation that the trainer announced for its last evaluation.
-	a.trainer.endTaskRequest(nil)
 	if selected, err = a.cluster.WaitForResult(request.Context(), run); err != nil {
 		return run, selected, false, convertMissingRun(run, err)
 	}

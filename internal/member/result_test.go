@@ -41,7 +41,7 @@ func TestResultRefersOnlyToAFinishedTaskOfItsVersion(t *testing.T) {
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "the run is not finished")
 
 	m.trainRounds(1)
-	cluster.waitForVersion(2)
+	m.waitForStatus("the agent's coordinator has finished the run", func(status member.Status) bool { return status.RunState == protocol.RunFinished })
 	result, err := m.trainer.GetResult(t.Context(), cluster.run)
 	require.NoError(t, err)
 	require.NotEmpty(t, result.VersionPath, "the trainer has had no finished task")
@@ -115,4 +115,24 @@ func TestResultWaitsOnlyForATrainerThatMayEvaluate(t *testing.T) {
 		}
 	}()
 	waitForReadiness(protocol.RunFinished, protocol.ReadinessIdle)
+}
+
+func TestRequestForAnEarlierAdapterDoesNotMakeTheTrainerReady(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Rounds = 1 })
+	m.startAgent()
+	m.trainRounds(1)
+	firstRun := cluster.run
+	require.Equal(t, member.TaskFinished, m.waitForTask().State)
+	_, err := m.trainer.GetResult(t.Context(), firstRun)
+	require.NoError(t, err)
+	cluster.createRun(nil)
+	waitUntil(t, "the agent has the next run", func() bool { run, _ := m.trainer.GetRun(t.Context(), firstRun); return run != nil })
+
+	var result protocol.RunResult
+	require.NoError(t, m.getJSON("/v1/adapter?held_version=1&run_id="+firstRun.String(), &result))
+	require.EqualValues(t, 1, result.Version)
+	require.Equal(t, protocol.ReadinessIdle, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).Readiness)
 }

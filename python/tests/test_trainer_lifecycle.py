@@ -82,6 +82,25 @@ def test_restart_delivers_the_replaced_run_and_only_a_new_start_joins_the_next(
     check_result(archived_directory, export_directory)
 
 
+def test_start_without_the_joined_run_keeps_a_result_newer_than_the_last_training(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    consortium.create_run(adapter_directory, rounds=1)
+    consortium.run_command("run", "stop")
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    expected_label = read_label(directory / "adapter")
+    assert expected_label[0] == consortium.get_run()["id"]
+
+    consortium.create_run(adapter_directory, rounds=10_000)
+    (directory / "joined-run.json").unlink()
+    trainer = consortium.start_trainer("firm", contracts_directory)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 1)
+    assert read_label(directory / "adapter") == expected_label
+
+
 def test_withdrawal_does_not_move_the_trainer_to_the_next_run(consortium, adapter_directory, contracts_directory):
     directory = consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=2)

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import logging
 import threading
+from pathlib import Path
 from typing import Any
 
 from sparsemerge.agent.client import Run
@@ -11,7 +12,8 @@ from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
 from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.result_directory import deliver_result
+from sparsemerge.training import run_record
+from sparsemerge.training.result_directory import ADAPTER_NAME, deliver_result
 from sparsemerge.training.run_record import RunRecord
 
 logger = logging.getLogger(__name__)
@@ -96,8 +98,7 @@ class RunSelection:
         try:
             joined = JoinedRun(**json.loads(self._path.read_bytes()))
         except FileNotFoundError:
-            record = RunRecord.read_file(self._path.parent)
-            return JoinedRun(trained_run_id=record.run_id if record else "")
+            return JoinedRun(trained_run_id=_find_last_run_id(self._path.parent))
         except (ValueError, TypeError):
             joined = None
         if not joined or joined.format_version != FORMAT_VERSION:
@@ -108,3 +109,13 @@ class RunSelection:
         joined = dataclasses.replace(self._joined, **fields)
         replace_file(self._path, json.dumps(dataclasses.asdict(joined)).encode())
         self._joined = joined
+
+
+def _find_last_run_id(member_directory: Path) -> str:
+    """Returns the run of the last training or of the last delivered result, whichever is newer, or ""."""
+    candidates = [
+        ((directory / run_record.FILE_NAME).stat().st_mtime_ns, record.run_id)
+        for directory in (member_directory, member_directory / ADAPTER_NAME)
+        if (record := RunRecord.read_file(directory))
+    ]
+    return max(candidates)[1] if candidates else ""

@@ -1,0 +1,37 @@
+package member
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// NFS implements an exclusive flock as this byte-range lock.
+func TestHoldLockPermitsAWriteLock(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, holdLockFileName), nil, 0o600))
+	file, err := openHoldLock(directory)
+	require.NoError(t, err)
+	defer func() { _ = file.Close() }()
+	require.NoError(t, syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}))
+}
+
+func TestLockAndPendingScanEachHoldTransfers(t *testing.T) {
+	t.Parallel()
+	a := &agent{directory: t.TempDir()}
+	require.False(t, a.isHeld())
+	lock, err := os.Create(filepath.Join(a.directory, holdLockFileName))
+	require.NoError(t, err)
+	defer func() { _ = lock.Close() }()
+	require.False(t, a.isHeld())
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	require.True(t, a.isHeld())
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
+	require.False(t, a.isHeld())
+	require.NoError(t, os.WriteFile(filepath.Join(a.directory, pendingScanFileName), nil, 0o600))
+	require.True(t, a.isHeld())
+}
