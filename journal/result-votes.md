@@ -16,6 +16,7 @@ a version that the honest members have all evaluated and found better. These opt
 | One denominator for all open versions | Newcomers undo the majority of a version that they never saw. Each voter has a first version. |
 | A newcomer's first report is a plain baseline | Members that join after damage, or a sole member that changes its sample then, confirm the damage. Such a baseline has a deficit, and above the base model's loss it needs the established members' support. |
 | A newcomer is always compared with the base model | Members whose contracts the adapter does not suit yet would pause a healthy run. That comparison is left for runs without a best version, and for members whose sample changes at every report. |
+| Voters that never evaluate count against every version | [One rise then discards a run](bug-non-evaluators-discard-run.md). They count only against damage and pauses. |
 | Keep the result pending without evidence | One trainer outage would block `run create` for good. |
 | Always deliver the newest confirmed version | If most members stop evaluating at version 5 of 200, that discards the run. Intervals are powers of two, so a run that is still evaluated has a confirmed version in its second half. |
 | Await every voter's report | After a majority's verdict no report can change it, so the minute for the others was removed. |
@@ -42,13 +43,14 @@ The plateau has 40 versions and that run's noise. False reports rise at every ve
 - A rise of 1 to 2% pauses 6 to 100 members less often. The result does not depend on the pause.
 - One false reporter of three pauses more often, when one of the other two really has a higher loss.
 - Above 46% of 25 or more voters, a minority can prevent the pause for a rise below 10%, though not the fallback of the result.
-- Where honest members disagree or do not report, false rises keep the best version earlier than before, because it needs most voters and not most reports.
+- Where honest members disagree or stop reporting, false rises keep the best version earlier than before, because it needs most voters and not most reports.
 - If the trainers are down at the end, the result takes 15 s and lacks the training after the newest confirmed version.
 - `run create` waits for the previous result.
 
 **Still open,** each with a test that is expected to fail in `votes_test.go`:
 - Almost half of the voters can pause a plateau. The lower half of its reports look like those of the real regression above, so a stricter rule would miss that one.
 - Damage before most members' first report is delivered unless it is worse than the base model. The few reports that show it cannot be told from false ones.
+- If many members do not report and the others disagree, neither side has a majority. The result is then an early confirmed version, or the last one if that is too old. 0.4.0 followed most reports, which let a minority choose.
 - The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget.
 
 **Upgrade.** The references of 0.2.0 to 0.4.0 become baselines. 0.1.0 stored only aggregates, so a member's baseline is its newest report minus

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -11,7 +12,8 @@ import (
 )
 
 const (
-	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter.
+	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter, and always for those
+	// that have skipped evaluation. Their readiness is the same whether they evaluate or only wait for the next run.
 	minimumEvaluationTimeout = time.Minute
 	// evaluatorAbsenceDelay is how long an awaited trainer may be out of contact. It outlasts a failover and an election.
 	evaluatorAbsenceDelay  = 15 * time.Second
@@ -88,6 +90,7 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error
 				wait = newEvaluationWait(run.GetVersion(), run.GetDeadline())
 			}
 			awaited, requiredCount := run.ListAwaitedVoters()
+			wait.removeNonEvaluators(awaited, run.HasSkippedEvaluation)
 			if isOver = wait.addPoll(interval, readiness, awaited, requiredCount); isOver {
 				command.RunResult = run.GetResult()
 			}
@@ -114,6 +117,13 @@ type evaluationWait struct {
 
 func newEvaluationWait(version uint32, roundDeadline time.Duration) evaluationWait {
 	return evaluationWait{version: version, timeout: max(minimumEvaluationTimeout, roundDeadline), deadlines: map[uint32]time.Duration{}}
+}
+
+// removeNonEvaluators deletes the members that have skipped evaluation from awaited after minimumEvaluationTimeout.
+func (w *evaluationWait) removeNonEvaluators(awaited map[uint32]bool, hasSkippedEvaluation func(member uint32) bool) {
+	if w.elapsed >= minimumEvaluationTimeout {
+		maps.DeleteFunc(awaited, func(member uint32, _ bool) bool { return hasSkippedEvaluation(member) })
+	}
 }
 
 // addPoll takes the results of round.Run.ListAwaitedVoters, and returns whether the wait is over.

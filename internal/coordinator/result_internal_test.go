@@ -36,6 +36,18 @@ func TestEvaluationWaitEnds(t *testing.T) {
 	}
 }
 
+func TestPreparingMemberThatHasSkippedEvaluationIsAwaitedForAMinute(t *testing.T) {
+	for hasSkippedEvaluation, expectedSecond := range map[bool]int{true: 61, false: 600} {
+		wait, second := newEvaluationWait(1, 10*time.Minute), 0
+		for isOver := false; !isOver; second++ {
+			awaited := map[uint32]bool{1: false}
+			wait.removeNonEvaluators(awaited, func(uint32) bool { return hasSkippedEvaluation })
+			isOver = wait.addPoll(time.Second, map[uint32]protocol.Readiness{1: protocol.ReadinessPreparing}, awaited, 1)
+		}
+		require.Equal(t, expectedSecond, second)
+	}
+}
+
 func TestPauseOfTheReplicaDoesNotEndTheEvaluationWait(t *testing.T) {
 	wait := newEvaluationWait(1, time.Minute)
 	require.False(t, wait.addPoll(time.Hour, nil, map[uint32]bool{1: true}, 1))

@@ -71,7 +71,7 @@ func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
 	}
 	tally := r.Losses.getRecentTally()
 	if r.TrainedRoundCount == 0 || (tally.Damage != nil && tally.Damage.Version == lastVersion) ||
-		(tally.Damage == nil && tally.AcceptedVersion != nil && r.skipEmptyRounds(*tally.AcceptedVersion) == lastVersion) {
+		(tally.Damage == nil && tally.AcceptedVersion != nil && !tally.IsAcceptedByMinority && r.skipEmptyRounds(*tally.AcceptedVersion) == lastVersion) {
 		return awaited, 0
 	}
 	for member := range votes.Voters {
@@ -79,7 +79,14 @@ func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
 			_, awaited[member] = tally.Baselines[member]
 		}
 	}
-	return awaited, (len(votes.Voters)+1)/2 - len(lastReports)
+	return awaited, (tally.CountEvaluators(lastVersion, votes.Voters, nil)+1)/2 - len(lastReports)
+}
+
+// HasSkippedEvaluation reports whether member has trained for several rounds without any report. The Python trainer
+// evaluates its first version after its first delta.
+func (r *Run) HasSkippedEvaluation(member uint32) bool {
+	const minimumSavedCount = 3
+	return r.Participants[member].SavedCount >= minimumSavedCount && !r.Losses.isEvaluator(member)
 }
 
 // RecordAbstention ends the wait for a member that requests the result and has never reported. Another member's report

@@ -99,11 +99,23 @@ func (l *Losses) findPassedVersion() uint32 {
 	return max(1, slices.Min(slices.Collect(maps.Values(newestVersions)))) - 1
 }
 
+// collectReporters returns the members that have reported an open version.
+func (l *Losses) collectReporters() map[uint32]bool {
+	reporters := map[uint32]bool{}
+	for _, evaluations := range l.Reports {
+		for member := range evaluations {
+			reporters[member] = true
+		}
+	}
+	return reporters
+}
+
 // closeVersions adds the versions below limit to the tally.
 func (l *Losses) closeVersions(limit uint32) {
+	reporters := l.collectReporters()
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		if version < limit {
-			l.Votes.Tally = l.Votes.Tally.AddVersion(version, l.Reports[version], l.Votes.Voters)
+			l.Votes.Tally = l.Votes.Tally.AddVersion(version, l.Reports[version], l.Votes.Voters, reporters)
 		}
 	}
 	l.Votes.FirstOpenVersion = max(limit, l.Votes.FirstOpenVersion)
@@ -112,10 +124,11 @@ func (l *Losses) closeVersions(limit uint32) {
 
 // getRecentTally extends the tally with the open versions. The first few reports of one neither start nor end a warning.
 func (l *Losses) getRecentTally() regression.Tally {
-	tally := l.Votes.Tally
+	tally, reporters := l.Votes.Tally, l.collectReporters()
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		previous := tally.Regression
-		if tally = tally.AddVersion(version, l.Reports[version], l.Votes.Voters); 2*len(l.Reports[version]) <= l.Votes.Voters.CountVoters(version) {
+		tally = tally.AddVersion(version, l.Reports[version], l.Votes.Voters, reporters)
+		if 2*len(l.Reports[version]) <= l.Votes.Voters.CountVoters(version) {
 			tally.Regression = previous
 		}
 	}

@@ -59,6 +59,61 @@ func TestMissingReportsDoNotConfirmTheLastVersion(t *testing.T) {
 	}
 }
 
+// The members from evaluatorCount+1 on never report.
+func TestOneRiseDoesNotDiscardARunWithNonEvaluators(t *testing.T) {
+	for _, test := range []struct{ memberCount, evaluatorCount, damagedVersion, expectedVersion uint32 }{
+		{5, 3, 99, 10}, {3, 2, 99, 10}, {5, 3, 8, 7}, {9, 5, 8, 7},
+	} {
+		f := newLossFixture(FormatVersion, int(test.memberCount))
+		f.trainVersions(10, func(member, version uint32) float64 {
+			if member > test.evaluatorCount {
+				return 0
+			} else if member == 1 {
+				return 3 + float64(version)/1000
+			}
+			return computeLossWithDamage(test.damagedVersion, 4)(member, version)
+		})
+		require.Equal(t, test.expectedVersion, f.finishRun(t).Version, "%+v", test)
+	}
+}
+
+func TestAcceptanceByAMinorityDoesNotEndTheWaitForFirstReports(t *testing.T) {
+	f := newLossFixture(FormatVersion, 5)
+	f.publishVersion(false)
+	for index, loss := range []float64{2, 2, 9} {
+		f.reportLoss(uint32(index+1), 1, loss, 3)
+	}
+	awaited, _ := f.run.ListAwaitedVoters()
+	require.Equal(t, map[uint32]bool{4: false, 5: false}, awaited)
+	f.reportLoss(4, 1, 9, 3)
+	f.reportLoss(5, 1, 9, 3)
+	require.Zero(t, f.finishRun(t).Version)
+}
+
+// Members 1 and 2 hide the damage, and are most of the evaluators until members 4 and 5 report version 8.
+func TestLateFirstReportsKeepAMinorityFromMovingTheBestVersion(t *testing.T) {
+	f := newLossFixture(FormatVersion, 5)
+	f.trainVersions(40, func(member, version uint32) float64 {
+		if member <= 2 {
+			return computeHealthyLoss(member, version)
+		} else if member > 3 && (version == 0 || version%8 != 0) {
+			return 0
+		}
+		return computeLossWithDamage(3, 9)(member, version)
+	})
+	require.EqualValues(t, 2, f.finishRun(t).Version)
+}
+
+func TestOnlyAMemberWithSeveralUpdatesAndNoReportHasSkippedEvaluation(t *testing.T) {
+	f := newLossFixture(FormatVersion, 2)
+	f.reportLoss(1, 0, 3, 3)
+	for savedCount := range 40 {
+		require.False(t, f.run.HasSkippedEvaluation(1))
+		require.Equal(t, savedCount >= 3, f.run.HasSkippedEvaluation(2), "%d saved updates", savedCount)
+		f.publishVersion(false)
+	}
+}
+
 func TestEmptyLastRoundNeedsNoEvaluation(t *testing.T) {
 	f := newLossFixture(FormatVersion, 3)
 	f.trainVersions(4, computeHealthyLoss)
@@ -207,6 +262,34 @@ func TestPrivateRunDoesNotDeliverSmallDamage(t *testing.T) {
 	f.run.Settings.Privacy.Epsilon = 8
 	f.trainVersions(21, computeLossWithDamage(21, 2.85))
 	knownbug.ExpectFailure(t, "A private run's result is chosen on one short public text", checkResult(f.finishRun(t), 20))
+}
+
+// These reports cannot be told from one honest report of damage and two false ones.
+func TestOneRiseDoesNotDiscardRoundsWhileOtherTrainersAreDown(t *testing.T) {
+	f := newLossFixture(FormatVersion, 5)
+	f.trainVersions(10, func(member, version uint32) float64 {
+		if member == 1 {
+			return 3 + float64(version)/1000
+		} else if member > 3 && version > 1 {
+			return 0
+		}
+		return computeHealthyLoss(member, version)
+	})
+	knownbug.ExpectFailure(t, "Where many members do not report and the others disagree, the result can be the wrong version", checkResult(f.finishRun(t), 10))
+}
+
+// These reports cannot be told from two false reports of damage and an honest one.
+func TestDamageThatMostEvaluatorsReportIsNotDelivered(t *testing.T) {
+	f := newLossFixture(FormatVersion, 5)
+	f.trainVersions(40, func(member, version uint32) float64 {
+		if member == 1 {
+			return computeHealthyLoss(member, version)
+		} else if member > 3 {
+			return 0
+		}
+		return computeLossWithDamage(10, 4)(member, version)
+	})
+	knownbug.ExpectFailure(t, "Where many members do not report and the others disagree, the result can be the wrong version", checkResult(f.finishRun(t), 9))
 }
 
 func checkResult(result protocol.RunResult, expectedVersion uint32) error {

@@ -22,6 +22,14 @@ func createVoters(count uint32) Voters {
 	return voters
 }
 
+func collectReporters(evaluations map[uint32]protocol.Evaluation) map[uint32]bool {
+	reporters := map[uint32]bool{}
+	for member := range evaluations {
+		reporters[member] = true
+	}
+	return reporters
+}
+
 // listPauses returns the versions at which a run pauses, if the operator resumes it each time.
 // getChange returns a member's loss minus its base loss, or false if the member does not report the version.
 func listPauses(versionCount uint32, getChange func(member, version uint32) (float64, bool)) (pauses []uint32) {
@@ -35,7 +43,7 @@ func listPauses(versionCount uint32, getChange func(member, version uint32) (flo
 				evaluations[member] = protocol.Evaluation{Loss: baseLoss + change, BaseLoss: baseLoss}
 			}
 		}
-		if tally = tally.AddVersion(version, evaluations, createVoters(rosterCount)); tally.ShouldPause(lastPause) {
+		if tally = tally.AddVersion(version, evaluations, createVoters(rosterCount), collectReporters(evaluations)); tally.ShouldPause(lastPause) {
 			pauses, lastPause = append(pauses, version), tally.Regression
 		}
 	}
@@ -110,7 +118,7 @@ func TestTheFullSizeRunWarnsFromVersion15AndPauses(t *testing.T) {
 	require.Len(t, versions, 21)
 	var tally Tally
 	for version, evaluations := range versions {
-		tally = tally.AddVersion(uint32(version), evaluations, createVoters(400))
+		tally = tally.AddVersion(uint32(version), evaluations, createVoters(400), collectReporters(evaluations))
 		require.Equal(t, version >= 15, tally.Regression.Version > 0, "warning at version %d", version)
 		require.Equal(t, version >= 19, tally.ShouldPause(protocol.LossRegression{}), "pause at version %d", version)
 	}
@@ -128,14 +136,11 @@ func TestAQuarterOfTheRosterCannotMoveTheBestVersion(t *testing.T) {
 						evaluations[member] = protocol.Evaluation{Loss: 3 + slope*float64(version), BaseLoss: 3}
 					}
 				}
-				tally = tally.AddVersion(uint32(version), evaluations, createVoters(rosterCount))
+				tally = tally.AddVersion(uint32(version), evaluations, createVoters(rosterCount), collectReporters(evaluations))
 			}
-			switch {
-			case honestCount <= rosterCount/4:
+			if honestCount <= rosterCount/4 {
 				require.Nil(t, tally.BestVersion)
-			case slope > 0 && honestCount <= rosterCount/2: // Without the false reports, no version would have a majority.
-				require.Zero(t, *tally.BestVersion, "%d honest reports", honestCount)
-			default:
+			} else {
 				require.EqualValues(t, 2, *tally.BestVersion, "%d honest reports", honestCount)
 			}
 		}

@@ -32,14 +32,16 @@ func (v Voters) CountVoters(version uint32) (count int) {
 	return count
 }
 
-// Tally summarizes the votes on a run's versions. Every decision needs at least half of the voters, however few of them
-// report, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
+// Tally summarizes the votes on a run's versions. Damage and a pause need most voters, and support for a version needs half
+// of CountEvaluators, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
 type Tally struct {
 	Baselines map[uint32]Baseline `json:"baselines,omitempty"`
-	// BestVersion is the newest version at which the loss of most voters did not rise, or nil.
+	// BestVersion is the newest version at which the loss of most evaluators did not rise, or nil.
 	BestVersion *uint32 `json:"best_version,omitempty"`
-	// AcceptedVersion is the newest version that at least half of the voters found not clearly worse, or nil.
+	// AcceptedVersion is the newest version that at least half of the evaluators found not clearly worse, or nil.
 	AcceptedVersion *uint32 `json:"accepted_version,omitempty"`
+	// IsAcceptedByMinority is true if those were fewer than half of the voters, so first reports can undo the acceptance.
+	IsAcceptedByMinority bool `json:"is_accepted_by_minority,omitzero"`
 	// Damage is nil unless most voters found a version after AcceptedVersion clearly worse.
 	Damage *Damage `json:"damage,omitempty"`
 	// Regression is zero unless the newest evaluated version has regressed.
@@ -54,9 +56,11 @@ type Damage struct {
 	BestChange float64 `json:"best_change"`
 }
 
-// AddVersion returns the tally after the reports of version, all of which are from members of voters.
-func (t Tally) AddVersion(version uint32, reports map[uint32]protocol.Evaluation, voters Voters) Tally {
+// AddVersion returns the tally after the reports of version, all of which are from members of voters. reporters has the
+// members with a report of version or a later one.
+func (t Tally) AddVersion(version uint32, reports map[uint32]protocol.Evaluation, voters Voters, reporters map[uint32]bool) Tally {
 	cast, voterCount := t.castVotes(version, reports, voters), voters.CountVoters(version)
+	evaluatorCount, acceptedCount := t.CountEvaluators(version, voters, reporters), cast.countMatches(vote.isAccepted)
 	// Only a tally that was converted from a Trend gets the reports of versions up to its best one again.
 	if t.BestVersion == nil || version > *t.BestVersion {
 		t.Regression = t.updateRegression(version, cast, voterCount)
@@ -64,14 +68,32 @@ func (t Tally) AddVersion(version uint32, reports map[uint32]protocol.Evaluation
 		case 2*cast.countMatches(vote.isWorse) > voterCount:
 			bestChange := statistics.ComputeMedian(cast.listValues(vote.getEarlierChange))
 			t.Damage = &Damage{Version: version, Increase: findMajorityRise(cast, voterCount), BestChange: bestChange}
-		case 2*cast.countMatches(vote.isImproved) > voterCount:
-			t.BestVersion, t.AcceptedVersion, t.Damage = &version, &version, nil
-		case len(cast) > 0 && 2*cast.countMatches(vote.isAccepted) >= voterCount:
-			t.AcceptedVersion, t.Damage = &version, nil
+		case len(cast) > 0 && 2*acceptedCount >= evaluatorCount:
+			t.AcceptedVersion, t.IsAcceptedByMinority, t.Damage = &version, 2*acceptedCount < voterCount, nil
+			if 2*cast.countMatches(vote.isImproved) > evaluatorCount {
+				t.BestVersion = &version
+			}
 		}
 	}
 	t.Baselines = t.updateBaselines(version, reports)
 	return t
+}
+
+// CountEvaluators returns the number of voters on version that have a baseline or are in reporters, or of all voters unless
+// those are a majority. Counting voters that never report would let a single rise discard a run. It would not keep damage
+// out of the result: members that are half of the evaluators and a minority of the voters can have any run deliver its last
+// version by never reporting.
+func (t Tally) CountEvaluators(version uint32, voters Voters, reporters map[uint32]bool) int {
+	evaluatorCount, voterCount := 0, voters.CountVoters(version)
+	for member := range voters {
+		if _, hasBaseline := t.Baselines[member]; voters.IsVoter(member, version) && (hasBaseline || reporters[member]) {
+			evaluatorCount++
+		}
+	}
+	if 2*evaluatorCount <= voterCount {
+		return voterCount
+	}
+	return evaluatorCount
 }
 
 // findBaseline returns the baseline of member, or else the one that report starts.
