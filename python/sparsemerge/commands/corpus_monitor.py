@@ -67,7 +67,9 @@ class CorpusMonitor:
 
     def end_scan(self) -> None:
         """Ends the hold, unless a file has changed during the scan, and starts the thread."""
-        if not self._find_change(self._corpus):
+        if self._find_change(self._corpus):
+            logger.warning("a file changed during the scan; nothing is sent until a scan ends without a change")
+        else:
             self._hold.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
