@@ -213,3 +213,31 @@ func TestSmallFirmsAreSavedWhileALargeFirmIsAbsent(t *testing.T) {
 		require.True(t, s.runRound())
 	}
 }
+
+func TestMembersInContactThatSendNothingDoNotKeepANeededMemberLimited(t *testing.T) {
+	for _, sendsEmptyUpdates := range []bool{false, true} {
+		s := newSimulatedRun(t, 1, 7)
+		for member := range uint32(7) {
+			if member < 4 {
+				s.deviations[member+1] = typicalDeviation
+			} else if sendsEmptyUpdates {
+				s.falseReports[member+1] = round.Statistics{Magnitude: typicalDeviation, Norm: 1}
+			}
+		}
+		s.limitWeights(0, 1)
+		s.openRound()
+		for range 3 {
+			require.Equal(t, 1, s.countEmptyRounds())
+			require.Less(t, s.run.Round.Roster[1], s.run.Round.MinimumWeight, "the limit applies again after a saved round")
+		}
+	}
+}
+
+func TestAnEmptyRoundWithTooFewUpdatesLiftsNoLimit(t *testing.T) {
+	s := newSimulatedRun(t, 1, 7)
+	s.deviations = map[uint32]float64{1: typicalDeviation, 2: typicalDeviation, 3: typicalDeviation}
+	s.limitWeights(0, 1)
+	s.openRound()
+	require.False(t, s.runRound())
+	require.Less(t, s.run.Round.Roster[1], s.run.Round.MinimumWeight)
+}

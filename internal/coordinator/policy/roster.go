@@ -42,7 +42,11 @@ func computeMinimumEntries(plan protocol.Plan, parameterCount int) int {
 
 // listLimitedMembers returns the members that have a limited weight. minimumUpdates of the members in contact, or of all
 // if those are too few, keep their full weight: otherwise no round could save an update, and no limit could end.
+// Members in contact may send nothing, so every member has its full weight after a round that enough updates left empty.
 func listLimitedMembers(run *round.Run, members []*round.Member, minimumUpdates int) (limited []uint32) {
+	if run.CoarseRoundCount > 0 {
+		return nil
+	}
 	available := slices.DeleteFunc(slices.Clone(members), func(member *round.Member) bool { return run.Participants[member.ID].IsAbsent })
 	if len(available) < minimumUpdates {
 		available = slices.Clone(members)

@@ -42,15 +42,15 @@ func findLargest[Value cmp.Ordered](values []Value, rank int) Value {
 	return values[len(values)-rank]
 }
 
-// CountCoarseRounds returns Run.CoarseRoundCount after the closed round of run. Only a finer step helps a round that is
-// empty although minimum_updates members of full weight have sent an update from a residual that is not zero.
+// CountCoarseRounds returns Run.CoarseRoundCount after the closed round of run. Only full weights or a finer step help a
+// round that is empty although minimum_updates members have sent an update from a residual that is not zero.
 func CountCoarseRounds(run *round.Run) int {
 	if len(run.Round.Saved) > 0 {
 		return 0
 	}
 	arrivedCount := 0
 	for member := range run.Round.Pending {
-		if run.Round.Roster[member] >= run.Round.MinimumWeight && run.Participants[member].Statistics.Magnitude > 0 {
+		if run.Participants[member].Statistics.Magnitude > 0 {
 			arrivedCount++
 		}
 	}
