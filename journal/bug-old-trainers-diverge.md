@@ -16,3 +16,8 @@ Refusing by the update's header was rejected. Only the old agents fill in the cy
 beside a newer agent that is run separately is not recognized; one wheel installs both.
 
 **Test.** `TestRunOfEachReleaseFinishesAfterARollingUpgrade`, which now also trains through an upgrade from 0.4.0, and no longer skips in CI.
+
+**Independent check.** The script that showed the bug now ends with a set-up error, because it takes any exit of the trainer for one. Another independent model
+judged the script wrong on that point: its own report accepts a refusal as a fix. With pythia-14m and one member, the 0.3.0 trainer exited in round 4, the first after
+the upgrade, with "needs protocol level 3 ...; upgrade the sparsemerge Python package". With the member upgraded too, the same run reached version 22, and its loss
+fell from 5.375 to 5.210. The released agent's message blames the run's coordinate map, privacy or objective; its remedy is right.
