@@ -8,4 +8,6 @@
 
 **Fix.** It also compares what both settings give for the run's members, which covers `quorum_percent`.
 
+An independent model that checked this fix found that the refusal of a lower `quorum_percent` advised a new run. It now names the `minimum_updates` to set with it.
+
 **Test.** `TestNoUpdateLowersTheDerivedMinimumOrRaisesItAboveTheRoster`.

@@ -37,3 +37,20 @@ func TestADelayedCommandDoesNotUndoALaterOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, protocol.MemberSuspended, status.Members[0].State)
 }
+
+func TestADelayedUpdateDoesNotUndoALaterOneThatChangedNothing(t *testing.T) {
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	operator := f.cluster.Operator
+	run, err := operator.FindRun(f.getContext(), "")
+	require.NoError(t, err)
+	transport := delayingTransport{RoundTripper: operator.CoordinatorHTTP.Transport, onCommand: func() {
+		require.NoError(t, operator.Client.UpdateRun(f.getContext(), run.ID, protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings}))
+	}}
+	delayed := client.NewClient(client.Config{HTTP: &http.Client{Transport: transport}, Coordinators: operator.Client.GetCoordinators(), AttemptLimit: 1})
+	update := protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings}
+	update.Settings.Screening = !run.Settings.Screening
+	require.ErrorContains(t, delayed.UpdateRun(f.getContext(), run.ID, update), "another command")
+	run, err = operator.FindRun(f.getContext(), "")
+	require.NoError(t, err)
+	require.Equal(t, update.Previous, run.Settings)
+}

@@ -201,7 +201,7 @@ func TestNoUpdateLowersTheDerivedMinimumOrRaisesItAboveTheRoster(t *testing.T) {
 	require.Equal(t, 6, c.openRound().Descriptor.MinimumUpdates)
 	c.trainRound(0)
 	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.MinimumUpdates = 4 }), "cannot fall from 6 to 4")
-	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.QuorumPercent = 1 }), "cannot fall from 6 to 4")
+	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.QuorumPercent = 1 }), "cannot fall from 6 to 4 once an update is saved, because members rely on it; also set minimum_updates=6")
 	require.ErrorContains(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.MinimumUpdates = 21 }), "at most the 20 members")
 	require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.MinimumUpdates, settings.QuorumPercent = 6, 1 }))
 }

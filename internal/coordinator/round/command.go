@@ -144,6 +144,9 @@ func (s *State) decideCommand(command *Command) decision {
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
 	}
+	if outcome.effect == nil && command.Number != 0 && s.HasFormat(ResultFormatVersion) {
+		outcome.effect = func(auditor) {} // It raises CommandCount, or a delayed command could undo what this one confirms.
+	}
 	if outcome.effect != nil && command.MemberKey != nil {
 		if member := s.FindMemberByKey(command.MemberKey); member == nil || member.State == protocol.MemberRevoked {
 			return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnauthenticated, "the key was replaced or revoked during the request")}}

@@ -22,7 +22,7 @@ type State struct {
 	// RecentKeys are the idempotency keys of the latest commands that had one.
 	RecentKeys  []string             `json:"recent_keys"`
 	Revocations protocol.Revocations `json:"revocations,omitempty"`
-	// CommandCount counts the commands with an idempotency key that had an effect, from ResultFormatVersion on.
+	// CommandCount counts the commands with an idempotency key that had an effect or a Number, from ResultFormatVersion on.
 	CommandCount uint64 `json:"command_count,omitzero"`
 
 	membersByKey  map[string]*Member

@@ -70,7 +70,7 @@ func (r *Run) checkUpdate(update protocol.RunUpdate) error {
 		// A stricter value would claim a guarantee that the earlier rounds did not give.
 		return protocol.NewRefusal(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
 	case settings.GetLeastUpdateCount() < r.Settings.GetLeastUpdateCount() && r.hasSavedUpdates():
-		return refuseLowerMinimum(r.Settings.GetLeastUpdateCount(), settings.GetLeastUpdateCount())
+		return refuseLowerMinimum(r.Settings.GetLeastUpdateCount(), settings.GetLeastUpdateCount(), alternative)
 	case settings.DurationSeconds > 0 && settings.DurationSeconds <= trainedSeconds:
 		return protocol.NewRefusal(protocol.CodeConflict, "duration_seconds is %g, expected more than the %g that run %q has trained", settings.DurationSeconds, math.Ceil(trainedSeconds), r.Name)
 	case settings.DurationSeconds == 0 && settings.Rounds <= r.TrainedRoundCount:
@@ -96,8 +96,10 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	}
 	_, previous := run.Settings.ComputeQuorum(memberCount)
 	switch _, next := settings.ComputeQuorum(memberCount); {
+	case next < previous && settings.MinimumUpdates == 0:
+		return refuseLowerMinimum(previous, next, fmt.Sprintf("also set minimum_updates=%d", previous))
 	case next < previous:
-		return refuseLowerMinimum(previous, next)
+		return refuseLowerMinimum(previous, next, alternative)
 	case next > max(previous, memberCount):
 		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members of run %q, because it cannot be lowered again",
 			next, memberCount, run.Name)
@@ -116,9 +118,9 @@ func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) e
 		"cannot extend run %q, because its last round uses up privacy.epsilon; `sparsemerge run continue` starts a run with a further budget", run.Name)
 }
 
-func refuseLowerMinimum(previous, next int) error {
+func refuseLowerMinimum(previous, next int, remedy string) error {
 	return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
-		previous, next, alternative)
+		previous, next, remedy)
 }
 
 // listChanges describes each setting that differs between two structs of one type, by its TOML key.
