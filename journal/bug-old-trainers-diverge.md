@@ -15,7 +15,7 @@ Refusing by the update's header was rejected. Only the old agents fill in the cy
 **Cost.** A cluster of 0.2.0 or 0.3.0 trains no round until its coordinators, and enough members for a round, are upgraded. The Python package of those releases
 beside a newer agent that is run separately is not recognized; one wheel installs both.
 
-**Test.** `TestRunOfEachReleaseFinishesAfterARollingUpgrade`, which now also trains through an upgrade from 0.4.0, and no longer skips in CI.
+**Test.** `TestNoRoundIsPlannedWhileAReplicaMayDropFieldsOfThePlan`, and `TestRunOfEachReleaseFinishesAfterARollingUpgrade`, which now also trains through an upgrade from 0.4.0, and no longer skips in CI.
 
 **Independent check.** The script that showed the bug now ends with a set-up error, because it takes any exit of the trainer for one. Another independent model
 judged the script wrong on that point: its own report accepts a refusal as a fix. With pythia-14m and one member, the 0.3.0 trainer exited in round 4, the first after
