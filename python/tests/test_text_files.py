@@ -44,6 +44,40 @@ def test_displayed_markdown_is_kept(tmp_path, source):
 
 
 @pytest.mark.parametrize(
+    "source",
+    [
+        "Buy at <Strike Price> each.",
+        "<Style of Cause> and <name of hidden party>",
+        "<TABLE>\n<S>   <C>\nRent   5\n</TABLE>",
+        '<a title="no hidden fees">Fees</a>',
+        '<div style="overflow: hidden">Fees</div>',
+        '<script src="a.js"/>',
+        "Notes begin with <!-- and end with an arrow.",
+    ],
+)
+def test_markdown_that_resembles_a_hiding_tag_is_kept(tmp_path, source):
+    assert read_content(tmp_path / "a.md", f"{source}\n\nPay".encode()) == [f"{source}\n\nPay"]
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("<!-- secret -->Pay ~~secret~~5", "Pay 5"),
+        ("Pay\n\n<br>\n~~secret~~5", "Pay\n\n<br>\n5"),
+        ("Pay ~~secret\\*,~~ten or ~~secret,~~five", "Pay ten or five"),
+        ("Pay ~~secret,~~a~~secret,~~ten", "Pay ten"),
+        ("Pay ~~secret~~a~~secret~~ten", "Pay aten"),
+        ("Pay <!-- secret\n\n- ~~secret~~ secret -->now", "Pay now"),
+        ("Pay\n[//]: # (secret `secret`)", "Pay"),
+        ("Pay <s inert>secret</s><p title='a' hidden>secret", "Pay"),
+        ('Pay <b style="visibility: hidden">secret</b><b class="a hidden">secret</b><s/>secret</s>', "Pay"),
+    ],
+)
+def test_markdown_that_its_author_has_marked_as_hidden_is_skipped(tmp_path, source, expected):
+    assert read_content(tmp_path / "a.md", source.encode()) == ["partly hidden", expected]
+
+
+@pytest.mark.parametrize(
     ("text", "declared", "actual"),
     [
         (POLISH, "iso-8859-2", "iso-8859-2"),
