@@ -36,6 +36,28 @@ def test_struck_text_is_skipped(page, page_entries):
     assert (extraction.text, list(extraction.omissions)) == ("Pay francs\nand marks", ["partly redacted"])
 
 
+@pytest.mark.parametrize(
+    ("entries", "operators", "expected_text"),
+    [
+        ("", "/G gs 1 1 0 RG 10 w 84 743 m 120 743 l S", "Pay secret francs"),
+        ("/CA 0.4", "/G gs 1 1 0 RG 10 w 84 743 m 120 743 l S", "Pay secret francs"),
+        ("/IT/InkHighlight", "/G gs 1 1 0 rg 84 738 36 10 re f", "Pay secret francs"),
+        ("/CA 0.4", "/G gs 1 0 0 RG 1 w 84 743 m 120 743 l S", "Pay francs"),
+        ("", "/G gs 1 0 0 RG 0.1 0 0 0.1 0 0 cm 10 w 840 7430 m 1200 7430 l S", "Pay francs"),
+        ("", "6 w 84 743 m 120 743 l S", "Pay francs"),
+    ],
+)
+def test_only_a_wide_translucent_stroke_is_a_highlight(entries, operators, expected_text):
+    resources = "/Resources<</ExtGState<</G<</BM/Multiply>>>>>>"
+    annotation = f"/Subtype/Ink{entries}/Rect[80 735 125 750]/InkList[[84 743 120 743]]/AP<</N 3 0 R>>"
+    content = create_pdf(
+        draw_lines("Pay secret francs"),
+        page_entries=f"/Annots[<<{annotation}>>]",
+        extra_object=format_stream(operators, f"/Subtype/Form/BBox[80 735 125 750]{resources}"),
+    )
+    assert extract_pdf_text(content).text == expected_text
+
+
 def test_cropped_part_of_a_line_is_skipped():
     extraction = extract_pdf_text(create_pdf(draw_lines("Pay secret"), page_entries="/CropBox[0 0 82 842]"))
     assert (extraction.text, list(extraction.omissions)) == ("Pay", ["partly redacted"])

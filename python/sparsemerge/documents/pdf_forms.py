@@ -1,12 +1,10 @@
 """Reads what the text fields and typewriter annotations of a PDF file display, which can differ from their values."""
 
-import ctypes
-
 import pypdfium2
 from pypdfium2 import raw
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
-from sparsemerge.documents.pdf_objects import PageObjects, PageText
+from sparsemerge.documents.pdf_objects import PageObjects, PageText, get_annotation_name
 from sparsemerge.documents.pdf_visibility import render_page, sample_pixels
 from sparsemerge.documents.redaction import find_hidden_characters, find_marked_areas, iterate_annotations
 
@@ -41,13 +39,8 @@ def list_text_fields(page: pypdfium2.PdfPage) -> dict[int, int]:
 
 def _is_text_field(page: pypdfium2.PdfPage, annotation: raw.FPDF_ANNOTATION, subtype: int) -> bool:
     if subtype == raw.FPDF_ANNOT_FREETEXT:  # The others are comments.
-        return _get_name(annotation, b"IT").lower() == "freetexttypewriter"
+        return get_annotation_name(annotation, b"IT").lower() == "freetexttypewriter"
     return raw.FPDFAnnot_GetFormFieldType(page.formenv, annotation) in TEXT_FIELD_TYPES
-
-
-def _get_name(annotation: raw.FPDF_ANNOTATION, key: bytes) -> str:
-    raw.FPDFAnnot_GetStringValue(annotation, key, buffer := (ctypes.c_ushort * 32)(), ctypes.sizeof(buffer))
-    return bytes(buffer).decode("utf-16-le", "replace").rstrip("\0")
 
 
 class FlattenedForm:

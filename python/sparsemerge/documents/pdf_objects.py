@@ -63,6 +63,12 @@ def has_overlap(boxes: ndarray, box: Iterable[float]) -> ndarray:
     return (boxes[:, 0] <= right) & (boxes[:, 1] <= top) & (boxes[:, -2] >= left) & (boxes[:, -1] >= bottom)
 
 
+def get_annotation_name(annotation: raw.FPDF_ANNOTATION, key: bytes) -> str:
+    """Returns the short name or string at `key`, or ""."""
+    raw.FPDFAnnot_GetStringValue(annotation, key, buffer := (ctypes.c_ushort * 32)(), ctypes.sizeof(buffer))
+    return bytes(buffer).decode("utf-16-le", "replace").rstrip("\0")
+
+
 def rotate_boxes(boxes: ndarray, direction: complex) -> ndarray:
     """Returns the boxes in coordinates in which `direction` points to the right."""
     return boxes if direction == 1 else rotate_boxes(boxes[..., [1, 2, 3, 0]] * [1, -1, 1, -1], direction / 1j)

@@ -7,12 +7,21 @@ import numpy
 from numpy import ndarray
 from pypdfium2 import PdfTextPage, raw
 
-from sparsemerge.documents.pdf_objects import PageObjects, call_for_each, create_handles, read_for_each, rotate_boxes
+from sparsemerge.documents.pdf_objects import (
+    PageObjects,
+    call_for_each,
+    create_handles,
+    get_annotation_name,
+    read_for_each,
+    rotate_boxes,
+)
 
 # In points. A rule that is higher than THIN_RULE_HEIGHT strikes only text that is high enough.
 THIN_RULE_HEIGHT, MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_OVERHANG = 3, 20, 4, 8
 # As fractions of the line height. The heights of a strike are those of its center above the baseline.
 MAXIMUM_RULE_SHARE, MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.35, 0.12, 0.5
+# In points. A translucent stroke of this width highlights its text.
+MINIMUM_HIGHLIGHTER_WIDTH = 5
 # A path with more segments is a drawing.
 MAXIMUM_SEGMENT_COUNT = 2000
 
@@ -52,8 +61,10 @@ def find_struck_areas(
 
 
 def list_annotation_strokes(annotation: raw.FPDF_ANNOTATION) -> Iterator[ndarray]:
-    """Yields the points of each stroke of a pen or line annotation."""
+    """Yields the points of each stroke of a pen or line annotation, unless it is hidden or a highlight."""
     if raw.FPDFAnnot_GetFlags(annotation) & (raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW):
+        return
+    if _is_highlight(annotation):
         return
     if raw.FPDFAnnot_GetLine(annotation, start := raw.FS_POINTF(), end := raw.FS_POINTF()):
         yield numpy.array([[start.x, start.y], [end.x, end.y]])
@@ -61,6 +72,23 @@ def list_annotation_strokes(annotation: raw.FPDF_ANNOTATION) -> Iterator[ndarray
         if count := raw.FPDFAnnot_GetInkListPath(annotation, index, None, 0):
             raw.FPDFAnnot_GetInkListPath(annotation, index, points := (raw.FS_POINTF * count)(), count)
             yield numpy.frombuffer(points, numpy.float32).reshape(-1, 2)
+
+
+def _is_highlight(annotation: raw.FPDF_ANNOTATION) -> bool:
+    """Reports whether `annotation` is a pen annotation that a freehand highlighter has drawn."""
+    if raw.FPDFAnnot_GetSubtype(annotation) != raw.FPDF_ANNOT_INK:
+        return False
+    if get_annotation_name(annotation, b"IT") == "InkHighlight":
+        return True
+    handles = [raw.FPDFAnnot_GetObject(annotation, index) for index in range(raw.FPDFAnnot_GetObjectCount(annotation))]
+    return bool(handles) and all(map(_is_highlighter_stroke, handles))
+
+
+def _is_highlighter_stroke(handle: raw.FPDF_PAGEOBJECT) -> bool:
+    raw.FPDFPageObj_GetStrokeWidth(handle, width := ctypes.c_float())
+    raw.FPDFPageObj_GetMatrix(handle, matrix := raw.FS_MATRIX())
+    is_wide = width.value * abs(complex(matrix.a, matrix.b)) >= MINIMUM_HIGHLIGHTER_WIDTH
+    return is_wide and bool(raw.FPDFPageObj_HasTransparency(handle))
 
 
 def _list_rule_boxes(objects: PageObjects) -> Iterator[ndarray]:
