@@ -10,6 +10,7 @@ from sparsemerge.documents.renderers import convert_with_libreoffice
 
 DRAW = 'xmlns:draw="urn:oasis:names:tc:opendocument:xmlns:drawing:1.0"'
 SVG = 'xmlns:svg="urn:oasis:names:tc:opendocument:xmlns:svg-compatible:1.0"'
+DUBLIN_CORE = 'xmlns:dc="http://purl.org/dc/elements/1.1/"'
 WORD_2010 = 'xmlns:w14="http://schemas.microsoft.com/office/word/2010/wordml"'
 HIDDEN_STYLE = (
     '<style:style style:name="H" style:family="text"><style:text-properties text:display="none"/></style:style>'
@@ -86,6 +87,20 @@ def test_deleted_field_of_a_binary_word_file_is_skipped():
         format_paragraph("Pay ", deletion, " to ", format_field(format_run("Acme"), "instrText"))
     )
     assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "to", "Acme"]
+
+
+@pytest.mark.parametrize(("is_deleted", "expected_words"), [(False, ["Pay", "now", "Note"]), (True, ["Pay", "now"])])
+def test_footnote_between_deletions_of_a_binary_word_file_keeps_its_state(is_deleted, expected_words):
+    note = '<text:note text:note-class="footnote"><text:note-body><text:p>Note</text:p></text:note-body></text:note>'
+    regions = "".join(
+        f'<text:changed-region text:id="{name}"><text:deletion><office:change-info {DUBLIN_CORE}>'
+        "<dc:creator>A</dc:creator><dc:date>2020-01-01T00:00:00</dc:date></office:change-info>"
+        f"<text:p>secret{note * (is_deleted and name == 'a')}</text:p></text:deletion></text:changed-region>"
+        for name in "ab"
+    )
+    changes = f'<text:change text:change-id="a"/>{note * (not is_deleted)}<text:change text:change-id="b"/>'
+    body = f"<text:tracked-changes>{regions}</text:tracked-changes><text:p>Pay {changes} now</text:p>"
+    assert read_words(convert_with_libreoffice(create_open_document(body), "doc", "test")) == expected_words
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ CONDITIONAL_SECTIONS = compile_xpath("//text:section[@text:display = 'condition'
 FIELDS_BETWEEN_DELETIONS = compile_xpath(
     "//text:change/following-sibling::node()[1][following-sibling::node()[1]/self::text:change]"
     "[self::* and not(.//text()[parent::text:span or parent::text:a])][normalize-space()]"
+    "[not(descendant-or-self::text:note)]"
 )
 # The export ignores the character formatting of these fields, and whether the text of a shape is hidden.
 FIELDS = compile_xpath("//text:placeholder | //text:drop-down | //text:text-input")
