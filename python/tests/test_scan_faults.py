@@ -46,6 +46,22 @@ def test_discarded_stop_signal_is_repeated(signal_name, statement):
     assert (result.returncode, result.stdout) == (130, "cleanup is complete\n")
 
 
+def test_repeated_stop_signal_does_not_interrupt_the_cleanup_of_a_generator():
+    generator = """
+def generate_items():
+    try:
+        yield
+    finally:
+        time.sleep(10 * INTERRUPT_INTERVAL_SECONDS)
+        print("generator is closed")
+"""
+    script = generator + STOPPED_COMMAND.format(
+        signal_name="SIGTERM", statement="for _ in generate_items(): send_signal()"
+    )
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert (result.returncode, result.stdout) == (130, "generator is closed\ncleanup is complete\n")
+
+
 def read_names(directory, names):
     """Returns the text, or the detail of the problem, of each file."""
     for name in names:
@@ -67,6 +83,24 @@ def test_reader_that_is_killed_during_its_reply_is_replaced(tmp_path, monkeypatc
 
     monkeypatch.setitem(EXTRACTORS, ".pdf", extract_text)
     assert read_names(tmp_path, ["a.txt", "b.pdf", "c.txt"]) == ["a.txt", "b.pdf", "c.txt"]
+
+
+def test_readers_that_are_killed_while_idle_are_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(parallel_reading, "count_cores", lambda: 3)
+    monkeypatch.setattr(parallel_reading, "FILES_PER_PROCESS", 1)
+    names = ["a.txt", "b.txt", "c.txt", "d.jsonl", "e.jsonl", "f.jsonl", "g.txt"]
+    for name in names:
+        (tmp_path / name).write_text('{"text": "Rent"}')
+    other_processes, results = set(multiprocessing.active_children()), []
+    for path, items in parallel_reading.read_files([tmp_path / name for name in names], lambda _: "read"):
+        results.extend(items)
+        if path.name == "d.jsonl":
+            readers = set(multiprocessing.active_children()) - other_processes
+            assert len(readers) == 3
+            for reader in readers:
+                reader.kill()
+                reader.join()
+    assert results == ["read"] * len(names)
 
 
 def test_blocked_reader_has_a_timeout(tmp_path, monkeypatch):

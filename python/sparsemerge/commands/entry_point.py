@@ -51,9 +51,9 @@ def _handle_stop_signal(*_: object) -> None:
 
 
 def _repeat_discarded_interrupt(*_: object) -> None:
-    """Does not interrupt the cleanup code that a KeyboardInterrupt is running."""
+    """Does not interrupt the cleanup code that a KeyboardInterrupt is running, or that of a closing generator."""
     error = sys.exception()
-    while error and not isinstance(error, KeyboardInterrupt):
+    while error and not isinstance(error, KeyboardInterrupt | GeneratorExit):
         error = error.__context__
     if not error:
         raise KeyboardInterrupt

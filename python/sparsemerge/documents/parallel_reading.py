@@ -75,6 +75,8 @@ class _ReaderPool:
         self.running_jobs: dict[_Reader, _Job] = {}
 
     def start_job(self, job: _Job) -> None:
+        while job.has_crashed and self._idle_readers:  # These may have been killed too, and they hold memory.
+            self._idle_readers.pop().kill_process()
         reader = self._idle_readers.pop() if self._idle_readers else _Reader(self._read)
         self.running_jobs[reader] = job
         with contextlib.suppress(BrokenPipeError):  # collect_results detects the exit.
