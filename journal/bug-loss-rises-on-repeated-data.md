@@ -20,16 +20,17 @@ One seed through a real cluster: pythia-14m, 3 members, 320 rounds of 256 tokens
 | **Fourth power** | 3.961; 3.951; 3.933; 3.933 | 4.229 |
 
 The cube looked level and was tried first, but with real trainers the loss still rose by 0.003 (standard error 0.001). The fourth power is the mildest rule whose curve never rose.
+With it, the original case gains 0.673, 0.672 and 0.673 at versions 75, 113 and 151.
 
 **Cost.** One seed each; differences below 0.002 mean nothing.
 
 | Workload, pythia-14m | Test loss before | After |
 | --- | --- | --- |
-| `quick` with 40 members for 1,610 s, where no data repeats; before is 0.4.0 | 3.718 (validation 3.776) | 3.720 (3.775) |
-| 7 members whose sizes span 40 times, 60 rounds on 510 texts of 1,000 characters | 3.598 (3.709) | 3.607 (3.682) |
-| Clause classification, 8 such members, 40 rounds, 2.6 passes on average | 1.913 (1.833) | **2.011** (1.980) |
+| `quick` with 40 members for 1,610 s, where no data repeats; before is 0.4.0, and after had the cube | 3.718 (validation 3.776) | 3.720 (3.775) |
+| 7 members whose sizes span 40 times, 60 rounds on 510 texts of 1,000 characters | 3.598 (3.709) | 3.616 (3.687) |
+| Clause classification, 8 such members, 40 rounds, 2.6 passes on average | 1.913 (1.833) | **2.042** (2.003) |
 
-Classification gains from several passes, and loses 3% of its improvement. The six CUAD workloads were not run again, and `labels` probably falls below DiLoCo.
+Classification gains from several passes, and loses 4% of its improvement. The six CUAD workloads were not run again, and `labels` probably falls below DiLoCo.
 The bounds follow the median member, so once most members repeat their data, the others are clipped more than before; that was not measured by itself.
 
 **Not explained.** The rises in the two [full-size runs](full-size-run.md) were not repeated, and shrinkage still [ends after 256 rounds](singular-value-shrinkage.md).
