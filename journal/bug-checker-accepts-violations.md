@@ -12,3 +12,7 @@ limit and restoration. The minimum of entries follows the admitted indices, as t
 **Limits.** A limited member may have its full weight, because the history does not show whether `minimum_updates` needed it. Inclusion is not judged for agent processes.
 
 **Tests.** `internal/testbed/history/inclusion_test.go`.
+
+**A false violation.** A fault run with 400 members then reported a residual of 0.0325 that was off by 1.44e-9, less than half of its last place.
+The tolerance of a subtracted update omitted the rounding of the difference, which matters if no delta was accepted since the last comparison.
+`TestLedgerAcceptsTheRoundingOfASmallSubtraction` covers it.

@@ -421,3 +421,14 @@ func TestLedgerDetectsLostAndDuplicatedMass(t *testing.T) {
 		})
 	}
 }
+
+// An agent can take an update without a delta since the last comparison. The difference is then rounded at the residual's size.
+func TestLedgerAcceptsTheRoundingOfASmallSubtraction(t *testing.T) {
+	for ulpCount, isConserved := range map[uint32]bool{0: true, 4: false} {
+		ledger := NewLedger(1)
+		require.Error(t, ledger.CompareResidual([]float32{1}))
+		ledger.SubtractUpdate(testPlan, 100, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
+		residual := math.Float32frombits(math.Float32bits(0.999) + ulpCount)
+		require.Equal(t, isConserved, ledger.CompareResidual([]float32{residual}) == nil)
+	}
+}

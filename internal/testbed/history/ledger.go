@@ -47,7 +47,7 @@ func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.E
 	for position, index := range entries.Indices {
 		value := float64(entries.Levels[position]) * plan.Step / float64(weight)
 		l.residual[index] -= value
-		l.tolerances[index] += 2 * float32Epsilon * math.Abs(value)
+		l.tolerances[index] += float32Epsilon * (2*math.Abs(value) + math.Abs(l.residual[index]))
 	}
 }
 
