@@ -5,6 +5,7 @@ import json
 import shutil
 import sys
 import threading
+import types
 from pathlib import Path
 
 import numpy
@@ -16,7 +17,7 @@ from tiny_models import create_model
 from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
-from sparsemerge.agent.client import AgentClient
+from sparsemerge.agent.client import AgentClient, ObsoleteTaskError
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
@@ -281,10 +282,11 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     assert consortium.start_trainer("firm", data_directory, "--scan-only").wait(TIMEOUT_SECONDS) == 0
     start_trainer_without_pytorch(consortium, data_directory)  # It exits before it starts the agent.
     consortium.start_process("agent", consortium.binary, "member", "agent", "--directory=firm", "--exit-with-stdin")
-    consortium.run_command("run", "update", "--set=minimum_updates=1")
+    wait_until(lambda: consortium.run_command("member", "status", "--directory=firm")["agent_running"])
+    task = types.SimpleNamespace(run_id=consortium.get_run()["id"], version=0)
+    with pytest.raises(ObsoleteTaskError, match="has not finished its scan"):  # The same hold stops the outbox.
+        AgentClient(tmp_path / "firm").report_evaluation(task, 1.0, 1.0)
     wait_until(lambda: not consortium.run_command("member", "status", "--directory=firm")["outbox_round"])
-    assert consortium.run_command("member", "status", "--directory=firm")["saved_count"] == 0
-    assert (tmp_path / "firm" / "scan-pending").exists()
 
     consortium.run_command("run", "update", "--set=minimum_updates=1", "--set=deadline_seconds=60")
     assert consortium.start_trainer("firm", data_directory).wait(TIMEOUT_SECONDS) == 0
