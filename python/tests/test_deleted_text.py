@@ -89,6 +89,14 @@ def test_deleted_field_of_a_binary_word_file_is_skipped():
     assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "to", "Acme"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a field between two deletions of a .doc file is lost")
+def test_displayed_field_between_deletions_of_a_binary_word_file_is_read():
+    deletion = '<w:del w:id="1" w:author="A"><w:r><w:delText>secret</w:delText></w:r></w:del>'
+    field = FIELD_BEGIN, "<w:r><w:instrText>MERGEFIELD Client</w:instrText></w:r>", FIELD_SEPARATOR, "Acme", FIELD_END
+    content = create_word_file(format_paragraph("Pay ", deletion, *field, deletion))
+    assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "Acme"]
+
+
 @pytest.mark.parametrize(("is_deleted", "expected_words"), [(False, ["Pay", "now", "Note"]), (True, ["Pay", "now"])])
 def test_footnote_between_deletions_of_a_binary_word_file_keeps_its_state(is_deleted, expected_words):
     note = '<text:note text:note-class="footnote"><text:note-body><text:p>Note</text:p></text:note-body></text:note>'
