@@ -17,6 +17,9 @@ The best step is about a quarter, which is 4 / 16. The square root of the member
 A lower gain was not chosen: it would also slow a few members with large batches, whose steps have little noise.
 The original case now changes the loss by -0.005. A trainer of 0.4.0 keeps its old rate, and the run's rate is still the lower limit of a step.
 
-**Cost.** None from 16 members on. Below, small batches take smaller steps.
+A member with its own budget in a run without privacy had no limit on its noise at all. One such member raised the loss by 0.13, and its run paused itself
+in a test. The limit now applies there too, down to a tenth of the run's rate; that share was not tuned.
+
+**Cost.** Small batches take smaller steps: in a private run only below 16 members.
 
 **Tests.** `test_fewer_members_need_more_signal_for_the_full_rate` and `test_single_private_member_takes_small_steps`.

@@ -40,6 +40,13 @@ def test_fewer_members_need_more_signal_for_the_full_rate(member_count, signal, 
     assert step_size.compute_learning_rate(task, 32, 1, signal) == pytest.approx(expected_rate)
 
 
+@pytest.mark.parametrize(("member_count", "signal", "expected_rate"), [(1, 2, 4e-4), (16, 12, 2e-3), (16, 200, 4e-3)])
+def test_noise_limit_also_applies_in_a_run_without_privacy(member_count, signal, expected_rate):
+    task = Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, 4e-3, "map", local_divergence=0.25)
+    task = dataclasses.replace(task, roster_count=member_count)
+    assert step_size.compute_learning_rate(task, 32, 1, signal) == pytest.approx(expected_rate)
+
+
 def test_single_private_member_takes_small_steps(consortium, base_directory):
     settings = {"rounds": 1, "privacy.epsilon": 8}
     member_directory = start_run(consortium, create_model(base_directory), base_directory, **settings)

@@ -14,6 +14,8 @@ from sparsemerge.agent.client import Task
 STABLE_STEP_SIZE = 48
 # The gain of a run without privacy is up to this many times that of a private run.
 ORDINARY_GAIN_RATIO = 3
+# In such a run, the limit on the noise leaves this share of the run's rate, so that a delta still reaches its grid.
+MINIMUM_ORDINARY_RATE_SHARE = 0.1
 # The root mean square of a round's noise. Step-size control lowers it further for a sensitive model.
 MAXIMUM_ROUND_NOISE = 0.025
 # Below this batch size per unit of noise multiplier, that limit falls in proportion, or noise would damage the model.
@@ -38,10 +40,11 @@ def compute_learning_rate(task: Task, sequence_length: int, step_count: int, sig
     if not _is_rate_derived(task):
         return task.learning_rate
     stable_rate = _compute_stable_rate(sequence_length, signal)
-    if not task.privacy:
-        return min(task.learning_rate, stable_rate / (ORDINARY_GAIN_RATIO * step_count))
     member_share = min(1, task.roster_count / FULL_RATE_MEMBER_COUNT) or 1  # An earlier agent omits the count.
     noise_limit = MAXIMUM_ROUND_NOISE * min(step_count**-0.5, member_share * signal / FULL_RATE_SIGNAL)
+    if not task.privacy:
+        noise_limit = max(MINIMUM_ORDINARY_RATE_SHARE * task.learning_rate, noise_limit / ORDINARY_GAIN_RATIO)
+        return min(task.learning_rate, stable_rate / (ORDINARY_GAIN_RATIO * step_count), noise_limit)
     return min(stable_rate, max(task.learning_rate / math.sqrt(step_count), noise_limit))
 
 
