@@ -65,7 +65,7 @@ func TestWriteStoredFormats(t *testing.T) {
 		if index == 0 {
 			s.submitDelta(saved, task, index)
 		} else {
-			s.submitInt8Delta(outbox, task)
+			require.NoError(t, s.submitInt8Delta(outbox, task))
 		}
 	})
 
@@ -89,7 +89,7 @@ func TestWriteStoredFormats(t *testing.T) {
 
 	// Without a coordinator, the second member's update stays in its outbox.
 	require.NoError(t, coordinator.StopProcess())
-	s.submitInt8Delta(outbox, task)
+	require.ErrorContains(t, s.submitInt8Delta(outbox, task), "the delta is stored")
 	require.NoError(t, saved.agent.StopProcess())
 	require.NoError(t, outbox.agent.StopProcess())
 	expected.Members = map[string]storedMember{
@@ -123,10 +123,10 @@ func (s shell) writeFactoredMap(adapterName string) {
 	s.writeFile(filepath.Join(adapterName, adapter.CoordinateMapFileName), string(content))
 }
 
-func (s shell) submitInt8Delta(trained *firm, task *member.Task) {
+func (s shell) submitInt8Delta(trained *firm, task *member.Task) error {
 	require.NoError(s.t, os.WriteFile(task.ResultPath, generateLevels(uint64(task.Round)), 0o600))
 	request := member.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1, Scale: 5e-4, StepSeconds: 0.1}
-	require.NoError(s.t, trained.trainer.SubmitDeltaRequest(s.t.Context(), request))
+	return trained.trainer.SubmitDeltaRequest(s.t.Context(), request)
 }
 
 // forceSnapshotAndAuditArchive commits snapshotEntryCount commands that each add an audit record.
@@ -168,7 +168,7 @@ func (s shell) writeArchive(path string, expected storedState) {
 		require.NoError(s.t, os.CopyFS(staging.getPath(name), os.DirFS(s.getPath(name))))
 	}
 	staging.writeFile(clusterFilePath, s.readFile(clusterFilePath))
-	staging.writeFile(testSigningKey, s.readFile(signingKeyPath))
+	require.NoError(s.t, os.CopyFS(staging.getPath(testAuthority), os.DirFS(s.getPath(authorityPath))))
 	staging.writeFile("README.txt", "TEST ONLY: the private keys in this archive are public. Never use them in a cluster.\n")
 	content, err := json.MarshalIndent(expected, "", "  ")
 	require.NoError(s.t, err)

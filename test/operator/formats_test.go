@@ -32,6 +32,8 @@ const (
 	archiveDirectory  = "testdata/formats"
 	expectationsFile  = "expected.json"
 	testSigningKey    = "test-only-signing-key.pem"
+	testAuthority     = "test-only-authority"
+	authorityPath     = "cluster/authority"
 	clusterFilePath   = "cluster/" + provision.ClusterFile
 	signingKeyPath    = "cluster/authority/signing-key.pem"
 	coordinatorPath   = "cluster/coordinator-1"
@@ -143,7 +145,12 @@ func (s shell) startStoredCoordinator() {
 	definition, err := config.LoadCluster(s.getPath(clusterFilePath))
 	require.NoError(s.t, err)
 	s.provisionBehindProxy(definition)
-	s.writeFile(signingKeyPath, s.readFile(testSigningKey))
+	if _, err := os.Stat(s.getPath(testAuthority)); err == nil { // From 0.5.0 on, the log and the backup name their authority.
+		require.NoError(s.t, os.RemoveAll(s.getPath(authorityPath)))
+		require.NoError(s.t, os.Rename(s.getPath(testAuthority), s.getPath(authorityPath)))
+	} else {
+		s.writeFile(signingKeyPath, s.readFile(testSigningKey))
+	}
 	s.runCommand("cluster", "renew")
 	s.startCoordinator()
 }
