@@ -15,3 +15,7 @@ subtract the two and see the sum of fewer than `minimum_updates` updates.
 **Cost.** A backup can wait for one round. If the round is two minutes overdue, the backup is written with a warning, because a cluster that cannot publish needs it most.
 
 **Test.** `TestBackupIncludesTheUpdatesSavedBeforeIt`.
+
+**Independent check.** The finder's script now times out, and an independent model judged the script wrong, not the fix. Its round is one update short of the quorum, so
+it closes only at the default deadline of 600 s, and the script allows the backup 120 s. With that limit lifted and nothing else changed, the backup took 600 s and the restored
+version had all three updates; so it did with the run paused, and with each coordinator killed and restarted during the wait. The wait is a real cost: until it ends, no backup is written.

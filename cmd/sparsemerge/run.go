@@ -110,14 +110,13 @@ func newRunContinueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		isUnconfirmed, err := cluster.IsUnconfirmedContinuation(ctx, previous)
+		created, err := cluster.FindUnconfirmedContinuation(ctx, previous.ID)
 		if err != nil {
 			return err
 		}
-		if isUnconfirmed && settings == previous.Settings && cmp.Or(*name, previous.Name) == previous.Name {
-			return printCreatedRun(ctx, command, cluster, previous.ID, " in the previous attempt of this command,")
+		if created != nil && settings == created.Settings && cmp.Or(*name, previous.Name) == created.Name {
+			return printCreatedRun(ctx, command, cluster, created.ID, " in the previous attempt of this command,")
 		}
-		cluster.RecordContinuation(previous.ID)
 		id, version, err := cluster.ContinueRun(ctx, previous.ID, cmp.Or(*name, previous.Name), settings)
 		if err != nil {
 			return err

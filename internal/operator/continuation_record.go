@@ -44,16 +44,23 @@ func (o *Operator) ClearContinuation() error {
 	return os.Remove(path)
 }
 
-// IsUnconfirmedContinuation reports whether run is active, and was created by a `run continue` that could not report it.
-func (o *Operator) IsUnconfirmedContinuation(ctx context.Context, run protocol.RunStatus) (bool, error) {
+// FindUnconfirmedContinuation returns the active run if a `run continue` created it but could not report it, and selected
+// is that run or the one that it continues. Otherwise it returns nil.
+func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, selected protocol.RunID) (*protocol.RunStatus, error) {
 	record, err := durable.ReadIndexFile[continuationRecord](filepath.Join(o.Directory, continuationFile), "sparsemerge run continue", continuationFormatVersion)
-	if errors.Is(err, fs.ErrNotExist) || run.State == protocol.RunFinished || run.State == protocol.RunRestored || run.State == protocol.RunStopping {
-		return false, nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	status, err := o.Client.GetStatus(ctx)
-	count := len(status.Runs)
-	return count >= 2 && status.Runs[count-1].ID == run.ID && status.Runs[count-2].ID == record.Previous, err
+	if err != nil || len(status.Runs) < 2 || status.Runs[len(status.Runs)-2].ID != record.Previous {
+		return nil, err
+	}
+	run := status.Runs[len(status.Runs)-1]
+	if hasEnded(run) || run.State == protocol.RunStopping || (selected != run.ID && selected != record.Previous) {
+		return nil, nil
+	}
+	return &run, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func writeTestFile(t *testing.T, content string) string {
@@ -34,6 +35,11 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, expected, actual, name)
 	}
+}
+
+func TestWindows1252ThatPartlyReadsAsUTF8IsAccepted(t *testing.T) {
+	_, err := ReadInvitees(writeTestFile(t, "name,contracts\nM\xfcller,1\nWei\xdf\x96Koch,2"))
+	knownbug.ExpectFailure(t, "`member invite --csv` refuses a Windows-1252 file that partly reads as UTF-8", err)
 }
 
 func TestAmbiguousInviteesAreRefused(t *testing.T) {

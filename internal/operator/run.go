@@ -90,6 +90,7 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, nam
 	if err := o.checkContinuation(ctx, previous, name); err != nil { // Stopping a run cannot be undone.
 		return id, 0, err
 	}
+	o.RecordContinuation(previous)
 	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
 		return id, 0, err
 	}
@@ -106,6 +107,13 @@ func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunI
 	if err = cmp.Or(protocol.ValidateName(name), err); err != nil {
 		return err
 	}
+	newest, err := o.FindRun(ctx, "")
+	if err != nil {
+		return err
+	}
+	if newest.ID != previous && !hasEnded(newest) {
+		return protocol.NewRefusal(protocol.CodeConflict, "the newer run %q (%s) is %s; stop it with `sparsemerge run stop` first", newest.Name, newest.ID, newest.State)
+	}
 	// An update without a change needs the same state format as the creation of a run. Only an upgraded replica refuses it.
 	for _, address := range o.Client.GetCoordinators() {
 		err := o.Client.SelectReplica(address, 1).UpdateRun(ctx, previous, protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings})
@@ -115,6 +123,10 @@ func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunI
 	}
 	_, err = o.Client.WaitForResult(ctx, previous) // Releases before 0.4.0 do not have this route.
 	return err
+}
+
+func hasEnded(run protocol.RunStatus) bool {
+	return run.State == protocol.RunFinished || run.State == protocol.RunRestored
 }
 
 func (o *Operator) createRunFromResult(ctx context.Context, previous protocol.RunID, name string, settings protocol.RunSettings) (id protocol.RunID, version uint32, err error) {

@@ -32,6 +32,28 @@ func TestRepeatedContinueStartsNoFurtherRun(t *testing.T) {
 	require.NotEqual(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40").ID, "a command after a confirmed one")
 }
 
+func TestRepeatedContinueWithRunFlagReportsTheCreatedRun(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	first := c.createRun("initial")
+	second := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40")
+	c.cluster.Operator.RecordContinuation(first.ID) // as if the command had ended before its report
+
+	c.expectError(4, "run stop", "run", "continue", "--rounds", "50", "--run", first.ID.String())
+	require.Equal(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40", "--run", first.ID.String()).ID)
+}
+
+func TestRefusedContinueDoesNotAffectTheNextCommand(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	first := c.createRun("initial")
+	second := runJSON[protocol.RunStatus](c.shell, "run", "continue")
+	c.expectError(4, "run stop", "run", "continue", "--run", first.ID.String())
+	require.NotEqual(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue").ID)
+}
+
 func TestStatusNamesTheRemedyForARevokedCertificate(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)

@@ -66,11 +66,46 @@ func TestChangesToMembersOutlastRestore(t *testing.T) {
 	for _, name := range []string{"revoked", "suspended", "reinstated", "weighted"} {
 		require.Equal(t, expected[name], actual[name])
 	}
-	require.NotContains(t, actual, "later")
+	require.Equal(t, protocol.MemberInvited, actual["later"].State)
+	require.Empty(t, actual["later"].PublicKey)
 	require.Empty(t, actual["reinvited"].PublicKey)
 	require.Contains(t, listWarnings(c.getReport()), `expired: "reinvited"`)
 	c.expectError(4, "has been replaced", "member", "join", usedInvitation, "--directory", "thief")
 	c.enrolMember("third-key", "reinvited", "--reinvite")
+}
+
+func TestChangesToMembersInvitedAfterBackupOutlastRestore(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.runCommand("cluster", "backup", "backup")
+	for _, name := range []string{"revoked", "suspended"} {
+		c.enrolMember(name, name, "--contracts", "100")
+	}
+	c.runCommand("member", "revoke", "revoked")
+	c.runCommand("member", "suspend", "suspended")
+	c.runCommand("member", "set-weight", "suspended", "200")
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	c.enrolMember("new-key", "suspended", "--reinvite")
+	members := c.getMembersByName()
+	require.Equal(t, protocol.MemberRevoked, members["revoked"].State)
+	require.Equal(t, protocol.MemberSuspended, members["suspended"].State)
+	require.EqualValues(t, 200, members["suspended"].ContractCount)
+}
+
+func TestUsedInvitationStaysInvalidAfterRestore(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	invitation := strings.TrimSpace(c.runCommand("member", "invite", "first", "--contracts", "100"))
+	c.runCommand("cluster", "backup", "backup")
+	c.runCommand("member", "join", invitation, "--directory", "first")
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	c.expectError(4, "has been replaced", "member", "join", invitation, "--directory", "second")
+	require.Contains(t, listWarnings(c.getReport()), `expired: "first"`)
+	c.enrolMember("first", "first", "--reinvite")
 }
 
 func TestRotatedKeyStaysInvalidAfterRestore(t *testing.T) {

@@ -36,6 +36,11 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 			run.Ending, run.Round = protocol.RunRestored, nil
 		}
 		log(protocol.AuditRecord{Event: protocol.EventRestored})
+		for _, member := range s.Members {
+			if member.State == protocol.MemberInvited && s.HasFormat(ResultFormatVersion) { // The invitation may have been used since.
+				s.repeatMemberChange(protocol.MemberChange{Name: member.Name, Action: protocol.ActionInvalidateKey}, command, log)
+			}
+		}
 		for _, change := range c.MemberChanges {
 			s.repeatMemberChange(change, command, log)
 		}
@@ -53,9 +58,10 @@ func (r *Run) uncountSavedUpdates() {
 func (s *State) repeatMemberChange(change protocol.MemberChange, command *Command, log auditor) {
 	var repeated operation = (*ChangeMember)(&change)
 	if change.Action == protocol.ActionInvalidateKey {
-		// The original invitation may have been used, so this one has no token and has expired.
+		// The original invitation may have been used, so this one has no token and has expired. It adds a member that the
+		// backup lacks, so that the later changes to that member apply.
 		repeated = &Invite{Invitations: []protocol.InvitationRequest{{
-			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: command.Time, Reinvite: true,
+			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: command.Time, Reinvite: s.membersByName[change.Name] != nil,
 		}}}
 	}
 	if outcome, err := repeated.computeDecision(s, command); err == nil && outcome.effect != nil {

@@ -39,7 +39,7 @@ func ReadTable(content []byte, columns ...[]string) (Table, error) {
 	if !utf8.Valid(content) {
 		if bytes.ContainsFunc(bytes.ToValidUTF8(content, nil), func(character rune) bool { return character > unicode.MaxASCII }) {
 			line := slices.IndexFunc(bytes.Split(content, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }) + 1
-			return Table{}, fmt.Errorf(`line %d is not UTF-8, but other text in the file is; correct the line, and save the file as "CSV UTF-8"`, line)
+			return Table{}, fmt.Errorf(`line %d is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`, line)
 		}
 		// Excel's default CSV format in Western locales. Decoding cannot fail: an unassigned byte becomes U+FFFD.
 		content, _ = charmap.Windows1252.NewDecoder().Bytes(content)
