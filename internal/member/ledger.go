@@ -26,7 +26,8 @@ const (
 	EventReturned LedgerEvent = "returned"
 	// EventLost declares the residual and the outbox lost, and sets both to zero.
 	EventLost LedgerEvent = "lost"
-	// EventDiscarded sets the residual to zero, because the member has withdrawn contracts or asked for privacy.
+	// EventDiscarded sets the residual to zero, because the member has withdrawn contracts or asked for privacy, or
+	// because screening has suspended it.
 	EventDiscarded LedgerEvent = "discarded"
 	// EventRetired discards the residual and the outbox of a run that a later run has replaced.
 	EventRetired LedgerEvent = "retired"

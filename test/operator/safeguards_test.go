@@ -90,9 +90,7 @@ func TestScreeningSuspendsASignFlipperTemporarily(t *testing.T) {
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(6)
 	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.5") // The residual does not outlast the attack.
-	// In another mode, its agent sends the negated residual on its return unless the honest delta arrives within a second.
-	firms[0].trainer.Mode = member.ModeLockstep
+	c.createRun("initial", "screening=true", "rounds=100")
 	getFlipper := func() protocol.MemberStatus { return c.getReport().Members[0] }
 
 	run := c.getRun()

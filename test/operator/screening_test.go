@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testin
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(8)
 	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.1") // The residual does not outlast the attack.
+	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.1") // A limit without a suspension discards no residual.
 	getWeightRatio := func() float64 {
 		members := c.getReport().Members
 		return float64(members[0].Weight) / float64(members[1].Weight)
@@ -56,5 +57,40 @@ func TestScreeningSuspendsASignFlipperAmongFourMembers(t *testing.T) {
 	}
 	for index, status := range c.getReport().Members {
 		require.Equal(t, index == 0, status.State == protocol.MemberSuspended, status.Name)
+	}
+}
+
+func TestSuspendedMemberDiscardsItsResidualAndIsNotSuspendedAgain(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(6)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "screening=true", "rounds=100")
+
+	for run.Round == nil || run.Round.Descriptor.RosterCount == len(firms) {
+		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
+		run = c.completeScreenedRound(firms, func(index int, task *member.Task) {
+			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
+			for position, common := range generateValues(1, parameterCount) {
+				if values[position] += common / 2; index == 0 {
+					values[position] *= -100
+				}
+			}
+			c.submitValues(firms[index], task, values)
+		})
+	}
+	for run.Round.Descriptor.RosterCount < len(firms) {
+		require.Less(t, int(run.Version), 20, "the suspension has not ended")
+		run = c.trainWithCommonDirection(firms[1:], nil)
+	}
+	for range 3 {
+		run = c.trainWithCommonDirection(firms, nil)
+		require.Equal(t, 1, c.getReport().Members[0].SuspensionCount, "suspensions at version %d", run.Version)
+	}
+	for index, trained := range firms {
+		ledger, err := member.ReadLedger(trained.directory)
+		require.NoError(t, err)
+		discards := slices.DeleteFunc(ledger.Records, func(record member.LedgerRecord) bool { return record.Event != member.EventDiscarded })
+		require.Len(t, discards, max(0, 1-index), "discards of member %d", index)
 	}
 }

@@ -64,6 +64,8 @@ type Participant struct {
 	LastReservedRound uint32 `json:"last_reserved_round,omitzero"`
 	// ExpiredCount counts the reservations that expired since the member's last saved update.
 	ExpiredCount int `json:"expired_count,omitzero"`
+	// LastSuspensionRound is the last round whose screening suspended the member.
+	LastSuspensionRound uint32 `json:"last_suspension_round,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`

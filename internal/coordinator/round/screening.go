@@ -46,6 +46,9 @@ func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 				member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
 				s.limitSuspension(member, cmp.Or(c.SuspensionEnd, c.Version+legacySuspensionLength))
 				s.removeFromOpenRound(run, member.ID)
+				if s.HasFormat(ResultFormatVersion) {
+					run.changeParticipant(member.ID, func(participant *Participant) { participant.LastSuspensionRound = c.Version })
+				}
 				log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
 			}
 		}

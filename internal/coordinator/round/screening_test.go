@@ -24,7 +24,7 @@ func TestSuspensionAppliesToTheOpenRound(t *testing.T) {
 		}, false},
 		"format of 0.2.0": {func(state *round.State, _ *round.Run) { state.FormatVersion = round.ReservationFormatVersion }, false},
 	} {
-		state, run := round.NewState(), &round.Run{Round: &round.Round{
+		state, run := round.NewState(), &round.Run{Participants: map[uint32]round.Participant{}, Round: &round.Round{
 			Descriptor: protocol.Descriptor{QuorumCount: 2}, Roster: map[uint32]uint32{1: 10, 2: 10, 3: 10},
 			Reservations: round.Reservations{Awaited: map[uint32]bool{1: true}, IsEnforced: true},
 		}}

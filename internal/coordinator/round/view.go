@@ -42,7 +42,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
-	view.Member.ExpiredReservations = participant.ExpiredCount
+	view.Member.ExpiredReservations, view.Member.LastSuspensionRound = participant.ExpiredCount, participant.LastSuspensionRound
 	if participant.IsWithdrawn {
 		view.Tag += ".withdrawn"
 	}

@@ -95,43 +95,50 @@ func TestNoFunctionModifiesAState(t *testing.T) {
 	require.Equal(t, expected, record.State)
 }
 
-// Each member's agreement has the standard deviation 1, and meanAgreement after its first 12 updates. The values are those
-// of the lowest honest members of recorded runs; see journal/screening-small-rosters.md.
+const syntheticMemberCount = 2000
+
+// countLimitedMembers simulates 5,000 rounds. Each member's agreement has the standard deviation 1, and meanAgreement after
+// its first 12 updates.
+func countLimitedMembers(meanAgreement, medianAgreement, autocorrelation float64) int {
+	const memberCount, updateCount = syntheticMemberCount, 5000 * 60 / 100
+	random := rand.New(rand.NewPCG(3, 4))
+	deviations, scores, limited := make([]float64, memberCount), make([]screening.Score, memberCount), map[uint32]bool{}
+	for member := range deviations {
+		deviations[member] = random.NormFloat64()
+	}
+	var state screening.State
+	for savedCount := 1; savedCount <= updateCount; savedCount++ {
+		offset := 0.0
+		if savedCount > 12 {
+			offset = meanAgreement
+		}
+		for member, deviation := range deviations {
+			scores[member] = screening.Score{
+				Member: uint32(member), SavedCount: savedCount,
+				Agreement: offset + deviation, MedianAgreement: medianAgreement, Repetition: 0.05 * random.NormFloat64(),
+			}
+			deviations[member] = autocorrelation*deviation + math.Sqrt(1-autocorrelation*autocorrelation)*random.NormFloat64()
+		}
+		state, _ = screening.AccumulateEvidence(state, scores)
+		for member := range state.NoiseSums {
+			if state.IsWeightLimited(member) {
+				limited[member] = true
+			}
+		}
+	}
+	return len(limited)
+}
+
+// The values are those of the lowest honest members of recorded runs; see journal/screening-small-rosters.md.
 func TestAtMostOnePercentOfMembersWithOtherDataAreLimitedIn5000Rounds(t *testing.T) {
 	t.Parallel()
-	const memberCount, updateCount = 2000, 5000 * 60 / 100
 	for name, test := range map[string]struct{ meanAgreement, medianAgreement, autocorrelation float64 }{
 		"unrelated and correlated": {0, 3, 0.5},
 		"persistently opposed":     {-1.35, 1, 0.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(3, 4))
-			deviations, scores, limited := make([]float64, memberCount), make([]screening.Score, memberCount), map[uint32]bool{}
-			for member := range deviations {
-				deviations[member] = random.NormFloat64()
-			}
-			var state screening.State
-			for savedCount := 1; savedCount <= updateCount; savedCount++ {
-				meanAgreement := 0.0
-				if savedCount > 12 {
-					meanAgreement = test.meanAgreement
-				}
-				for member, deviation := range deviations {
-					scores[member] = screening.Score{
-						Member: uint32(member), SavedCount: savedCount,
-						Agreement: meanAgreement + deviation, MedianAgreement: test.medianAgreement, Repetition: 0.05 * random.NormFloat64(),
-					}
-					deviations[member] = test.autocorrelation*deviation + math.Sqrt(1-test.autocorrelation*test.autocorrelation)*random.NormFloat64()
-				}
-				state, _ = screening.AccumulateEvidence(state, scores)
-				for member := range state.NoiseSums {
-					if state.IsWeightLimited(member) {
-						limited[member] = true
-					}
-				}
-			}
-			require.LessOrEqual(t, len(limited), memberCount/100)
+			require.LessOrEqual(t, countLimitedMembers(test.meanAgreement, test.medianAgreement, test.autocorrelation), syntheticMemberCount/100)
 		})
 	}
 }

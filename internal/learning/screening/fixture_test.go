@@ -49,21 +49,27 @@ type scenario struct {
 }
 
 // outcome lists for each member the rounds that suspended it, and those after which its weight was limited.
-type outcome struct{ suspensionRounds, limitedRounds map[uint32][]int }
+type outcome struct {
+	suspensionRounds, limitedRounds map[uint32][]int
+	// discardsResidual is true for agents that discard it after a suspension. Those of 0.4.0 and of attackers may keep it.
+	discardsResidual bool
+}
 
-// checkSeeds runs the scenario as one parallel subtest per seed.
+// checkSeeds runs the scenario as one parallel subtest per seed and value of discardsResidual.
 func (s scenario) checkSeeds(t *testing.T, name string, checkOutcome func(t *testing.T, seedIndex int, result outcome)) {
 	for seedIndex := range seedCount {
-		t.Run(fmt.Sprintf("%s, seed %d", name, seedIndex+1), func(t *testing.T) {
-			t.Parallel()
-			checkOutcome(t, seedIndex, s.runRounds(t, uint64(seedIndex+1)))
-		})
+		for _, discardsResidual := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, seed %d, discard %t", name, seedIndex+1, discardsResidual), func(t *testing.T) {
+				t.Parallel()
+				checkOutcome(t, seedIndex, s.runRounds(t, uint64(seedIndex+1), discardsResidual))
+			})
+		}
 	}
 }
 
 // runRounds builds the updates as agents do, with error feedback. A round saves the 60% of its roster that have waited
 // longest, at least 3, and among equals the cohort.
-func (s scenario) runRounds(t *testing.T, seed uint64) outcome {
+func (s scenario) runRounds(t *testing.T, seed uint64, discardsResidual bool) outcome {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(seed, 2))
@@ -73,7 +79,7 @@ func (s scenario) runRounds(t *testing.T, seed uint64) outcome {
 		shared[index] = components{common: random.NormFloat64(), cohort: random.NormFloat64(), index: index}
 	}
 	residuals, lastSavedRounds, savedCounts := make([][parameterCount]float32, s.memberCount), make([]int, s.memberCount), make([]int, s.memberCount)
-	result := outcome{map[uint32][]int{}, map[uint32][]int{}}
+	result := outcome{map[uint32][]int{}, map[uint32][]int{}, discardsResidual}
 	for round := 1; round <= s.roundCount; round++ {
 		var roster []uint32
 		for member := range uint32(s.memberCount) {
@@ -111,6 +117,9 @@ func (s scenario) runRounds(t *testing.T, seed uint64) outcome {
 		state, suspensions = screening.AccumulateEvidence(state, scores)
 		for _, suspension := range suspensions {
 			result.suspensionRounds[suspension.Member] = append(result.suspensionRounds[suspension.Member], round)
+			if discardsResidual {
+				clear(residuals[suspension.Member][:])
+			}
 		}
 		for member := range state.NoiseSums {
 			if state.IsWeightLimited(member) {

@@ -97,7 +97,7 @@ func TestUnusualHonestMembersAreNeitherSuspendedNorLimited(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := test.runRounds(t, 1)
+			result := test.runRounds(t, 1, true)
 			require.Empty(t, result.suspensionRounds)
 			require.Empty(t, result.limitedRounds)
 		})
@@ -109,7 +109,11 @@ func TestMemberThatStopsFlippingRegainsItsWeightPermanently(t *testing.T) {
 	t.Parallel()
 	scenario{16, 1, 60, limitToRounds(1, 4, getFlippedValue), getHonestValue}.checkSeeds(t, "1 of 16", func(t *testing.T, seedIndex int, result outcome) {
 		require.Len(t, result.suspensionRounds[0], 1)
-		require.Less(t, slices.Max(result.limitedRounds[0]), [seedCount]int{35, 40, 40}[seedIndex])
+		endRound := [seedCount]int{35, 40, 40}[seedIndex]
+		if result.discardsResidual {
+			endRound = 40
+		}
+		require.Less(t, slices.Max(result.limitedRounds[0]), endRound)
 	})
 }
 
@@ -212,5 +216,15 @@ func BenchmarkScoreRoundOf240Updates(b *testing.B) {
 	for b.Loop() {
 		_, err := scorer.ScoreRound(updates, 400)
 		require.NoError(b, err)
+	}
+}
+
+func TestMemberIsNotSuspendedAgainAfterItsLastBadDelta(t *testing.T) {
+	t.Parallel()
+	getInflatedValue := func(c components) float64 { return 100 * getFlippedValue(c) }
+	for seed := range uint64(seedCount) {
+		result := scenario{16, 1, 60, limitToRounds(1, 2, getInflatedValue), getHonestValue}.runRounds(t, seed+1, true)
+		require.Len(t, result.suspensionRounds[0], 1)
+		require.Less(t, slices.Max(result.limitedRounds[0]), 40)
 	}
 }
