@@ -10,3 +10,5 @@
 
 **Test.** `TestAnOutageOfMostCoordinatorsIsNotTrainingTime`. Its first version also passed without the fix, because the clock of round 1 had not
 started.
+Its second version allowed none of the outage to count, and failed once by 0.3 ms: a tick that is proposed in the first second of an outage is
+committed after it. It now allows the 5 s of the rule.

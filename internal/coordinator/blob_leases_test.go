@@ -31,6 +31,8 @@ func TestBlobLeaseEndsWithItsLastUseOrItsTimeout(t *testing.T) {
 
 		time.Sleep(2 * time.Minute)
 		require.True(t, isSecondReleased.Load(), "an interrupted backup")
+		leases.mutex.Lock()
+		defer leases.mutex.Unlock()
 		require.Empty(t, leases.leases)
 	})
 }

@@ -30,5 +30,7 @@ func TestAnOutageOfMostCoordinatorsIsNotTrainingTime(t *testing.T) {
 	f.waitForRound(member, 3)
 	status, err := f.cluster.Operator.Client.GetStatus(f.getContext())
 	require.NoError(t, err)
-	require.Less(t, status.Runs[0].TrainedSeconds, (time.Since(start) - outage).Seconds())
+	// A tick that is proposed early in the outage, and committed after it, covers at most outageTimeout.
+	const outageTimeout = 5 * time.Second
+	require.Less(t, status.Runs[0].TrainedSeconds, (time.Since(start) - outage + outageTimeout).Seconds())
 }

@@ -171,9 +171,10 @@ def test_ledger_of_release_0_2_0_limits_the_next_run(consortium, adapter_directo
         assert Ledger.read_file(directory).runs[run_id] == RunEntry({6: expected.pop("divergence")}, 6, **expected)
 
 
-def test_ledger_of_release_0_4_0_keeps_its_spending(consortium):
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_ledger_of_a_release_keeps_its_spending(consortium, release):
     directory = consortium.enroll_member("firm")
-    shutil.copy(Path(__file__).parent / "testdata" / "privacy-ledger-0.4.0.json", directory / FILE_NAME)
+    shutil.copy(Path(__file__).parent / "testdata" / f"privacy-ledger-{release}.json", directory / FILE_NAME)
     stored = json.loads((directory / FILE_NAME).read_text())
     status = consortium.run_command("member", "status", "--directory=firm")["privacy"]
     assert status["spent_epsilon"] == stored["spent_epsilon"] and not status["is_lost"]
