@@ -19,6 +19,7 @@ from tiny_models import SIZES
 )
 def test_documented_merge_preserves_the_logits(tmp_path, monkeypatch, options):
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")  # Old releases of PEFT look for a local directory's name on the hub.
     transformers.LlamaForCausalLM(transformers.LlamaConfig(**SIZES, tie_word_embeddings=True)).save_pretrained("base")
     config = peft.LoraConfig(task_type="CAUSAL_LM", init_lora_weights=False, **options)
     model = peft.get_peft_model(transformers.AutoModelForCausalLM.from_pretrained("base"), config)

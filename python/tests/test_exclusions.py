@@ -157,10 +157,23 @@ def test_name_of_a_covered_file_alone_does_not_stop_a_scan(has_birth_times):
     assert scan_texts(data="other data") == {"other data/b.txt"}
     write_files("data/Sales/a.txt")
     assert scan_texts() == PUBLIC | {"data/Sales/a.txt"}
+    Path("old inode").hardlink_to("data/Acme/b.txt")  # Keeps the new b.txt from reusing the inode: see the next test.
     shutil.rmtree("data/Acme")
     assert scan_texts() == PUBLIC | {"data/Sales/a.txt"}
     write_files("data/Sales/b.txt")
     assert scan_texts() == PUBLIC | {"data/Sales/a.txt", "data/Sales/b.txt"}
+
+
+def test_name_and_inode_of_a_covered_file_stop_a_scan_without_birth_times(monkeypatch):
+    """A new file that reuses the inode cannot be told from the covered one, moved and edited."""
+    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
+    write_files("data/Acme/b.txt")
+    scan_texts("Acme")
+    Path("data/Acme").rename("outside")
+    assert scan_texts() == PUBLIC
+    Path("outside/b.txt").rename("data/Sales/b.txt").write_text("a text of another length")
+    with pytest.raises(SparsemergeError, match=r"Sales/b.txt may be a file that --exclude 'Acme'"):
+        scan_texts()
 
 
 def test_skipped_directory_in_a_covered_one_stays_excluded_after_a_move():

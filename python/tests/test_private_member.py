@@ -18,6 +18,7 @@ from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
 from sparsemerge.agent.client import AgentClient, ObsoleteTaskError
+from sparsemerge.agent.update_hold import PENDING_SCAN_FILE_NAME
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
@@ -282,6 +283,7 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     min(data_directory.rglob("*.txt")).unlink()
     assert consortium.start_trainer("firm", data_directory, "--scan-only").wait(TIMEOUT_SECONDS) == 0
     start_trainer_without_pytorch(consortium, data_directory)  # It exits before it starts the agent.
+    assert (tmp_path / "firm" / PENDING_SCAN_FILE_NAME).exists()
     consortium.start_process("agent", consortium.binary, "member", "agent", "--directory=firm", "--exit-with-stdin")
     wait_until(lambda: consortium.run_command("member", "status", "--directory=firm")["agent_running"])
     task = types.SimpleNamespace(run_id=consortium.get_run()["id"], version=0)
