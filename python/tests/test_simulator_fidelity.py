@@ -24,10 +24,8 @@ from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.saved_adapter import read_plain_values
 
-# Relative to the distance that the adapter moves in the run. Step sizes that apply one step too early give 0.07.
-MAXIMUM_DISTANCE = 0.02
-# With a coarse grid, one value that rounds the other way would grow to a distance of 0.07.
-SETTINGS = {"rounds": 6, "deadline_seconds": 86400, "learning.compression": 8, "learning.step_ratio": 0.05}
+SETTINGS = {"rounds": 6, "deadline_seconds": 86400}
+FINE_GRID = {"learning.compression": 8, "learning.step_ratio": 0.05}
 # The real time of probes is negligible beside a step of this virtual length.
 STEP_SECONDS = 1e9
 
@@ -78,6 +76,9 @@ def run_trainer(member_directory, options, simulated_member, tokens, step_counts
             current_round.epoch_count = clock.seconds / STEP_SECONDS * options.batch_size / len(simulated_member.rows)
 
 
+# Relative to the distance that the adapter moves in the run. Step sizes that apply one step too early give 0.07.
+# On the default grid, so does one value that another processor rounds the other way.
+@pytest.mark.parametrize(("grid", "maximum_distance"), [(FINE_GRID, 0.02), ({}, 0.15)], ids=["fine", "default"])
 @pytest.mark.parametrize(
     ("workload", "schedule"),
     [
@@ -91,10 +92,10 @@ def run_trainer(member_directory, options, simulated_member, tokens, step_counts
     ],
 )
 def test_trainers_and_simulator_learn_the_same_adapter(
-    consortium, base_directory, contracts_directory, tmp_path, workload, schedule
+    consortium, base_directory, contracts_directory, tmp_path, workload, schedule, grid, maximum_distance
 ):
     member_count = workload["members"]
-    settings = {**SETTINGS, **schedule, "minimum_members": member_count, "minimum_updates": member_count}
+    settings = {**SETTINGS, **grid, **schedule, "minimum_members": member_count, "minimum_updates": member_count}
     options = SimulationOptions(
         data=contracts_directory,
         base_model=str(base_directory),
@@ -129,4 +130,4 @@ def test_trainers_and_simulator_learn_the_same_adapter(
         read_plain_values(directory, AdapterLayout(model))
         for directory in (tmp_path / "initial", options.output_directory / "adapter", consortium.export_adapter())
     )
-    assert torch.dist(trained, simulated) / torch.dist(initial, simulated) < MAXIMUM_DISTANCE
+    assert torch.dist(trained, simulated) / torch.dist(initial, simulated) < maximum_distance
