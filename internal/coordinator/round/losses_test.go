@@ -52,6 +52,7 @@ func (f *lossFixture) publishVersion(isEmpty bool) {
 			f.run.changeParticipant(member.ID, func(participant *Participant) { participant.SavedCount++ })
 		}
 	}
+	command.Publication.SavedCount = len(f.run.Round.Saved)
 	f.state.ApplyCommand(&Command{Publish: command})
 	f.state.ApplyCommand(&Command{AddCheckpoint: &AddCheckpoint{Version: command.Round}})
 }

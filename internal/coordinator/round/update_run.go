@@ -109,13 +109,21 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 
 // checkPrivateExtension refuses further rounds after the one for which the members spend the rest of the run's budget.
 func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) error {
-	hasOpenedLastRound := run.IsComplete() || (run.Round != nil && run.Round.Descriptor.RemainingRounds == 1)
 	hasSameLength := settings.DurationSeconds == run.Settings.DurationSeconds && (settings.DurationSeconds > 0 || settings.Rounds == run.Settings.Rounds)
-	if !s.HasFormat(ResultFormatVersion) || !settings.Privacy.IsRequired() || !hasOpenedLastRound || hasSameLength {
+	if !s.HasFormat(ResultFormatVersion) || !settings.Privacy.IsRequired() || !run.hasOpenedLastRound() || hasSameLength {
 		return nil
 	}
 	return protocol.NewRefusal(protocol.CodeConflict,
 		"cannot extend run %q, because its last round uses up privacy.epsilon; `sparsemerge run continue` starts a run with a further budget", run.Name)
+}
+
+// hasOpenedLastRound is also true while a last round that closed empty awaits its repetition.
+func (r *Run) hasOpenedLastRound() bool {
+	if r.Round != nil {
+		return r.Round.Descriptor.RemainingRounds == 1
+	}
+	wasRoundEmpty := r.LastPublication != nil && r.LastPublication.SavedCount == 0
+	return r.IsComplete() || (wasRoundEmpty && r.PlannedRoundCount == r.TrainedRoundCount+1)
 }
 
 func refuseLowerMinimum(previous, next int, remedy string) error {

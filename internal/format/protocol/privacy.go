@@ -1,10 +1,14 @@
 package protocol
 
+import "math"
+
 const (
 	// defaultPrivacyDelta is below one over the contract count of the largest supported member.
 	defaultPrivacyDelta   = 1e-7
 	maximumPrivacyDelta   = 0.01
 	maximumPrivacyEpsilon = 1e6
+	// largestRenyiOrder is the last of ORDERS in python/sparsemerge/privacy/budget.py.
+	largestRenyiOrder = 1024.0
 )
 
 // Privacy is the contract-level differential privacy that a run requires of each member, over the whole run.
@@ -33,5 +37,13 @@ func (p Privacy) ValidateFields() error {
 	if !isFiniteAndNonNegative(p.Delta) || p.Delta > maximumPrivacyDelta || (p.IsRequired() && p.Delta == 0) {
 		return NewRefusal(CodeMalformed, "privacy.delta is %g, expected above 0 and up to %g", p.Delta, maximumPrivacyDelta)
 	}
+	if minimum := computeMinimumEpsilon(p.Delta); p.IsRequired() && p.Epsilon <= minimum {
+		return NewRefusal(CodeMalformed, "privacy.epsilon is %g, expected above %.3g at privacy.delta %g", p.Epsilon, minimum, p.Delta)
+	}
 	return nil
+}
+
+// computeMinimumEpsilon returns what the trainers' accounting gives for a divergence of 0, so no noise meets it.
+func computeMinimumEpsilon(delta float64) float64 {
+	return math.Log1p(-1/largestRenyiOrder) - math.Log(delta*largestRenyiOrder)/(largestRenyiOrder-1)
 }

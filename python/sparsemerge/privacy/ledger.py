@@ -119,8 +119,7 @@ def store_own_budget(directory: Path, budget: Budget) -> None:
     The caller must hold the directory's trainer lock.
     """
     ledger = Ledger.read_file(directory) or Ledger(budget, "member")
-    if ledger.budget_source == "runs":
-        ledger.budget_source = "member"
+    ledger.budget_source = "member"
     if ledger.first_schedule and ledger.budget != budget:
         ledger.order = 0
     ledger.budget, ledger.budget_revision = budget, max(ledger.budget_revision + 1, time.time_ns() // 1000)

@@ -141,6 +141,11 @@ class BudgetAccount:
 
         It follows the progress since the last charged round, so a member that skips rounds still uses its budget.
         """
+        if task.remaining_rounds < 1 or not 0 <= task.progress <= 1:  # The fraction could exceed 1.
+            raise SparsemergeError(
+                f"round {task.round} has progress {task.progress} and remaining_rounds {task.remaining_rounds}, "
+                "expected a progress from 0 to 1 and at least 1 round"
+            )
         round_progress = (1 - task.progress) / task.remaining_rounds
         elapsed_progress = task.progress - self._entry.last_progress if self._entry.last_progress else 0
         round_count = max(1, elapsed_progress / round_progress) if round_progress else 1
