@@ -78,6 +78,7 @@ func newRunCreateCommand() *cobra.Command {
 			}
 			*name = filepath.Base(path)
 		}
+		cluster.WaitForLastResult(ctx)
 		id, err := cluster.CreateRun(ctx, *name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
 		if err != nil {
 			return err

@@ -55,10 +55,11 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	signed, err := c.signManifest(protocol.Manifest{
+	manifest := protocol.Manifest{
 		FormatVersion: protocol.ManifestFormatVersion, Run: request.Run, Specification: request.Specification,
 		Weights: weights.ComputeDigest(partitioning, values), Scale: 1, Updates: []protocol.SavedUpdate{},
-	})
+	}
+	signed, err := c.signManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +76,25 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err := c.recordLastResult(ctx, request.Run); err != nil {
 		return nil, err
 	}
+	create.SourceManifest = c.findSourceManifest(ctx, manifest)
 	return c.executeOperatorCommand(call, &round.Command{CreateRun: create}, append(blobs, signed)...)
+}
+
+// findSourceManifest returns the manifest of the newest run's result if initial has its weights, and otherwise zero. An
+// unreadable manifest must not prevent a new run.
+func (c *coordinator) findSourceManifest(ctx context.Context, initial protocol.Manifest) digest.Digest {
+	var previous protocol.RunID
+	var version uint32
+	c.machine.readState(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil {
+			previous, version = run.ID, run.GetResult().Version
+		}
+	})
+	result, name, err := c.GetManifest(ctx, previous, version)
+	if err != nil || result.Weights != initial.Weights || result.Specification != initial.Specification {
+		return digest.Digest{}
+	}
+	return name
 }
 
 // recordLastResult makes the result of the newest run final, because the creation of next ends its evaluations.

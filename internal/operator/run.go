@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -83,6 +84,21 @@ func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol
 		}
 	}
 	return request.Run, o.Client.CreateRun(ctx, request, blobs...)
+}
+
+// WaitForLastResult logs the wait that the creation of a run would otherwise make silently, and that an interruption would
+// restart. It ignores errors, because the cluster enforces the wait.
+func (o *Operator) WaitForLastResult(ctx context.Context) {
+	const logDelay = time.Second
+	run, err := o.FindRun(ctx, "")
+	if err != nil || run.State != protocol.RunFinished {
+		return
+	}
+	timer := time.AfterFunc(logDelay, func() {
+		slog.Info("waiting for the result of the previous run", "run", run.Name, "last_version", run.Version)
+	})
+	defer timer.Stop()
+	_, _ = o.Client.WaitForResult(ctx, run.ID)
 }
 
 // ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly its result.

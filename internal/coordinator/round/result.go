@@ -1,6 +1,7 @@
 package round
 
 import (
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/regression"
 )
@@ -58,6 +59,21 @@ func (r *Run) selectFinalResult() (version uint32, isLastUnconfirmed bool) {
 		return lastVersion, false
 	}
 	return *tally.AcceptedVersion, true
+}
+
+// collectResultBaselines returns the members' baselines if manifest is that of the result, and they have accepted it.
+func (r *Run) collectResultBaselines(manifest digest.Digest) map[uint32]regression.Baseline {
+	if r.Losses.Votes == nil || manifest.IsZero() {
+		return nil
+	}
+	tally, version := r.Losses.getRecentTally(), r.GetResult().Version
+	isResult := func(candidate *uint32) bool {
+		return candidate != nil && r.skipEmptyRounds(*candidate) == r.skipEmptyRounds(version)
+	}
+	if manifest != r.Manifests[version] || (!isResult(tally.BestVersion) && !isResult(tally.AcceptedVersion)) {
+		return nil
+	}
+	return tally.CollectInitialBaselines()
 }
 
 // ListAwaitedVoters maps each voter whose report of the last version is missing to whether it has reported an earlier

@@ -6,6 +6,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/learning/regression"
 )
 
 // Run is one fine-tune.
@@ -153,6 +154,8 @@ type CreateRun struct {
 	Recipe            recipe.State        `json:"recipe"`
 	CoordinateMap     digest.Digest       `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64               `json:"coordinate_map_size,omitzero"`
+	// SourceManifest is the manifest of the previous run's result if version 0 equals that, and otherwise zero.
+	SourceManifest digest.Digest `json:"source_manifest,omitzero"`
 }
 
 func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
@@ -167,7 +170,9 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q has just finished, and its result is not final yet; repeat the command", previous.Name)
 	}
 	return newEffect(func(log auditor) {
+		var baselines map[uint32]regression.Baseline
 		if previous != nil {
+			baselines = previous.collectResultBaselines(c.SourceManifest)
 			previous.archiveRun()
 		}
 		s.observeRunCreation(log)
@@ -182,6 +187,9 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		})
 		if s.HasFormat(ResultFormatVersion) {
 			s.startVotes(s.GetLastRun())
+			votes := s.GetLastRun().Losses.Votes
+			votes.Tally.InitialBaselines = baselines
+			votes.Tally = votes.Tally.RemoveMembers(votes.Voters)
 		} else {
 			s.upgradeTrend(&s.GetLastRun().Losses)
 		}

@@ -36,6 +36,8 @@ func (v Voters) CountVoters(version uint32) (count int) {
 // of CountEvaluators, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
 type Tally struct {
 	Baselines map[uint32]Baseline `json:"baselines,omitempty"`
+	// InitialBaselines are those of the run whose result is version 0. They replace a missing report of that version.
+	InitialBaselines map[uint32]Baseline `json:"initial_baselines,omitempty"`
 	// BestVersion is the newest version at which the loss of most evaluators did not rise, or nil.
 	BestVersion *uint32 `json:"best_version,omitempty"`
 	// AcceptedVersion is the newest version that at least half of the evaluators found not clearly worse, or nil.
@@ -99,6 +101,9 @@ func (t Tally) CountEvaluators(version uint32, voters Voters, reporters map[uint
 // findBaseline returns the baseline of member, or else the one that report starts.
 func (t Tally) findBaseline(member, version uint32, report protocol.Evaluation) (baseline Baseline, isNew bool) {
 	baseline, isFound := t.Baselines[member]
+	if !isFound && version > 0 {
+		baseline, isFound = t.InitialBaselines[member]
+	}
 	if isFound && baseline.matchesSample(report) {
 		baseline.BaseLoss, baseline.SampleChangeCount = cmp.Or(baseline.BaseLoss, report.BaseLoss), 0
 		return baseline, false
@@ -231,9 +236,23 @@ func isConfirmedByMajority(cast votes, voterCount int) bool {
 
 // RemoveMembers returns the tally without the baselines of the members that are not in voters.
 func (t Tally) RemoveMembers(voters Voters) Tally {
-	t.Baselines = maps.Clone(t.Baselines)
-	maps.DeleteFunc(t.Baselines, func(member uint32, _ Baseline) bool { _, isVoter := voters[member]; return !isVoter })
+	t.Baselines, t.InitialBaselines = maps.Clone(t.Baselines), maps.Clone(t.InitialBaselines)
+	isRemoved := func(member uint32, _ Baseline) bool { _, isVoter := voters[member]; return !isVoter }
+	maps.DeleteFunc(t.Baselines, isRemoved)
+	maps.DeleteFunc(t.InitialBaselines, isRemoved)
 	return t
+}
+
+// CollectInitialBaselines returns the InitialBaselines of a run that starts from BestVersion or AcceptedVersion. It omits
+// those that may be of a damaged version, or that do not identify their sample.
+func (t Tally) CollectInitialBaselines() map[uint32]Baseline {
+	baselines := map[uint32]Baseline{}
+	for member, baseline := range t.Baselines {
+		if !baseline.IsProvisional && baseline.BaseLoss != 0 {
+			baselines[member] = Baseline{Change: baseline.Change, BaseLoss: baseline.BaseLoss, LastChange: baseline.Change, Noise: baseline.Noise}
+		}
+	}
+	return baselines
 }
 
 // ShouldPause reports whether the regression pauses a run that lastPause, if it is not zero, has paused before. After the
