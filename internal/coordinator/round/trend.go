@@ -154,6 +154,7 @@ func (s *State) startVotes(run *Run) {
 		losses.Votes.FirstOpenVersion = max(losses.Votes.FirstOpenVersion, losses.Final[len(losses.Final)-1].Version+1)
 	}
 	s.addVoters(run, 0)
+	tally.IsPrivate = run.Settings.Privacy.IsRequired()
 	losses.Votes.Tally, losses.Trend, losses.RosterCount = tally.RemoveMembers(losses.Votes.Voters), regression.Trend{}, 0
 	losses.removeUncountedReports()
 	for _, evaluations := range losses.Reports {

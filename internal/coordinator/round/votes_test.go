@@ -260,6 +260,7 @@ func TestDamageBeforeMostMembersFirstReportIsNotDelivered(t *testing.T) {
 func TestPrivateRunDoesNotDeliverSmallDamage(t *testing.T) {
 	f := newLossFixture(FormatVersion, 3)
 	f.run.Settings.Privacy.Epsilon = 8
+	f.state.startVotes(f.run)
 	f.trainVersions(21, computeLossWithDamage(21, 2.85))
 	knownbug.ExpectFailure(t, "A private run's result is chosen on one short public text", checkResult(f.finishRun(t), 20))
 }

@@ -12,6 +12,9 @@ const (
 	// PublicTextTolerance is the noise of a loss on public text, as a fraction of it. All members evaluate one short text,
 	// so more reports do not reduce it. It does not apply to a version that is worse than the base model.
 	PublicTextTolerance = 0.02
+	// driftTolerance replaces every tolerance for a loss on public text in a run without privacy, as a fraction of the base
+	// loss. Healthy training on other text raised that loss by 19% (journal/bug-public-loss-discards-ordinary-run.md).
+	driftTolerance = 0.25
 	// A member's tolerances grow if noiseMultiple times its Baseline.Noise exceeds maximumTolerance. noiseDecay is the factor
 	// by which that noise falls at each report.
 	noiseMultiple, noiseDecay = 3, 0.8
@@ -27,6 +30,8 @@ type Baseline struct {
 	BaseLoss float64 `json:"base_loss,omitzero"`
 	// IsProvisional is true for a first report of a version that was not the best, and may therefore be damaged.
 	IsProvisional bool `json:"is_provisional,omitzero"`
+	// IsPublic is that of the reports.
+	IsPublic bool `json:"is_public,omitzero"`
 	// Deficit is how far the loss must fall to undo the Damage that was known at the first report.
 	Deficit float64 `json:"deficit,omitzero"`
 	// LastChange is the Change of the newest report, and LastRise its rise above the report before, or 0.
@@ -45,7 +50,7 @@ func (b Baseline) matchesSample(report protocol.Evaluation) bool {
 func (b Baseline) addReport(report protocol.Evaluation) Baseline {
 	rise := getChange(report) - b.LastChange
 	b.Noise = max(noiseDecay*b.Noise, min(b.LastRise, -rise, severeTolerance*report.BaseLoss))
-	b.LastChange, b.LastRise = getChange(report), max(0, rise)
+	b.LastChange, b.LastRise, b.IsPublic = getChange(report), max(0, rise), report.IsPublic
 	return b
 }
 
@@ -56,6 +61,8 @@ type vote struct {
 	rise float64
 	// deficit is added to rise where a vote supports a version, and noise is Baseline.Noise.
 	deficit, noise float64
+	// drift is the largest rise that says nothing about the version. It is 0 except under driftTolerance.
+	drift float64
 }
 
 func getChange(report protocol.Evaluation) float64 {
@@ -76,7 +83,7 @@ func (v vote) getEarlierChange() float64 {
 func (v vote) getResultTolerance() float64 {
 	improvement := max(0, -v.getEarlierChange())
 	if v.report.IsPublic {
-		return min(PublicTextTolerance*(v.report.BaseLoss-improvement), improvement)
+		return max(v.drift, min(PublicTextTolerance*(v.report.BaseLoss-improvement), improvement))
 	}
 	return min(minimumTolerance*v.report.BaseLoss, improvementTolerance*improvement)
 }
@@ -84,10 +91,10 @@ func (v vote) getResultTolerance() float64 {
 // getRiseLimit returns the fraction tolerance of the base loss, or a multiple of that for a member whose loss is noisy.
 func (v vote) getRiseLimit(tolerance float64) float64 {
 	noiseLimit := min(noiseMultiple*v.noise, severeTolerance*v.report.BaseLoss)
-	return tolerance * max(v.report.BaseLoss, noiseLimit/maximumTolerance)
+	return max(v.drift, tolerance*max(v.report.BaseLoss, noiseLimit/maximumTolerance))
 }
 
-func (v vote) isImproved() bool { return v.rise+v.deficit <= 0 }
+func (v vote) isImproved() bool { return v.rise+v.deficit <= v.drift }
 func (v vote) isAccepted() bool { return v.rise+v.deficit <= v.getResultTolerance() }
 func (v vote) isWorse() bool    { return v.rise > v.getResultTolerance() }
 

@@ -35,6 +35,8 @@ func (v Voters) CountVoters(version uint32) (count int) {
 // Tally summarizes the votes on a run's versions. Damage and a pause need most voters, and support for a version needs half
 // of CountEvaluators, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
 type Tally struct {
+	// IsPrivate is true if the run requires privacy. Its noise can do small damage, and it has only losses on public text.
+	IsPrivate bool                `json:"is_private,omitzero"`
 	Baselines map[uint32]Baseline `json:"baselines,omitempty"`
 	// InitialBaselines are those of the run whose result is version 0. They replace a missing report of that version.
 	InitialBaselines map[uint32]Baseline `json:"initial_baselines,omitempty"`
@@ -72,13 +74,28 @@ func (t Tally) AddVersion(version uint32, reports map[uint32]protocol.Evaluation
 			t.Damage = &Damage{Version: version, Increase: findMajorityRise(cast, voterCount), BestChange: bestChange}
 		case len(cast) > 0 && 2*acceptedCount >= evaluatorCount:
 			t.AcceptedVersion, t.IsAcceptedByMinority, t.Damage = &version, 2*acceptedCount < voterCount, nil
-			if 2*cast.countMatches(vote.isImproved) > evaluatorCount {
+			if t.isImprovement(cast, version, voters, evaluatorCount) {
 				t.BestVersion = &version
 			}
 		}
 	}
 	t.Baselines = t.updateBaselines(version, reports)
 	return t
+}
+
+// isImprovement reports whether the loss of most evaluators did not rise. It omits those with losses on public text while the
+// others are most voters, because a moving best version would hide a slow rise of the held-out losses.
+func (t Tally) isImprovement(cast votes, version uint32, voters Voters, evaluatorCount int) bool {
+	heldOutCount := evaluatorCount
+	for member := range voters {
+		if voters.IsVoter(member, version) && (t.Baselines[member].IsPublic || cast[member].report.IsPublic) {
+			heldOutCount--
+		}
+	}
+	if t.IsPrivate || 2*heldOutCount <= voters.CountVoters(version) {
+		return 2*cast.countMatches(vote.isImproved) > evaluatorCount
+	}
+	return 2*cast.countMatches(func(entry vote) bool { return !entry.report.IsPublic && entry.isImproved() }) > heldOutCount
 }
 
 // CountEvaluators returns the number of voters on version that have a baseline or are in reporters, or of all voters unless
@@ -125,6 +142,9 @@ func (t Tally) castVotes(version uint32, reports map[uint32]protocol.Evaluation,
 		baseline, isNew := t.findBaseline(member, version, report)
 		own := vote{report: report, rise: getChange(report) - baseline.Change, deficit: baseline.Deficit, noise: baseline.Noise}
 		againstBaseModel := vote{report: report, rise: getChange(report), noise: baseline.Noise}
+		if report.IsPublic && !t.IsPrivate {
+			own.drift, againstBaseModel.drift = driftTolerance*report.BaseLoss, driftTolerance*report.BaseLoss
+		}
 		switch {
 		case !voters.IsVoter(member, version):
 		case version == 0:
@@ -132,7 +152,7 @@ func (t Tally) castVotes(version uint32, reports map[uint32]protocol.Evaluation,
 		case isNew && (t.BestVersion == nil || baseline.SampleChangeCount > 1): // No other comparison will become possible.
 			cast[member] = againstBaseModel
 		case isNew:
-		case !baseline.IsProvisional || !isAboveBaseModel(report):
+		case !baseline.IsProvisional || !isAboveBaseModel(report) || own.drift > 0:
 			cast[member] = own
 		case own.rise >= 0 || t.BestVersion == nil:
 			cast[member] = againstBaseModel
@@ -229,7 +249,7 @@ func isConfirmedByMajority(cast votes, voterCount int) bool {
 		return false
 	}
 	tolerance := max(1.5*maximumTolerance/math.Sqrt(float64(remainingCount)), minimumTolerance)
-	severeCount := cast.countMatches(func(entry vote) bool { return entry.rise > severeTolerance*entry.report.BaseLoss })
+	severeCount := cast.countMatches(func(entry vote) bool { return entry.rise > max(entry.drift, severeTolerance*entry.report.BaseLoss) })
 	return severeCount > discardedCount || cast.countRises(maximumTolerance) > discardedCount+voterCount*outlierVoterPercent/100 ||
 		2*(cast.countRises(tolerance)-discardedCount) > remainingCount
 }

@@ -1,0 +1,66 @@
+package round
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
+	computeDrift := func(_, version uint32) float64 { return 3 + float64(version)/20 }
+	computeDriftWithDamage := func(member, version uint32) float64 {
+		if version > 20 {
+			return 9
+		}
+		return computeDrift(member, version)
+	}
+	computeFalseRise := func(_, version uint32) float64 { return 3 + float64(version) }
+	// One of the three members with held-out losses keeps improving.
+	computeSlowRise := func(member, version uint32) float64 {
+		if member == 3 || version <= 10 {
+			return computeHealthyLoss(member, version)
+		}
+		return 2.9 + float64(version-10)/100
+	}
+	for name, test := range map[string]struct {
+		publicCount                          uint32
+		getPublicLoss, getHeldOutLoss        func(member, version uint32) float64
+		expectedBestVersion, expectedVersion uint32
+		isPaused                             bool
+	}{
+		"drift":                      {3, computeDrift, computeHealthyLoss, 30, 30, false},
+		"drift of all":               {5, computeDrift, nil, 30, 30, false},
+		"drift and a false minority": {3, computeDrift, computeFalseRise, 30, 30, false},
+		"damage":                     {3, computeDriftWithDamage, computeHealthyLoss, 20, 20, true},
+		"damage of held-out losses":  {2, computeHealthyLoss, computeLossWithDamage(21, 2.9), 20, 20, true},
+		"public minority":            {2, computeHealthyLoss, computeSlowRise, 10, 30, false},
+	} {
+		f := newLossFixture(FormatVersion, 5)
+		for version := range uint32(31) {
+			if version > 0 {
+				f.publishVersion(false)
+			}
+			for member := uint32(1); member <= 5; member++ {
+				getLoss, isPublic := test.getHeldOutLoss, member > 5-test.publicCount
+				if isPublic {
+					getLoss = test.getPublicLoss
+				}
+				report := protocol.Evaluation{Version: version, Loss: getLoss(member, version), BaseLoss: 3, IsPublic: isPublic}
+				f.state.ApplyCommand(&Command{Evaluate: &Evaluate{Member: member, Evaluation: report}})
+			}
+		}
+		require.Equal(t, test.expectedBestVersion, *f.run.Losses.findBestVersion(), name)
+		require.Equal(t, test.isPaused, f.run.Paused, name)
+		require.Equal(t, test.expectedVersion, f.finishRun(t).Version, name)
+	}
+}
+
+func TestPrivateRunDoesNotDeliverAVersionBelowTheBaseModel(t *testing.T) {
+	f := newLossFixture(FormatVersion, 3)
+	f.run.Settings.Privacy.Epsilon = 8
+	f.state.startVotes(f.run)
+	f.trainVersions(2, computeLossWithDamage(1, 3.03))
+	require.Zero(t, f.finishRun(t).Version)
+}
