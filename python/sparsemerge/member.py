@@ -22,6 +22,7 @@ from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.attention import correct_direct_attention, register_attention
 from sparsemerge.training.coordinate_map import CoordinateMap
+from sparsemerge.training.gradient_check import select_attention_kernel
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
@@ -169,6 +170,7 @@ class Member:
                 self._model_changes.enter_context(self.coordinate_map.attach_to_model(model, layout))
             self._model_changes.enter_context(master_weights.cast_on_access())
             self._model_changes.enter_context(correct_direct_attention())
+            self._model_changes.enter_context(select_attention_kernel(model, probe_tokens))
             self._model_changes.enter_context(watch_labels(model, settings.objective))
             if privacy:
                 check_private_tensors(layout)

@@ -234,7 +234,6 @@ def test_fused_layer_with_a_wrong_gradient_is_replaced(base_directory, monkeypat
     assert not check_loaded_trainer(base_directory).uses_fast_kernels
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bfloat16 gradient check admits an error of 25%")
 def test_bfloat16_kernel_with_a_gradient_that_is_15_percent_wrong_is_replaced(base_directory, monkeypatch):
     compute_gradients = kernels._FrozenLinear.backward
 
@@ -269,3 +268,13 @@ def test_unusable_gpu_is_reported(monkeypatch, caplog):
     assert "cannot use this machine's GPU" in caplog.text
     with pytest.raises(SparsemergeError, match="cannot use a GPU"):
         choose_device("cuda")
+
+
+def test_full_gpu_is_not_replaced_by_the_cpu(monkeypatch):
+    def allocate_tensor(*arguments, **options):
+        raise torch.OutOfMemoryError("CUDA error: out of memory")
+
+    monkeypatch.setattr(torch.backends.cuda, "is_built", lambda: True)
+    monkeypatch.setattr(torch, "ones", allocate_tensor)
+    with pytest.raises(SparsemergeError, match=r"the GPU is full.*--device cpu"):
+        choose_device()

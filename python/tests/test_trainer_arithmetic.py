@@ -14,6 +14,8 @@ from tiny_models import create_model
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
 import sparsemerge
+from sparsemerge.training import attention
+from sparsemerge.training.precision import check_precision
 
 # Accelerate's state is global, so a Trainer with mixed precision needs its own process.
 TRAINER_SCRIPT = """
@@ -87,7 +89,12 @@ def test_16_bit_evaluation_does_not_round_the_model(consortium, base_directory, 
     check_equal_logits(trainer.model, load_export(consortium, base_directory))
 
 
-def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(consortium, base_directory, tmp_path):
+@pytest.mark.parametrize("is_bypassed", [False, True], ids=["corrected", "replaced"])
+def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(
+    consortium, base_directory, tmp_path, monkeypatch, caplog, is_bypassed
+):
+    if is_bypassed:  # As in a model that has imported the function by its name.
+        monkeypatch.setattr(attention, "_center_keys", lambda key: key)
     transformers.AttentionInterface.register("direct", sdpa_attention_forward)
     base_model = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
     for block in base_model.transformer.h:  # The keys share a large component, as those of Pythia do.
@@ -111,3 +118,23 @@ def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(conso
     )
     assert (actual - expected).norm() < 0.01 * expected.norm()
     assert torch.nn.functional.scaled_dot_product_attention is original_attention
+    assert ("using slower kernels" in caplog.text) == is_bypassed
+    assert torch.backends.cuda.flash_sdp_enabled()
+
+
+def test_rounded_float32_products_that_change_the_predictions_are_refused(base_directory, sensitive_directory):
+    def round_output(module, inputs, output):  # Most CPUs ignore the setting.
+        return output if torch.get_float32_matmul_precision() == "highest" else output.bfloat16().float()
+
+    robust_model, sensitive_model = create_model(base_directory), create_model(sensitive_directory)
+    for model in (robust_model, sensitive_model):
+        model.transformer.h[0].attn.c_proj.register_forward_hook(round_output)
+    check_precision(sensitive_model, TOKENS.tolist())
+    torch.set_float32_matmul_precision("medium")
+    try:
+        check_precision(robust_model, TOKENS.tolist())
+        with pytest.raises(sparsemerge.SparsemergeError, match="reduced precision of float32 products"):
+            check_precision(sensitive_model, TOKENS.tolist())
+        assert torch.get_float32_matmul_precision() == "medium"
+    finally:
+        torch.set_float32_matmul_precision("highest")

@@ -35,6 +35,8 @@ def choose_device(device_type: str = "auto") -> torch.device:
     # A process on the CPU would sum its gradients with Gloo, while the others wait for it in NCCL.
     if device_type == "cuda" or (count_processes() > 1 and torch.cuda.is_available()):
         raise SparsemergeError(f"PyTorch cannot use a GPU: {problem}")
+    if "out of memory" in problem:  # Another process uses the GPU, probably only for a while.
+        raise SparsemergeError(f"the GPU is full: {problem}; free its memory, or pass --device cpu")
     if _is_gpu_expected():
         logger.warning("PyTorch cannot use this machine's GPU, so training runs on the much slower CPU: %s", problem)
     return torch.device("cpu")

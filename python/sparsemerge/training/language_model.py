@@ -19,6 +19,7 @@ from sparsemerge.training.attention import assume_unpacked_sequences
 from sparsemerge.training.cross_entropy import sum_cross_entropy
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
 from sparsemerge.training.factor_cache import cache_factors
+from sparsemerge.training.gradient_check import check_gradient_error
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.kernels import fuse_activations, fuse_linear_layers, list_fused_factors, use_reference_kernels
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
@@ -36,8 +37,6 @@ PASS_TOKENS_PER_THREAD = 256
 MAXIMUM_16_BIT_SUMMANDS = 4
 # Each distinct sequence length makes the CPU libraries generate new kernels.
 LENGTH_MULTIPLE = 16
-# The relative difference from the reference gradients that rounding explains (journal/attention-gradients.md).
-GRADIENT_TOLERANCES = {torch.float32: 0.01, torch.bfloat16: 0.25}
 GRADIENT_CHECK_TOKEN_COUNT = 128
 
 
@@ -122,9 +121,7 @@ class LanguageModelTrainer:
         norms = torch.tensor([[(actual - expected).norm(), expected.norm()] for expected, actual in pairs])
         differences, sizes = torch.stack([norms[is_zero].norm(dim=0), norms[~is_zero].norm(dim=0)], 1)
         error = (differences / sizes.clamp(min=torch.finfo().tiny)).max().item()
-        self.uses_fast_kernels = error <= GRADIENT_TOLERANCES[self._dtype]
-        if not self.uses_fast_kernels:
-            logger.warning("using slower kernels, because the gradients of the fast ones are %.0f%% wrong", 100 * error)
+        self.uses_fast_kernels = check_gradient_error(error, self._dtype)
         return error
 
     @torch.no_grad()

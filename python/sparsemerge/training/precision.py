@@ -43,9 +43,12 @@ def measure_divergence(model: torch.nn.Module, tokens: torch.Tensor, device: tor
 
 
 def check_precision(model: Any, tokens: list[list[int]], autocast_dtype: torch.dtype | None = None) -> None:
-    """Refuses a model whose 16-bit arithmetic changes its predictions materially, if it can also run in float32."""
-    if not tokens or (dtype := autocast_dtype or model.dtype) not in (torch.float16, torch.bfloat16):
-        return
+    """Refuses 16-bit or TF32 arithmetic that changes the predictions materially, if the model can run in float32."""
+    dtype = autocast_dtype or model.dtype
+    is_16_bit = dtype in (torch.float16, torch.bfloat16)
+    with _use_exact_products() as has_rounded_products:
+        if not tokens or not (is_16_bit or has_rounded_products):
+            return
     devices = {parameter.device for parameter in model.parameters()}
     if list_quantized_modules(model) or len(devices) > 1 or "flash" in str(model.config._attn_implementation):
         return
@@ -54,9 +57,10 @@ def check_precision(model: Any, tokens: list[list[int]], autocast_dtype: torch.d
     with torch.autocast(model.device.type, enabled=False):
         divergence = _compare_with_float32(model.get_base_model(), torch.tensor(tokens), model.device, autocast)
     if not divergence <= REFUSED_DIVERGENCE:
+        cause = dtype if is_16_bit else "the reduced precision of float32 products"
         raise SparsemergeError(
-            f"{dtype} changes this model's predictions by {divergence:.3f} nats, more than {REFUSED_DIVERGENCE}, so "
-            "it would train another model than the export; use float32, without mixed precision"
+            f"{cause} changes this model's predictions by {divergence:.3f} nats, more than {REFUSED_DIVERGENCE}, so "
+            "it would train another model than the export; use float32, without mixed precision or TF32"
         )
 
 
@@ -89,8 +93,25 @@ class AutocastMonitor:
 @torch.no_grad()
 def predict_in_float32(model: torch.nn.Module, tokens: torch.Tensor, device: torch.device) -> Predictions:
     """Returns the predictions of a model of any dtype, computed in float32 on `device`."""
-    with _convert_model(model, device, torch.float32):
+    with _convert_model(model, device, torch.float32), _use_exact_products():
         return compute_predictions(model, tokens)
+
+
+@contextlib.contextmanager
+def _use_exact_products() -> Iterator[bool]:
+    """Keeps float32 products from rounding their inputs to TF32 or bfloat16, and yields whether they did."""
+    with contextlib.ExitStack() as stack:
+        try:
+            if is_rounded := (precision := torch.get_float32_matmul_precision()) != "highest":
+                stack.callback(torch.set_float32_matmul_precision, precision)
+                torch.set_float32_matmul_precision("highest")
+        except RuntimeError:  # The caller has set `fp32_precision`, which PyTorch forbids mixing with that interface.
+            is_rounded = True
+            backends: list[Any] = [torch.backends.cuda, torch.backends.mkldnn]
+            for backend in backends:
+                stack.callback(setattr, backend.matmul, "fp32_precision", backend.matmul.fp32_precision)
+                backend.matmul.fp32_precision = "ieee"
+        yield is_rounded
 
 
 @torch.no_grad()
