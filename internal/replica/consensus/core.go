@@ -167,6 +167,7 @@ func (c *Core) AdvanceClock() {
 	c.tickDiskHealth()
 	c.tickRepairs()
 	c.tickRecovery()
+	c.tickLogOffer()
 	c.tickRequests()
 	c.tickReads()
 	if c.node != nil {
@@ -200,6 +201,8 @@ func (c *Core) ReceiveMessage(message Message) {
 		c.holdProposal(message.Proposal)
 	case message.Result != nil:
 		c.completeRequest(message.Result.convertToResult())
+	case message.LogOffer != nil && c.node != nil:
+		c.holdLogOffer(message.From, *message.LogOffer)
 	case message.Raft != nil && c.node != nil:
 		c.receiveRaft(message.Raft)
 	}
@@ -250,6 +253,7 @@ func (c *Core) FlushOutput() Output {
 		if c.node != nil {
 			c.drainReady()
 			c.releaseHeldMessages()
+			c.releaseHeldOffer()
 			c.dispatchRequests()
 			c.proposeHeldProposals()
 			c.dispatchReads()

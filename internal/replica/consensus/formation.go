@@ -67,18 +67,30 @@ func (c *Core) proposeFormation() {
 }
 
 // receiveForeignMessage handles a message from a log of another formation, which changes neither the term nor the log.
-// The replica stops only for a leader, because the other replicas may need its reports to elect one.
+// The replica stops only for a leader, because the other replicas may need its reports to elect one, and only if a
+// majority contradicts its log, because a leader of an earlier formation may resume after a pause.
 func (c *Core) receiveForeignMessage(message Message) {
 	switch messageType := message.Raft.GetType(); {
 	case message.Probe != nil:
 		c.answerProbe(message.From, Probe{Nonce: message.Probe.Nonce})
 	case message.Report != nil:
 		c.receiveReport(message.From, message.Report)
+	case !c.isContradictedByMajority():
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgSnap || messageType == raftpb.MsgHeartbeat:
 		c.output.Err = fmt.Errorf("%w: replica %d leads formation %016x of the cluster, and this log belongs to formation %016x, "+
 			"as a data directory from before `cluster restore` does; %s",
 			ErrDiverged, message.From, message.getFormation().ID, c.formation.own.ID, divergenceAdvice)
 	}
+}
+
+func (c *Core) isContradictedByMajority() bool {
+	replicaCount := 0
+	for _, peer := range c.formation.peers {
+		if peer.conflictsWith(c.formation.own) {
+			replicaCount++
+		}
+	}
+	return replicaCount > len(c.config.Peers)/2
 }
 
 // isMajorityFormation reports whether as many replicas as a majority of the voters have a log with the ID of formation.

@@ -170,11 +170,11 @@ func (c *Core) checkLeaderDisk() {
 	}
 }
 
-// selectSuccessor returns the eligible follower with the longest log, or raft.None.
+// selectSuccessor returns the eligible follower with the longest log among those that hear this replica, or raft.None.
 func (c *Core) selectSuccessor() (successor uint64) {
 	var bestMatch uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if c.election.health[id].Eligible && slices.Contains(c.applied.membership.Voters, id) &&
+		if health := c.election.health[id]; health.Eligible && !health.ReceiverIsSilent && slices.Contains(c.applied.membership.Voters, id) &&
 			c.tickCount-c.election.contactTicks[id] <= 2*healthTicks && progress.Match > bestMatch {
 			successor, bestMatch = id, progress.Match
 		}

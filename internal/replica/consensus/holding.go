@@ -34,7 +34,8 @@ type hold struct {
 
 type heldMessage struct {
 	hold
-	message *raftpb.Message
+	message   *raftpb.Message
+	lostBlobs []digest.Digest
 }
 
 // snapshotTransfer pins the blobs of a snapshot while its receiver fetches them.
@@ -48,6 +49,7 @@ type snapshotTransfer struct {
 type holdingState struct {
 	// messages are from one leader, in order of incoming blob.
 	messages  []*heldMessage
+	offer     *heldOffer
 	fetching  map[digest.Digest]bool
 	transfers map[uint64]*snapshotTransfer
 }
@@ -146,6 +148,9 @@ func (c *Core) releaseHeldMessages() {
 		c.stepRaft(held.message)
 		c.drainReady() // pins what Raft accepted
 		held.release()
+		if len(held.lostBlobs) > 0 {
+			c.storage.next.callbacks = append(c.storage.next.callbacks, func() { c.scheduleRepairs(held.lostBlobs) })
+		}
 	}
 }
 
@@ -170,10 +175,28 @@ func (c *Core) CompleteFetch(name digest.Digest, err error) {
 			c.releaseSupersededBlobs(c.holding.messages[0].message.GetSnapshot())
 		}
 	}
+	if errors.Is(err, ErrNoCopy) {
+		c.skipLostBlob(name)
+	}
 	if index := slices.IndexFunc(c.holding.messages, func(held *heldMessage) bool { return held.isMissing(name) }); index >= 0 {
 		c.dropHeldMessages(index)
 	}
+	if c.isOfferMissing(name) {
+		c.dropHeldOffer()
+	}
 	c.rejectHeldProposals(err.Error(), func(held *heldProposal) bool { return held.isMissing(name) })
+}
+
+// skipLostBlob ends the wait for a blob that no member has, unless an entry that may be uncommitted refers to it.
+// Waiting cannot bring it back, and would keep this replica from storing all other blobs.
+func (c *Core) skipLostBlob(name digest.Digest) {
+	for _, held := range c.holding.messages {
+		uncommitted := slices.DeleteFunc(slices.Clone(held.message.GetEntries()), func(entry *raftpb.Entry) bool { return entry.GetIndex() <= held.message.GetCommit() })
+		if held.isMissing(name) && !slices.Contains(listEntryBlobs(uncommitted), name) {
+			held.missing = slices.DeleteFunc(held.missing, func(fetch Fetch) bool { return fetch.Digest == name })
+			held.lostBlobs = append(held.lostBlobs, name)
+		}
+	}
 }
 
 func (c *Core) isHoldingSnapshot() bool {

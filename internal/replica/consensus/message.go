@@ -29,6 +29,7 @@ type Message struct {
 	Probe    *Probe
 	Report   *Report
 	Health   *Health
+	LogOffer *LogOffer
 }
 
 // isValidFor reports whether the message is addressed to receiver, and names no sender but From, which the transport authenticates.
@@ -38,7 +39,7 @@ func (m Message) isValidFor(receiver uint64) bool {
 
 // GetLane returns the lane that carries the message.
 func (m Message) GetLane() Lane {
-	if m.Proposal != nil || m.Result != nil || m.Raft.GetType() == raftpb.MsgApp || m.Raft.GetType() == raftpb.MsgSnap {
+	if m.Proposal != nil || m.Result != nil || m.LogOffer != nil || m.Raft.GetType() == raftpb.MsgApp || m.Raft.GetType() == raftpb.MsgSnap {
 		return LaneLog
 	}
 	return LaneControl

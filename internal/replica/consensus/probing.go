@@ -37,9 +37,9 @@ type Report struct {
 	// LastChangeIndex is the index of the last configuration change in the log, applied or not.
 	LastChangeIndex uint64
 	// HasFailedDisk reports that the disk has been failing for downTicks. The replica may then never lead, so that
-	// nobody can reach Position beyond CommitPosition.
-	HasFailedDisk  bool
-	CommitPosition Position
+	// nobody can reach Position beyond OfferedPosition, the end of its LogOffer.
+	HasFailedDisk   bool
+	OfferedPosition Position
 }
 
 type probingState struct {
@@ -57,7 +57,7 @@ type probingState struct {
 	// The maxima over all reports.
 	term   uint64
 	target recoveryTarget
-	// reachableTarget omits the uncommitted entries of the peers in hasFailedDisk.
+	// reachableTarget omits the entries that the peers in hasFailedDisk do not offer.
 	reachableTarget recoveryTarget
 	hasFailedDisk   map[uint64]bool
 }
@@ -117,12 +117,12 @@ func (c *Core) answerProbe(from uint64, probe Probe) {
 		answer := &Report{
 			Nonce: probe.Nonce, Term: c.config.Disk.getHardState().GetTerm(), LogState: c.getLogState(),
 			Membership: c.applied.membership, LastChangeIndex: c.applied.getLastChangeIndex(),
-			HasFailedDisk: c.tickCount-c.election.healthyTick >= downTicks, CommitPosition: c.getCommitPosition(),
+			HasFailedDisk: c.hasFailedDisk(), OfferedPosition: c.getCommitPosition(),
 		}
 		// A learner or a retired replica never campaigns, so nobody could reach a position that only it holds.
 		// Its committed entries are also on a majority of the voters.
 		if c.isCommittedVoter() {
-			answer.Position = c.config.Disk.getPosition()
+			answer.Position, answer.OfferedPosition = c.config.Disk.getPosition(), c.getOfferedPosition()
 		}
 		c.sendMessage(from, Message{Report: answer})
 	}
@@ -180,7 +180,7 @@ func (c *Core) receiveReport(from uint64, report *Report) {
 	probing.target.raisePosition(report.Position, from)
 	if report.HasFailedDisk {
 		probing.hasFailedDisk[from] = true
-		probing.reachableTarget.raisePosition(report.CommitPosition, from)
+		probing.reachableTarget.raisePosition(report.OfferedPosition, from)
 	} else {
 		probing.reachableTarget.raisePosition(report.Position, from)
 	}

@@ -129,6 +129,7 @@ func TestRecoveryWaitsForCommittedEntriesOfFailedDisk(t *testing.T) {
 	s.commitWithout(t, failed, followers[2:])
 	failed.isDiskFull = true
 	clear(s.blockedLinks)
+	s.isDropped = func(message Message) bool { return message.LogOffer != nil }
 	for index, oldCopy := range oldCopies {
 		followers[index].replaceDisk(oldCopy)
 	}

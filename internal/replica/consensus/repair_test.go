@@ -80,3 +80,28 @@ func TestStallOfSharedDiskBeyondDiskTimeoutCausesNoElection(t *testing.T) {
 		require.Equal(t, term, s.getLastTerm(), "seed %d", seed)
 	}
 }
+
+func TestBlobThatEveryMemberHasLostDoesNotBlockCatchUp(t *testing.T) {
+	// The command counts place the blob in an entry and in the leader's snapshot.
+	for commandCount := range simulatedSnapshotEntryCount {
+		s := newSimulator(1, 3)
+		leader, followers := s.startCluster(t)
+		for range commandCount + retainedBlobCount {
+			s.requireCommit(t, leader)
+		}
+		s.runFor(time.Second)
+		name, erased, down := getCommandBlob(s.history[len(s.history)-retainedBlobCount/2]), followers[0], followers[1]
+		erased.replaceDisk(newSimulatedDisk())
+		leader.corruptBlob(name)
+		delete(down.disk.blobs, name)
+		s.isDropped = func(message Message) bool { return message.GetLane() == LaneLog && message.To == erased.id }
+		erased.startProcess()
+		s.runFor(time.Second)
+		s.blockedLinks[link{down.id, erased.id}], s.isDropped = true, nil
+		require.False(t, s.retryRequest(scenarioTimeout, erased, s.submitRead), "the unreachable replica may have the blob")
+		clear(s.blockedLinks)
+		require.True(t, s.retryRequest(scenarioTimeout, erased, s.submitRead), "%d commands: %s", commandCount, s.describeReplicas())
+		s.runFor(2 * time.Second)
+		require.Equal(t, 1, erased.core.GetStatus().LostBlobCount)
+	}
+}

@@ -343,9 +343,11 @@ func (r *simulatedReplica) fetchBlob(name digest.Digest) {
 		core.CompleteFetch(name, nil)
 		return
 	}
+	cause := ErrNoCopy
 	for _, source := range s.replicas {
 		switch {
-		case source.core == nil || s.blockedLinks[link{source.id, r.id}] || s.blockedLinks[link{r.id, source.id}]:
+		case source.core == nil || s.blockedLinks[link{source.id, r.id}] || s.blockedLinks[link{r.id, source.id}] || source.isBlobVolumeHung && source != r:
+			cause = errors.New("no reachable replica has the blob")
 		case source.HasBlob(name) || source.bufferedBlobs[name]:
 			r.scheduleWhileRunning(2*s.latency, func() { r.storeBlob(name, func(err error) { core.CompleteFetch(name, err) }) })
 			return
@@ -353,5 +355,5 @@ func (r *simulatedReplica) fetchBlob(name digest.Digest) {
 			source.scheduleWhileRunning(s.latency, func() { source.core.ReportLostBlob(name, errors.New("blob not found")) })
 		}
 	}
-	r.scheduleWhileRunning(100*time.Millisecond, func() { core.CompleteFetch(name, errors.New("no reachable replica has the blob")) })
+	r.scheduleWhileRunning(100*time.Millisecond, func() { core.CompleteFetch(name, cause) })
 }

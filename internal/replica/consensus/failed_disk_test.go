@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
+func TestRecoveryKeepsEntryThatFailedDiskDoesNotKnowAsCommitted(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulator(seed, 5)
+		leader, followers := s.startCluster(t)
+		failed, oldCopies := followers[0], []simulatedDisk{leader.disk.cloneDisk(), followers[1].disk.cloneDisk()}
+		s.commitWithout(t, leader, followers[2:])
+		leader.replaceDisk(oldCopies[0])
+		followers[1].replaceDisk(oldCopies[1])
+		failed.isDiskFull = true
+		clear(s.blockedLinks)
+		rebootReplicas(failed)
+		require.Less(t, failed.core.getCommitPosition().Index, failed.core.storage.lastIndex)
+		for _, follower := range followers[2:] {
+			follower.crashProcess(false)
+		}
+		if seed%2 == 1 { // a failing write becomes older than diskTimeout
+			failed.processEvent(failed.core.measureDisk)
+			s.runFor(2 * diskTimeout)
+		}
+		rebootReplicas(leader, followers[1], followers[2], followers[3])
+		require.Nil(t, catchViolation(func() {
+			require.True(t, s.retryRequest(scenarioTimeout, followers[3], s.submitRead), s.describeReplicas())
+			s.requireCommit(t, followers[3])
+		}), "seed %d", seed)
+	}
+}
+
+// The failed replica alone holds an uncommitted entry whose blob it cannot supply.
+func TestRecoveryDoesNotWaitForEntryThatFailedDiskCannotSupply(t *testing.T) {
+	for name, damage := range map[string]func(failed *simulatedReplica){
+		"unreadable": func(failed *simulatedReplica) { failed.corruptBlob(getCommandBlob(failed.simulator.lastRequestID)) },
+		"hung": func(failed *simulatedReplica) {
+			failed.isBlobVolumeHung = true
+			failed.storeBlob(getCommandBlob(0), func(error) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulator(1, 5)
+			failed, followers := s.startCluster(t)
+			for _, follower := range followers {
+				follower.crashProcess(false)
+			}
+			s.submitCommand(failed, func(error) {})
+			s.runFor(200 * time.Millisecond)
+			failed.isDiskFull = true
+			damage(failed)
+			s.runFor(diskTimeout)
+			rebootReplicas(followers...)
+			s.requireCommit(t, followers[0])
+			require.Len(t, s.history, 2)
+		})
+	}
+}
+
+// A follower without a lease refuses the leader's messages, but its own still arrive.
+func TestLeadershipIsNotTransferredToFollowerThatHearsNoLeader(t *testing.T) {
+	for index := range 4 {
+		s := newSimulator(1, 5)
+		leader, followers := s.startCluster(t)
+		s.isDropped = func(message Message) bool { return message.To == followers[index].id }
+		s.runFor(2 * time.Second)
+		leader.isDiskFull = true
+		s.requireCommit(t, followers[(index+1)%4])
+	}
+}
+
+// A leader from before a restore resumes after a pause, and sends heartbeats until it notices its isolation.
+func TestLeaderOfEarlierFormationStopsNoCurrentReplica(t *testing.T) {
+	earlier := createEarlierFormation(1, 3, 2)
+	formerLeader := earlier[slices.IndexFunc(earlier, func(replica *simulatedReplica) bool { return replica.core.IsLeader() })]
+	s := newSimulator(1, 3)
+	s.startCluster(t)
+	s.getReplica(formerLeader.id).crashProcess(false)
+	formerLeader.simulator.isDropped = func(message Message) bool {
+		if message.From == formerLeader.id {
+			s.sendMessage(message)
+		}
+		return true
+	}
+	formerLeader.simulator.runFor(3 * time.Second)
+	require.Nil(t, catchViolation(func() { s.requireCommit(t, s.getReplica(formerLeader.id%3+1)) }))
+}
