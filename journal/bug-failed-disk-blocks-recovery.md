@@ -8,6 +8,6 @@
 
 **Fix.** A report says whether the disk has failed for 5 s. When the probing is repeated for lack of a leader and the other answers are a recovery quorum by themselves, only that replica's committed position counts. That assumes no more than its death would. Ignoring it completely was rejected: with two undetectably old disks, it would discard entries that are known to be committed.
 
-**Cost.** None.
+**Cost.** That could [discard a committed entry](bug-failed-disk-entry-discarded.md), so the peers now copy the readable part of its log.
 
 **Tests.** All 60 schedules with a failed disk stall without the fix. `TestRecoveryWaitsForCommittedEntriesOfFailedDisk` guards the limit.

@@ -42,6 +42,8 @@ type Health struct {
 	WriteAge time.Duration
 	// HoldingSnapshot reports that the replica is fetching the blobs of a snapshot.
 	HoldingSnapshot bool
+	// HasLostBlobs reports that the log refers to a blob that no member has.
+	HasLostBlobs bool
 }
 
 // getDiskError returns the reason why this replica should not lead, or nil.
@@ -110,6 +112,7 @@ func (c *Core) broadcastHealth() {
 	health := Health{
 		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(),
 		WriteAge: max(c.getWriteAge(), c.getBlobOperationAge()), HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(),
+		HasLostBlobs: c.repairs.lostCount > 0,
 	}
 	if latencies := c.storage.latencies; len(latencies) > 0 {
 		health.WriteLatency = max(slices.Sorted(slices.Values(latencies))[len(latencies)/2], latencies[len(latencies)-1])

@@ -188,9 +188,13 @@ func (c *Core) CompleteFetch(name digest.Digest, err error) {
 }
 
 // skipLostBlob ends the wait for a blob that no member has, unless an entry that may be uncommitted refers to it.
-// Waiting cannot bring it back, and would keep this replica from storing all other blobs.
+// Waiting cannot bring it back, and would keep this replica from storing all other blobs. Unless the sender
+// reports a loss, the message is merely older than its compaction, and it will send a snapshot.
 func (c *Core) skipLostBlob(name digest.Digest) {
 	for _, held := range c.holding.messages {
+		if !c.election.health[held.message.GetFrom()].HasLostBlobs {
+			continue
+		}
 		uncommitted := slices.DeleteFunc(slices.Clone(held.message.GetEntries()), func(entry *raftpb.Entry) bool { return entry.GetIndex() <= held.message.GetCommit() })
 		if held.isMissing(name) && !slices.Contains(listEntryBlobs(uncommitted), name) {
 			held.missing = slices.DeleteFunc(held.missing, func(fetch Fetch) bool { return fetch.Digest == name })
