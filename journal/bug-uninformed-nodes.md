@@ -4,19 +4,14 @@
 
 **A revoked and uninformed majority: no fix is possible.** The argument in [revocation.md](revocation.md#what-cannot-be-achieved) was checked by
 another model and holds. It assumes that a majority must serve without any outside party. `TestUninformedReplicaDoesNotObeyRevokedMajority` is expected to fail.
+A third review agreed. Signatures do not help, because the node lacks a message and none is forged. It found that the bound on such majorities [ignored learners](bug-learner-confirms-lease.md).
 
 **A revoked coordinator during an override: fixed.** That argument does not cover an override, because the operator is an informed
 outside party. The command now sends the revocations that are stored in the cluster directory, and the coordinator applies them before it gives up its lease.
 `TestOverrideBringsTheRevocations` fails without that. The leader revokes replaced coordinators itself, so the directory learns of those only from `cluster wait`. Deriving them
 from the ids that `cluster.toml` lacks was rejected: the voter of an unfinished replacement is among those, and may hold the only copy of saved updates.
 
-**False revocations: open.** A node must adopt a revocation from a single coordinator, because a lease has only one informed confirmation. Two coordinators
-that each report the other's revocation look alike, so refusing both is the only safe answer. Two designs remain, and neither was built:
-
-- Revocations that the authority signs. The leader could then no longer revoke a replaced coordinator, and existing revocations have no signature.
-- Withdrawing an adopted revocation once a majority contradicts it. The node would have to keep connecting to revoked certificates, and the list would no longer only grow.
-
-The effect is a refusal until a restart, not a loss. `TestFalseRevocationDoesNotCutUninformedNodeOff` is expected to fail.
+**False revocations: [fixed](bug-false-revocations.md).**
 
 **Three coordinators with one down, after a reboot: no safe fix is possible.** Let A be down, B rebooted and C running. In one history B's disk is current.
 In another, A and B committed an update that C never received, and B's disk was then rolled back to a copy from before it. B and C have the same disks and

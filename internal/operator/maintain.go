@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -73,7 +75,7 @@ func (o *Operator) ReplaceCoordinator(ctx context.Context, oldID uint64, server 
 	for _, replica := range status.Replicas {
 		members[replica.ID] = replica.Address
 	}
-	return provision.ReplaceCoordinator(o.Directory, oldID, server, members, func(newID uint64) error {
+	return provision.ReplaceCoordinator(o.Directory, oldID, server, members, o.Credentials.GetRevocations(), func(newID uint64) error {
 		return o.Client.ReplaceReplica(ctx, protocol.ReplicaReplacement{OldID: oldID, NewID: newID, Address: server.Address})
 	})
 }
@@ -185,31 +187,13 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protoco
 	if err := reopened.addRevocations(ctx, revocations); err != nil {
 		return nil, fmt.Errorf("the earlier certificates of %s may still be valid; repeat the command: %w", name, err)
 	}
+	// Without authority/, only a former coordinator can be revoked, and the revocation stays unsigned.
+	if err := reopened.signRevocations(revocations); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	if err := reopened.waitForRevocation(ctx, name); err != nil {
 		return nil, fmt.Errorf("a node that has missed the revocation may still obey the earlier certificates of %s; "+
-			"start the other coordinators and repeat the command: %w", name, err)
+			"start the other coordinators, finish any replacement, and repeat the command: %w", name, err)
 	}
 	return revocations, nil
-}
-
-// waitForRevocation returns once a majority of the coordinators, not counting name, has applied all committed
-// revocations, and every lease from before that has expired.
-func (o *Operator) waitForRevocation(ctx context.Context, name string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	others := slices.DeleteFunc(o.ListNodes(), func(node provision.Node) bool { return node.Role != identity.RoleCoordinator || node.Name == name })
-	results := make(chan error, len(others))
-	for _, node := range others {
-		go func() {
-			_, err := o.Client.SelectReplica(node.Address, 0).GetRevocations(ctx) // The request starts with a read barrier.
-			results <- err
-		}()
-	}
-	for range min(len(o.Cluster.Coordinators)/2+1, len(others)) {
-		if err := <-results; err != nil {
-			return err
-		}
-	}
-	time.Sleep(identity.LeaseDuration)
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -62,7 +63,8 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 
 // WaitUntilHealthy waits until every coordinator of the cluster file serves linearizable reads and knows every
 // aggregator as healthy from a heartbeat after this call. The cluster then tolerates the loss of a node.
-// It stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore.
+// It stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore,
+// and signs them if the directory has the authority's key.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	start := time.Now()
 	err := waitUntilSuccess(ctx, func() error {
@@ -83,6 +85,14 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	}
 	if err != nil && !errors.Is(err, client.ErrUnknownRoute) { // 0.1.0 has no revocations
 		slog.Warn("the revocations are not stored in the cluster directory", "error", err)
+	}
+	if len(revocations) > 0 {
+		if err = o.signRevocations(revocations); err == nil {
+			_, err = o.Client.GetRevocations(ctx) // delivers the signatures to a coordinator, whose peers copy them
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // authority/ may be kept offline
+			slog.Warn("the coordinators have not received the signed revocations", "error", err)
+		}
 	}
 	return nil
 }

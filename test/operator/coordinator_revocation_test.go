@@ -36,6 +36,7 @@ func (c *consortium) copyCoordinator(node *localcluster.Node) {
 // startUninformed starts node without the file that `cluster revoke` writes only because the test has one machine.
 func (c *consortium) startUninformed(node *localcluster.Node) {
 	require.NoError(c.t, os.RemoveAll(filepath.Join(node.Directory, identity.RevocationFile)))
+	require.NoError(c.t, os.RemoveAll(filepath.Join(node.Directory, identity.SignedRevocationFile)))
 	require.NoError(c.t, node.StartProcess())
 }
 

@@ -16,6 +16,8 @@ const (
 const (
 	// HeaderRevocations carries a coordinator's Revocations, as JSON, in its responses to nodes, operator and monitor.
 	HeaderRevocations = "Sparsemerge-Revocations"
+	// HeaderSignedRevocations carries those that the authority has signed, in the same responses and in the operator's requests.
+	HeaderSignedRevocations = "Sparsemerge-Signed-Revocations"
 	// EventCertificatesRevoked is the audit event of one entry of Revocations.
 	EventCertificatesRevoked = "certificates_revoked"
 )

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
 )
@@ -45,8 +46,11 @@ func RemoveAggregator(directory string, id uint64, revoke func(name string, cuto
 
 // ReplaceCoordinator replaces coordinator oldID with server, which gets an id that no coordinator has had.
 // members are the addresses of the running cluster's voters and learner by id, which may differ from the cluster file.
+// The new directory gets revocations, because the node confirms leases before it has a log.
 // It changes the files only after commit has succeeded, so a failed call can be repeated.
-func ReplaceCoordinator(directory string, oldID uint64, server config.Server, members map[uint64]string, commit func(newID uint64) error) (Node, error) {
+func ReplaceCoordinator(directory string, oldID uint64, server config.Server, members map[uint64]string, revocations protocol.Revocations,
+	commit func(newID uint64) error,
+) (Node, error) {
 	cluster, err := LoadCluster(directory)
 	if err != nil {
 		return Node{}, err
@@ -58,8 +62,9 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, me
 	memberIDs := slices.Sorted(maps.Keys(members))
 	newestID := slices.Max(append(listIDs(cluster.Coordinators), memberIDs...))
 	server.ID, server.Join = newestID+1, true
-	if newestID >= getNextID(cluster.Coordinators) && members[newestID] == server.Address {
-		server.ID = newestID // an earlier call was committed, but did not change the files
+	isUnlisted := newestID >= getNextID(cluster.Coordinators)
+	if isLearner := newestID == cluster.Coordinators[index].ID && newestID != oldID; (isUnlisted || isLearner) && members[newestID] == server.Address {
+		server.ID = newestID // an earlier call was committed
 	}
 	if len(cluster.Coordinators) == 1 && len(memberIDs) > 0 {
 		server.PreviousAddress = members[memberIDs[0]]
@@ -78,7 +83,11 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, me
 	if err := commit(server.ID); err != nil {
 		return Node{}, err
 	}
-	return describeNode(directory, identity.RoleCoordinator, server), saveCluster(directory, cluster)
+	node := describeNode(directory, identity.RoleCoordinator, server)
+	if err := identity.StoreRevocations(node.Directory, revocations); err != nil {
+		return Node{}, err
+	}
+	return node, saveCluster(directory, cluster)
 }
 
 // findReplacedEntry returns the index of oldID in servers. A voter whose replacement has not completed is no longer

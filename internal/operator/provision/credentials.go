@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
 )
@@ -43,6 +44,15 @@ func IssueOverrideCertificate(directory string) (tls.Certificate, error) {
 		return tls.Certificate{}, err
 	}
 	return tls.X509KeyPair(content, content)
+}
+
+// SignRevocations signs the committed revocations of coordinators with the authority's key.
+func SignRevocations(directory string, revocations protocol.Revocations) (identity.SignedRevocations, error) {
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	return authority.SignRevocations(revocations)
 }
 
 func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -33,11 +34,17 @@ type Credentials struct {
 	SigningKey ed25519.PrivateKey
 
 	identityPath string
+	authority    *x509.Certificate
 	roots        *x509.CertPool
 	// issuedCertificates is the set of DER certificates whose issuer was verified. Only the authority can add to it.
 	issuedCertificates sync.Map
 	// committedRevocations are those of the RevocationFile and of CommitRevocations.
 	committedRevocations atomic.Pointer[protocol.Revocations]
+
+	signedMutex       sync.Mutex
+	signedRevocations SignedRevocations
+	// signedFileMutex orders the writes of SignedRevocationFile, for which no other request waits.
+	signedFileMutex sync.Mutex
 
 	mutex       sync.Mutex
 	identityPEM []byte
@@ -54,6 +61,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	credentials := &Credentials{
 		AuthorityDigest: digest.ComputeSHA256(authority.Raw),
 		identityPath:    filepath.Join(directory, IdentityFile),
+		authority:       authority,
 		roots:           x509.NewCertPool(),
 	}
 	credentials.roots.AddCert(authority)
@@ -63,10 +71,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err := credentials.reloadCertificate(); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	if credentials.known, err = ReadRevocations(directory); err != nil {
+	stored, err := ReadRevocations(directory)
+	if err := errors.Join(err, credentials.loadSignedRevocations(directory)); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	credentials.committedRevocations.Store(new(credentials.known))
+	credentials.AddRevocations(stored)
+	credentials.committedRevocations.Store(&stored)
 	credentials.Role, credentials.Name = getRole(credentials.certificate.Leaf), credentials.certificate.Leaf.Subject.CommonName
 	if credentials.Role == RoleCoordinator {
 		credentials.SigningKey, err = ReadPrivateKey(filepath.Join(directory, signingKeyFile))
@@ -87,10 +97,14 @@ func (c *Credentials) GetServerTLS() *tls.Config {
 
 // GetClientTLS returns a configuration that accepts only servers of this cluster that are not revoked.
 func (c *Credentials) GetClientTLS() *tls.Config {
+	return c.RefuseRevokedServers(c.newClientTLS())
+}
+
+func (c *Credentials) newClientTLS() *tls.Config {
 	config := newTLSConfig()
 	config.RootCAs = c.roots
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
-	return c.RefuseRevokedServers(config)
+	return config
 }
 
 // GetClientTLSForRole is GetClientTLS for servers of one role. A host name alone does not tell a

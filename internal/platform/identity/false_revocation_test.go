@@ -2,16 +2,24 @@ package identity
 
 import (
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
-func TestFalseRevocationDoesNotCutUninformedNodeOff(t *testing.T) {
+// revocationFixture has three coordinators. The first is revoked, and reports that the second is.
+type revocationFixture struct {
+	revoked, valid, uninformed *Credentials
+	signed                     SignedRevocations
+	revokedURL, validURL       string
+	client                     *http.Client
+}
+
+func newRevocationFixture(t *testing.T) (f revocationFixture) {
 	authority := createTestAuthority(t)
 	issueCredentials := func(name string) *Credentials {
 		directory := t.TempDir()
@@ -20,18 +28,58 @@ func TestFalseRevocationDoesNotCutUninformedNodeOff(t *testing.T) {
 		require.NoError(t, err)
 		return credentials
 	}
-	revoked, valid, uninformed := issueCredentials("coordinator-1"), issueCredentials("coordinator-2"), issueCredentials("coordinator-3")
-	valid.CommitRevocations(protocol.Revocations{revoked.Name: PermanentCutoff})
-	revoked.CommitRevocations(protocol.Revocations{valid.Name: PermanentCutoff})
-	client := uninformed.EnforceRevocations(&http.Client{Transport: &http.Transport{TLSClientConfig: uninformed.GetClientTLS()}, Timeout: time.Minute})
-	response, err := client.Get(startEndlessServer(t, revoked))
+	f.revoked, f.valid, f.uninformed = issueCredentials("coordinator-1"), issueCredentials("coordinator-2"), issueCredentials("coordinator-3")
+	f.valid.CommitRevocations(protocol.Revocations{f.revoked.Name: PermanentCutoff})
+	f.revoked.CommitRevocations(protocol.Revocations{f.valid.Name: PermanentCutoff, "operator": PermanentCutoff})
+	var err error
+	f.signed, err = authority.SignRevocations(f.valid.GetRevocations())
 	require.NoError(t, err)
-	response.Body.Close()
+	f.revokedURL, f.validURL = startEndlessServer(t, f.revoked), startEndlessServer(t, f.valid)
+	f.client = f.uninformed.EnforceRevocations(&http.Client{Transport: &http.Transport{TLSClientConfig: f.uninformed.GetClientTLS()}, Timeout: time.Minute})
+	return f
+}
 
-	if response, err = client.Get(startEndlessServer(t, valid)); err == nil {
+func (f revocationFixture) sendRequest(url string) error {
+	response, err := f.client.Get(url)
+	if err == nil {
 		response.Body.Close()
-	} else {
-		require.ErrorIs(t, err, ErrRevoked)
 	}
-	knownbug.ExpectFailure(t, "A revoked coordinator can make an uninformed node refuse valid certificates", err)
+	return err
+}
+
+func TestFalseRevocationDoesNotCutUninformedNodeOff(t *testing.T) {
+	f := newRevocationFixture(t)
+	require.NoError(t, f.valid.AddSignedRevocations(f.signed))
+	require.NoError(t, f.sendRequest(f.revokedURL))
+	require.ErrorIs(t, f.sendRequest(f.validURL), ErrRevoked)
+	require.NoError(t, f.sendRequest(f.validURL))
+	require.ErrorIs(t, f.sendRequest(f.revokedURL), ErrRevoked)
+
+	restarted, err := LoadCredentials(filepath.Dir(f.uninformed.identityPath))
+	require.NoError(t, err)
+	for _, credentials := range []*Credentials{f.uninformed, restarted} {
+		require.Equal(t, protocol.Revocations{f.revoked.Name: PermanentCutoff}, credentials.GetRevocations())
+	}
+}
+
+func TestRefusedServerCannotUndoItsRevocationWithoutSignature(t *testing.T) {
+	foreign, err := createTestAuthority(t).SignRevocations(protocol.Revocations{"coordinator-2": PermanentCutoff})
+	require.NoError(t, err)
+	for name, forge := range map[string]func(genuine SignedRevocations) SignedRevocations{
+		"no signature":      func(SignedRevocations) SignedRevocations { return nil },
+		"another authority": func(SignedRevocations) SignedRevocations { return foreign },
+		"another name": func(genuine SignedRevocations) SignedRevocations {
+			return SignedRevocations{"coordinator-2": genuine["coordinator-1"]}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRevocationFixture(t)
+			f.revoked.signedRevocations = forge(f.signed)
+			require.NoError(t, f.sendRequest(f.validURL))
+			for range 2 {
+				require.ErrorIs(t, f.sendRequest(f.revokedURL), ErrRevoked)
+			}
+			require.Equal(t, protocol.Revocations{f.revoked.Name: PermanentCutoff}, f.uninformed.GetRevocations())
+		})
+	}
 }

@@ -9,8 +9,8 @@ import (
 //
 // A confirmation is a coordinator's successful response, which carries that coordinator's revocations. A node holds a
 // lease while it has confirmations from a majority of the coordinators, and obeys a coordinator only then. A revocation
-// is complete once a majority without its subject has stored it. The two majorities intersect in a coordinator other
-// than the subject, so no certificate confirms itself. See journal/revocation.md.
+// is complete once its subject and the coordinators that lack it, learners included, are fewer than that majority.
+// So every lease has an informed confirmation. See journal/revocation.md.
 const LeaseDuration = 3 * time.Second
 
 type confirmation struct {
@@ -18,7 +18,7 @@ type confirmation struct {
 	requestTime time.Time
 }
 
-// addConfirmation must follow the AddRevocations of the same response.
+// addConfirmation must follow the addReport of the same response.
 func (l *RevocationList) addConfirmation(certificate *x509.Certificate, requestTime time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
@@ -19,20 +20,31 @@ import (
 // ErrRevoked reports a server whose certificate is revoked.
 var ErrRevoked = errors.New("revoked")
 
+// errReportedAsRevoked is ErrRevoked for a revocation that is known only from a coordinator's response.
+var errReportedAsRevoked = fmt.Errorf("%w", ErrRevoked)
+
 // PermanentCutoff revokes every past and future certificate of a name.
 var PermanentCutoff = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // RevocationList holds the revocations that this process knows of, and the connections that a new one may have to end.
 type RevocationList struct {
 	mutex sync.RWMutex
-	known protocol.Revocations
+	// known is the union of trusted and the reports.
+	known, trusted protocol.Revocations
+	// reports holds what each coordinator's responses have listed, by DER certificate, until trusted revokes that.
+	reports map[string]revocationReport
 	// confirmations holds the latest one of each coordinator, by name.
 	confirmations map[string]confirmation
 	// peerCertificates loses an entry when its connection is garbage collected.
 	peerCertificates map[weak.Pointer[tls.Conn]]*x509.Certificate
 }
 
-// GetRevocations returns the union of all that was passed to AddRevocations.
+type revocationReport struct {
+	source      *x509.Certificate
+	revocations protocol.Revocations
+}
+
+// GetRevocations returns the union of all that was passed to AddRevocations, and of what coordinators have reported.
 func (l *RevocationList) GetRevocations() protocol.Revocations {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
@@ -40,12 +52,34 @@ func (l *RevocationList) GetRevocations() protocol.Revocations {
 }
 
 // AddRevocations refuses the revoked certificates from now on, and closes their tracked connections.
+// It discards what those certificates have reported, so added must not come from an unsigned report.
 func (l *RevocationList) AddRevocations(added protocol.Revocations) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var isChanged bool
-	if l.known, isChanged = l.known.ComputeUnion(added); !isChanged {
-		return
+	if l.trusted, isChanged = l.trusted.ComputeUnion(added); isChanged {
+		l.updateKnownRevocations()
+	}
+}
+
+func (l *RevocationList) addReport(source *x509.Certificate, reported protocol.Revocations) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.reports == nil {
+		l.reports = map[string]revocationReport{}
+	}
+	if union, isChanged := l.reports[string(source.Raw)].revocations.ComputeUnion(reported); isChanged {
+		l.reports[string(source.Raw)] = revocationReport{source: source, revocations: union}
+		l.updateKnownRevocations()
+	}
+}
+
+// updateKnownRevocations requires l.mutex.
+func (l *RevocationList) updateKnownRevocations() {
+	maps.DeleteFunc(l.reports, func(_ string, report revocationReport) bool { return l.trusted.IsRevoked(report.source) })
+	l.known = l.trusted
+	for _, report := range l.reports {
+		l.known, _ = l.known.ComputeUnion(report.revocations)
 	}
 	for pointer, certificate := range l.peerCertificates {
 		if connection := pointer.Value(); connection != nil && l.known.IsRevoked(certificate) {
@@ -84,12 +118,25 @@ func (l *RevocationList) removeConnection(pointer weak.Pointer[tls.Conn]) {
 	delete(l.peerCertificates, pointer)
 }
 
+func (l *RevocationList) checkCertificate(certificate *x509.Certificate) error {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	switch {
+	case l.trusted.IsRevoked(certificate):
+		return ErrRevoked
+	case l.known.IsRevoked(certificate):
+		return errReportedAsRevoked
+	default:
+		return nil
+	}
+}
+
 // RefuseRevokedServers adds the list to the verification in a client's config, and returns config.
 func (l *RevocationList) RefuseRevokedServers(config *tls.Config) *tls.Config {
 	verifyConnection := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if leaf := state.PeerCertificates[0]; l.GetRevocations().IsRevoked(leaf) {
-			return fmt.Errorf("the certificate of %s is %w", leaf.Subject.CommonName, ErrRevoked)
+		if err := l.checkCertificate(state.PeerCertificates[0]); err != nil {
+			return fmt.Errorf("the certificate of %s is %w", state.PeerCertificates[0].Subject.CommonName, err)
 		}
 		if verifyConnection == nil {
 			return nil
@@ -101,13 +148,19 @@ func (l *RevocationList) RefuseRevokedServers(config *tls.Config) *tls.Config {
 
 // PublishRevocations adds protocol.HeaderRevocations to a coordinator's responses to nodes, operator and monitor.
 // It omits what was only learnt from other responses, so a false list from a revoked coordinator does not spread.
+// It also publishes the signed revocations, and accepts those that the operator sends.
 func (c *Credentials) PublishRevocations(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if revocations := *c.committedRevocations.Load(); len(revocations) > 0 && c.Role == RoleCoordinator {
-			if role := c.IdentifyPeer(request.TLS).Role; role != RoleNone && role != RoleMember {
+		if role := c.IdentifyPeer(request.TLS).Role; c.Role == RoleCoordinator && role != RoleNone && role != RoleMember {
+			if err := c.readSignedRevocations(request.Header); err != nil {
+				http.Error(writer, err.Error(), http.StatusBadRequest)
+				return
+			}
+			if revocations := *c.committedRevocations.Load(); len(revocations) > 0 {
 				content, _ := json.Marshal(revocations) // Every cutoff was decoded from JSON.
 				writer.Header().Set(protocol.HeaderRevocations, string(content))
 			}
+			c.writeSignedRevocations(writer.Header())
 		}
 		handler.ServeHTTP(writer, request)
 	})
@@ -142,7 +195,7 @@ func (t revocationTransport) RoundTrip(request *http.Request) (*http.Response, e
 			response.Body.Close()
 			return nil, fmt.Errorf("decode header %s: %w", protocol.HeaderRevocations, err)
 		}
-		t.list.AddRevocations(revocations)
+		t.list.addReport(response.TLS.PeerCertificates[0], revocations)
 	}
 	if response.StatusCode == http.StatusOK {
 		t.list.addConfirmation(response.TLS.PeerCertificates[0], requestTime)

@@ -1,0 +1,70 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/identity"
+)
+
+// signRevocations makes the later requests carry committed revocations with the authority's signature.
+func (o *Operator) signRevocations(revocations protocol.Revocations) error {
+	signed, err := provision.SignRevocations(o.Directory, revocations)
+	if err != nil {
+		return err
+	}
+	return o.Credentials.AddSignedRevocations(signed)
+}
+
+// listOtherMembers returns the addresses of the voters and the learner, except name.
+func (o *Operator) listOtherMembers(ctx context.Context, name string) (addresses []string, err error) {
+	if len(o.Cluster.Coordinators) == 1 && o.ListNodes()[0].Name == name {
+		return nil, nil // It cannot answer until it has its new certificate.
+	}
+	status, err := o.Client.GetStatus(ctx)
+	for _, replica := range status.Replicas {
+		if identity.FormatNodeName(identity.RoleCoordinator, replica.ID) != name {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	return addresses, err
+}
+
+// waitForRevocation returns once name and the coordinators that may lack a committed revocation are too few for a
+// lease, and every lease from before that has expired. A learner and the voter that it replaces both confirm leases.
+func (o *Operator) waitForRevocation(ctx context.Context, name string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	addresses, err := o.listOtherMembers(ctx, name)
+	if err != nil {
+		return err
+	}
+	minorityCount := len(o.Cluster.Coordinators) / 2
+	requiredCount := minorityCount + 1
+	if strings.HasPrefix(name, string(identity.RoleCoordinator)+"-") {
+		requiredCount = len(addresses) - max(minorityCount-1, 0)
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // A learner may have its voter's address.
+	if len(addresses) < requiredCount {
+		return fmt.Errorf("%d coordinators must store it, but only %d can run until the replacement is complete", requiredCount, len(addresses))
+	}
+	results := make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			_, err := o.Client.SelectReplica(address, 0).GetRevocations(ctx) // The request starts with a read barrier.
+			results <- err
+		}()
+	}
+	for range requiredCount {
+		if err := <-results; err != nil {
+			return err
+		}
+	}
+	time.Sleep(identity.LeaseDuration)
+	return nil
+}
