@@ -73,8 +73,6 @@ type testReplica struct {
 	// isolation is write-locked while the replica's connections carry no bytes in either direction.
 	isolation     sync.RWMutex
 	receivedBytes atomic.Int64
-	// submitCount counts the calls of SubmitCommand, including the repeated ones.
-	submitCount atomic.Int64
 }
 
 // testCluster runs replicas in one process on loopback TLS sockets.
@@ -241,7 +239,6 @@ func (c *testCluster) retryWhileUnavailable(request func(context.Context) error)
 
 func (c *testCluster) submitBlob(id uint64, submitted Blob) error {
 	return c.retryWhileUnavailable(func(ctx context.Context) error {
-		c.replicas[id].submitCount.Add(1)
 		result, err := c.getNode(id).SubmitCommand(ctx, submitted.Digest[:], submitted)
 		if err == nil && !slices.Equal(result, submitted.Digest[:]) {
 			return fmt.Errorf("result %x belongs to another command", result)

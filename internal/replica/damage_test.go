@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/replica/consensus"
 	"sparsemerge/internal/replica/wal"
 )
 
@@ -70,4 +73,24 @@ func TestTruncatedLogIsStoredAsIncomplete(t *testing.T) {
 	defer log.Close()
 	require.False(t, state.IsTruncated)
 	require.Zero(t, state.Disk.WriteID.Epoch, "the epoch of an incomplete log")
+}
+
+// A snapshot has a blob for every version. The test is not parallel, because it counts the goroutines of the process.
+func TestCatchUpBoundsItsGoroutines(t *testing.T) {
+	node := startTestCluster(t, 1).getNode(1)
+	fetches := make([]consensus.Fetch, 4*maximumFetchBatch)
+	for index := range fetches {
+		fetches[index].Digest = digest.Digest{byte(index), byte(index >> 8)}
+	}
+	initialCount, finished := runtime.NumGoroutine(), make(chan struct{})
+	go func() { node.runFetches(t.Context(), fetches); close(finished) }()
+	for peakCount := 0; ; {
+		select {
+		case <-time.After(time.Millisecond):
+			peakCount = max(peakCount, runtime.NumGoroutine()-initialCount)
+		case <-finished:
+			require.Less(t, peakCount, len(fetches))
+			return
+		}
+	}
 }

@@ -29,6 +29,8 @@ const (
 
 	// scrubIdleFactor limits the scrubber to 5% of the disk's time.
 	scrubIdleFactor = 19
+	// firstScrubDivisor shortens the wait for the first pass, because a replica may restart within every interval.
+	firstScrubDivisor = 60
 )
 
 // RunLoop runs the replica until ctx ends or an error stops it. It may be called once.
@@ -159,7 +161,7 @@ func (n *Node) runCollector(ctx context.Context) {
 
 // runScrubber verifies every blob periodically, so that damage is repaired while the peers still have their copies.
 func (n *Node) runScrubber(ctx context.Context) {
-	for wait.SleepForDuration(ctx, n.config.ScrubInterval) {
+	for delay := n.config.ScrubInterval / firstScrubDivisor; wait.SleepForDuration(ctx, delay); delay = n.config.ScrubInterval {
 		for _, name := range n.store.ListBlobs() {
 			start := time.Now()
 			if file, err := n.store.OpenFile(name); err == nil {

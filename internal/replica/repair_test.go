@@ -105,3 +105,22 @@ func TestUninformedReplicaDoesNotObeyRevokedMajority(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Revoked and uninformed coordinators can be a majority", err)
 }
+
+// A replica that restarts more often than ScrubInterval must still verify its blobs.
+func TestScrubberStartsSoonAfterRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	names := cluster.submitBlobs(1, 1)
+	for id := range cluster.replicas {
+		cluster.requireReplicated(id, names)
+	}
+	cluster.replicas[1].stop()
+	path := cluster.getBlobPath(1, names[0])
+	require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	cluster.replicas[1].config.ScrubInterval = testTimeout + time.Second
+	cluster.startReplica(1)
+	require.Eventually(t, func() bool {
+		content, _ := os.ReadFile(path)
+		return digest.ComputeSHA256(content) == names[0]
+	}, testTimeout, 10*time.Millisecond)
+}

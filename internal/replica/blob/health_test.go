@@ -68,3 +68,27 @@ func TestHealthReportsOperationInProgress(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, operation)
 }
+
+func TestCollectorRepeatsFailedDeletion(t *testing.T) {
+	store, name := openTestStore(t)
+	path := store.getPath(name)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.MkdirAll(filepath.Join(path, "child"), 0o700)) // ENOTEMPTY, also for root
+	require.Error(t, store.CollectGarbage(0))
+	require.False(t, store.HasBlob(name))
+	require.NoError(t, os.Remove(filepath.Join(path, "child")))
+	require.NoError(t, store.CollectGarbage(0))
+	require.NoDirExists(t, path)
+}
+
+func TestCollectorDeletesFileWhoseDirectorySyncFailed(t *testing.T) {
+	store, _ := openTestStore(t)
+	name := digest.ComputeSHA256(nil)
+	store.directorySyncs[getSubdirectoryIndex(name)].sync = func() error { return syscall.EIO }
+	_, err := store.PutBlob(nil)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.False(t, store.HasBlob(name))
+	require.FileExists(t, store.getPath(name))
+	require.NoError(t, store.CollectGarbage(0))
+	require.NoFileExists(t, store.getPath(name))
+}

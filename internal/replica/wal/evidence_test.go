@@ -3,6 +3,7 @@ package wal
 import (
 	"log/slog"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,29 @@ func TestDamageBeforeLastRecordIsReportedUntilTheNextWrite(t *testing.T) {
 	_, state = d.openLog(t)
 	require.False(t, state.IsTruncated, "an interrupted write")
 	require.Equal(t, consensus.WriteID{Epoch: 7, Sequence: 4}, state.Disk.WriteID)
+}
+
+func TestReadErrorAfterFirstRecordLeavesTruncatedLog(t *testing.T) {
+	d := newDirectories(t)
+	sizes := writeEntries(t, d)
+	openUntil := func(offset int) (*Log, State, error) {
+		return openLogWithReader(1, d.data, d.runtime, slog.New(slog.DiscardHandler), func(path string) ([]byte, error) {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			return content[:offset], syscall.EIO
+		})
+	}
+	_, _, err := openUntil(sizes[0] - 1)
+	require.ErrorIs(t, err, syscall.EIO)
+
+	log, state, err := openUntil(sizes[1]) // at a record boundary, so only the error shows the damage
+	require.NoError(t, err)
+	defer log.Close()
+	require.True(t, state.IsTruncated)
+	require.Equal(t, []byte{1, 2}, readEntryData(t, state))
+	require.NoError(t, log.PersistWrite(newWrite(4, 2, 3)))
+	_, state = d.openLog(t)
+	require.Equal(t, []byte{1, 2, 4}, readEntryData(t, state))
 }
 
 func TestLogOfAnotherClusterIsRefused(t *testing.T) {

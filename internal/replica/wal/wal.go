@@ -52,6 +52,11 @@ type State struct {
 // A damaged record ends the log. That is normal for the last write before a power loss. Damage to an earlier
 // record leaves an old disk, which the recovery protocol repairs.
 func OpenLog(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Logger) (*Log, State, error) {
+	return openLogWithReader(id, dataDirectory, runtimeDirectory, logger, os.ReadFile)
+}
+
+// openLogWithReader expects readFile to return the bytes before a read error together with that error.
+func openLogWithReader(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Logger, readFile func(string) ([]byte, error)) (*Log, State, error) {
 	log := &Log{path: filepath.Join(dataDirectory, "raft.log"), id: id}
 	state := State{Disk: consensus.NewDisk()}
 	if err := durable.RemoveTemporaries(dataDirectory); err != nil {
@@ -61,7 +66,7 @@ func OpenLog(id uint64, dataDirectory, runtimeDirectory string, logger *slog.Log
 	if log.marker, state.Marker, err = openMarker(runtimeDirectory); err != nil {
 		return nil, state, err
 	}
-	content, err := os.ReadFile(log.path)
+	content, err := readFile(log.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return log, state, nil
 	}
