@@ -49,9 +49,13 @@ The plateau has 40 versions and that run's noise. False reports rise at every ve
 
 **Still open,** each with a test that is expected to fail in `votes_test.go`:
 - Almost half of the voters can pause a plateau. The lower half of its reports look like those of the real regression above, so a stricter rule would miss that one.
-- Damage before most members' first report is delivered unless it is worse than the base model. The few reports that show it cannot be told from false ones.
+  That was tried: requiring 3/5 or 2/3 of the remaining rises, in place of half, leaves 1 or 0 pauses in the test's 60 plateaus, but both lose the real run's pause at version 19.
+  A false pause costs a `run resume`, so the rule is unchanged.
+- Damage before most members' first report is delivered unless it is worse than the base model. The few reports that show it cannot be told from false ones. [Continued runs are fixed](bug-continued-run-lacks-baselines.md).
 - If many members do not report and the others disagree, neither side has a majority. The result is then an early confirmed version, or the last one if that is too old. 0.4.0 followed most reports, which let a minority choose.
-- The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget.
+  No rule can be right here. Of five members, let two be silent, two report a gain and one report damage. If the one is false, the last version is right. If the two
+  are false, it is damaged. Both are minorities, the honest members agree in both cases, and the coordinator sees the same reports. Exchanging the counts gives the second test.
+- The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget; see the [attempts](bug-public-loss-discards-ordinary-run.md).
 
 **Upgrade.** The references of 0.2.0 to 0.4.0 become baselines. 0.1.0 stored only aggregates, so a member's baseline is its newest report minus
 the aggregate's rise since the best version. Earlier runs keep their stored results.
