@@ -44,7 +44,7 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		return printMessage(command, summary, "Restored the backup of %s, and repeated the later changes to its members that this cluster directory has recorded (%d).\n"+
-			"Members that `sparsemerge member list` shows as invited, or that changed their key since then, need an invitation with --reinvite.\n"+
+			"Members that `sparsemerge member list` shows as invited need an invitation with --reinvite.\n"+
 			"To continue training with the run's settings:\n  sparsemerge run continue", summary.Time.Format(time.RFC3339), summary.MemberChangeCount)
 	})
 	return command

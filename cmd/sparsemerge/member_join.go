@@ -27,12 +27,18 @@ func newMemberJoinCommand() *cobra.Command {
 
 The member's key is generated in the directory and never leaves it. The invitation pins the cluster's identity.
 The command can be repeated after any failure. If the key is lost or replaced, join again with a new invitation;
-the directory keeps its residual.`,
+the directory keeps its residual.
+
+A thief can report private updates in the member's name, which makes the privacy ledger seem lost. --ledger-is-complete
+attributes them to the thief. Never pass it if the ledger was lost or restored: it would then hide spent budget.`,
 		Example: "  sparsemerge member join sparsemerge1_eyJj...\n  sparsemerge member join - --proxy http://proxy.example:3128 < invitation.txt",
 		Args:    cobra.MinimumNArgs(1), // A mail client may have broken the invitation into several words.
 	}
 	directory := addMemberDirectoryFlag(command)
-	proxy := command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy, stored in the directory (default: HTTPS_PROXY at run time)")
+	var options member.JoinOptions
+	command.Flags().BoolVar(&options.IsLedgerComplete, "ledger-is-complete", false,
+		"after the theft of a key or invitation: state that the privacy ledger has every private update that this firm has sent")
+	command.Flags().StringVar(&options.Proxy, "proxy", "", "`URL` of an HTTP CONNECT proxy, stored in the directory (default: HTTPS_PROXY at run time)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		text := strings.Join(arguments, "")
 		if text == "-" {
@@ -48,7 +54,7 @@ the directory keeps its residual.`,
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), memberCommandTimeout)
 		defer cancel()
-		joined, err := member.JoinCluster(ctx, *directory, invitation, *proxy)
+		joined, err := member.JoinWithOptions(ctx, *directory, invitation, options)
 		if err != nil {
 			return err
 		}

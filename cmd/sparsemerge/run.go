@@ -174,6 +174,9 @@ func newRunUpdateCommand() *cobra.Command {
 		if run, err = cluster.UpdateRun(ctx, run, settings); err != nil {
 			return err
 		}
+		if err := cluster.RecordRunSettings(run.ID, run.Settings); err != nil {
+			return err
+		}
 		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %s trained.\nThe run is %s.",
 			run.Name, run.State, describeProgress(run), describePrivacy(run.Settings))
 	})

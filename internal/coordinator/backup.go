@@ -44,5 +44,6 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}
-	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State, MemberChanges: backup.MemberChanges}}, blobs...)
+	restore := &round.Restore{State: backup.State, MemberChanges: backup.MemberChanges, KeyRecords: backup.KeyRecords, RunSettings: backup.RunSettings}
+	return c.executeOperatorCommand(call, &round.Command{Restore: restore}, blobs...)
 }

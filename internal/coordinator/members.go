@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -126,7 +127,15 @@ func (c *coordinator) handleRotateKey(call *apiCall) (any, error) {
 	if err := rotation.VerifyProof(call.peer.MemberKey); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}})
+	ctx := call.request.Context()
+	if _, err := c.executeCommand(ctx, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}}); err != nil {
+		return nil, err
+	}
+	// A follower gets the result before it applies the command. After a failure, the background task repeats the write.
+	if err := errors.Join(c.waitForBarrier(ctx), c.followKeyRotations(ctx)); err != nil {
+		c.Logger.Warn("the key rotation is committed, but not yet in "+keyRecordFileName, "member", call.member, "error", err)
+	}
+	return acknowledged, nil
 }
 
 func (c *coordinator) handleEvaluation(call *apiCall) (_ any, err error) {

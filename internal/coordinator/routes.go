@@ -76,6 +76,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteChangeMember, operator, c.handleChangeMember)
 	handle(protocol.RouteBackup, operator, c.handleBackup)
 	handle(protocol.RouteRestore, operator, c.handleRestore)
+	handle(protocol.RouteKeyRecords, operator, c.handleKeyRecords)
 	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)
 	handle(protocol.RouteAddRevocations, operator, c.handleAddRevocations)
 	handle(protocol.RouteReplaceReplica, operator, c.handleReplaceReplica)

@@ -38,6 +38,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 	for _, work := range []task{
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts},
+		{name: "store key rotations", step: c.followKeyRotations},
 		{name: "follow versions", step: c.followVersions, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
 		{name: "open round", isLeaderOnly: true, step: opener.openRound, getInterval: opener.getInterval, followsProgress: true, events: c.machine.enrolments},

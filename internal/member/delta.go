@@ -141,6 +141,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	next.Run.AcceptedSequence, a.stepSeconds = task.Sequence, request.StepSeconds
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
+	next.AdoptedPrivacyCount = 0 // The ledger has accounted for them.
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
 		Decay: next.Run.takeDecay(plan, request.StepCount), Gain: plan.Gain * plan.Anneal,

@@ -13,7 +13,6 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 func (m *testMember) restoreOldCopy(oldCopy string) {
@@ -203,21 +202,6 @@ func TestMemberTrainsAfterAStolenKeyStoredTheLargestMark(t *testing.T) {
 		m.writeMemberFile("exclusions.txt", content)
 		m.trainRounds(1)
 	}
-}
-
-func TestMemberTrainsAfterAStolenKeyStoredAPrivacySequence(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	m := cluster.joinMember("firm", "")
-	_, err := m.connectClient().RecordStateMark(t.Context(), protocol.StateMark{Generation: 1, PrivacySequence: 1})
-	require.NoError(t, err)
-	_, err = member.JoinCluster(t.Context(), m.directory, cluster.inviteMember(m.name, true), "")
-	require.NoError(t, err)
-	cluster.createRun(nil)
-	m.startAgent()
-	m.waitForStatus("the loss is declared", func(status member.Status) bool { return status.StateLossCount > 0 })
-	_, err = m.trainer.GetTask(t.Context(), "")
-	knownbug.ExpectFailure(t, "a stolen key can make a member's privacy ledger seem lost", err)
 }
 
 func (m *testMember) connectClient() *client.Client {

@@ -38,8 +38,11 @@ func (a *agent) watchView(ctx context.Context) {
 			a.stop(explainError(err))
 			return
 		}
-		a.reportError(err)
 		tag = ""
+		if protocol.GetCode(err) == protocol.CodeUnauthenticated && a.recoverKey(ctx) {
+			continue
+		}
+		a.reportError(err)
 		wait.SleepForDuration(ctx, viewRetryInterval)
 	}
 }

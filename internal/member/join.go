@@ -27,6 +27,19 @@ func (c Config) getIdentity(key ed25519.PrivateKey) Identity {
 // can be repeated after any failure. A directory whose key has stopped working keeps its residual and gets a new key.
 // An empty proxy keeps the directory's proxy setting.
 func JoinCluster(ctx context.Context, directory string, invitation protocol.Invitation, proxy string) (Identity, error) {
+	return JoinWithOptions(ctx, directory, invitation, JoinOptions{Proxy: proxy})
+}
+
+// JoinOptions configure JoinWithOptions.
+type JoinOptions struct {
+	Proxy string
+	// IsLedgerComplete is the member's statement that its privacy ledger lacks no update of its own. See disownPrivacyMarks.
+	IsLedgerComplete bool
+}
+
+// JoinWithOptions is JoinCluster with further options.
+func JoinWithOptions(ctx context.Context, directory string, invitation protocol.Invitation, options JoinOptions) (Identity, error) {
+	proxy := options.Proxy
 	if err := checkProxy(proxy); err != nil {
 		return Identity{}, err
 	}
@@ -72,6 +85,14 @@ func JoinCluster(ctx context.Context, directory string, invitation protocol.Invi
 	}
 	if err := joined.saveConfig(directory); err != nil {
 		return Identity{}, err
+	}
+	if isPending && options.IsLedgerComplete {
+		if err := disownPrivacyMarks(ctx, cluster, directory); err != nil {
+			return Identity{}, err
+		}
+	} else if options.IsLedgerComplete {
+		return Identity{}, protocol.NewRefusal(protocol.CodeConflict,
+			"the member has already joined with this invitation; --ledger-is-complete needs a new one from `sparsemerge member invite --reinvite`")
 	}
 	if isPending {
 		err = promotePendingKey(directory)
@@ -119,6 +140,11 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
+	if protocol.GetCode(probeKey(ctx, joined, oldKey)) == protocol.CodeUnauthenticated {
+		if _, err := repeatKeyRotation(ctx, directory, joined, oldKey); err != nil {
+			return Identity{}, explainError(err)
+		}
+	}
 	submitOutbox(ctx, cluster, directory, oldKey)
 	newKey, err := loadPendingKey(ctx, directory, joined)
 	if err != nil {
@@ -130,6 +156,9 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	}
 	if err != nil {
 		return Identity{}, explainError(err)
+	}
+	if err := retainKey(directory, oldKey); err != nil {
+		return Identity{}, err
 	}
 	return joined.getIdentity(newKey), promotePendingKey(directory)
 }

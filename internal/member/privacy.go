@@ -1,12 +1,16 @@
 package member
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -40,7 +44,7 @@ type PrivacyStatus struct {
 // readPrivacyStatus returns nil for a member that has never asked for privacy or trained with it.
 func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	content, err := os.ReadFile(filepath.Join(directory, privacyLedgerFileName))
-	if errors.Is(err, fs.ErrNotExist) && current.PrivacySequence == 0 && !current.Exclusions.HasOwnBudget {
+	if errors.Is(err, fs.ErrNotExist) && current.getLedgerSequence() == 0 && !current.Exclusions.HasOwnBudget {
 		return nil
 	}
 	var ledger struct {
@@ -52,7 +56,7 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion < 1 || ledger.FormatVersion > privacyLedgerFormatVersion {
 		return &PrivacyStatus{IsLost: true}
 	}
-	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.PrivacySequence ||
+	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.getLedgerSequence() ||
 		(current.Exclusions.HasOwnBudget && ledger.BudgetSource != budgetSourceMember)
 	ledger.budgetRevision = ledger.BudgetRevision
 	return &ledger.PrivacyStatus
@@ -82,10 +86,42 @@ func checkPrivacyLedger(directory string, current *state, runPrivacy protocol.Pr
 	if err := privacy.checkCompleteness(); err != nil {
 		return 0, err
 	}
-	if privacy.Sequence == current.PrivacySequence {
+	if privacy.Sequence == current.getLedgerSequence() {
 		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
 	}
-	return privacy.Sequence, nil
+	return privacy.Sequence + current.ForeignPrivacyCount, nil
+}
+
+// getLedgerSequence returns the sequence that a complete privacy ledger has at least.
+func (s *state) getLedgerSequence() uint64 {
+	return s.PrivacySequence - s.ForeignPrivacyCount
+}
+
+// disownPrivacyMarks attributes to a thief the releases that only the cluster's mark shows. Nothing distinguishes those from
+// releases that a restore of the member's machine has erased, so it needs both a reinvitation and the member's statement.
+// The ledger must still have every release that this state has accepted, and the cluster's mark is never lowered.
+func disownPrivacyMarks(ctx context.Context, cluster *client.Client, directory string) error {
+	view, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
+	if err != nil || view.Member.StateMark == nil {
+		return explainError(err)
+	}
+	if err := createDatabase(directory, state{IsRecreated: true}); err != nil {
+		return err
+	}
+	current, err := readState(directory)
+	if err != nil {
+		return err
+	}
+	next, ownSequence := *current, current.getLedgerSequence()-current.AdoptedPrivacyCount
+	next.PrivacySequence = max(current.PrivacySequence, view.Member.StateMark.PrivacySequence)
+	if next.PrivacySequence > math.MaxInt64 { // Releases before 0.5.0 stored any value, and later sequences would overflow.
+		return fmt.Errorf("the cluster has privacy_sequence %d for this member, expected less than 2^63; ask the operator to invite the firm under another name", next.PrivacySequence)
+	}
+	if privacy := readPrivacyStatus(directory, current); privacy != nil {
+		ownSequence = max(ownSequence, min(privacy.Sequence, next.PrivacySequence))
+	}
+	next.AdoptedPrivacyCount, next.ForeignPrivacyCount = 0, next.PrivacySequence-ownSequence
+	return writeState(directory, current, &next, nil)
 }
 
 // UpdateEntries is the content of a signed update, as the operator can read it. Round is 0 if there is no update.

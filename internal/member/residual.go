@@ -143,7 +143,7 @@ func (a *agent) recoverResidual() (*sharedVector, error) {
 func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string) error {
 	run := &next.Run
 	if missing := a.listMissingMarks(); missing != nil {
-		next.advanceMark(missing...)
+		next.adoptMarks(missing)
 	}
 	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: next.Generation}
 	run.Residual, run.Update, run.LastSavedRound = nil, nil, clusterSavedRound

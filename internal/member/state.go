@@ -24,6 +24,10 @@ type state struct {
 	PrivacySequence uint64 `json:"privacy_sequence,omitempty"`
 	Generation      uint64 `json:"generation,omitempty"`
 	Nonce           uint32 `json:"nonce,omitempty"`
+	// AdoptedPrivacyCount is the part of PrivacySequence that only the cluster's marks have added since the last delta.
+	// ForeignPrivacyCount is the part that the member has attributed to a thief, and that its ledger therefore lacks.
+	AdoptedPrivacyCount uint64 `json:"adopted_privacy_count,omitempty"`
+	ForeignPrivacyCount uint64 `json:"foreign_privacy_count,omitempty"`
 	// ExclusionCount exceeds Exclusions.AddedCount if a rollback lost patterns.
 	ExclusionCount uint64           `json:"exclusion_count,omitempty"`
 	Exclusions     exclusionHistory `json:"exclusions,omitzero"`

@@ -36,6 +36,13 @@ func (s *state) advanceMark(others ...protocol.StateMark) {
 	s.Generation, s.Nonce = s.Generation+1, rand.Uint32()
 }
 
+// adoptMarks is advanceMark for the cluster's marks, which the holder of a stolen key may have stored.
+func (s *state) adoptMarks(missing []protocol.StateMark) {
+	previous := s.PrivacySequence
+	s.advanceMark(missing...)
+	s.AdoptedPrivacyCount += s.PrivacySequence - previous
+}
+
 // listMissingMarks returns the witnessed marks that the state does not include.
 func (s *state) listMissingMarks(witnessed ...*protocol.StateMark) (missing []protocol.StateMark) {
 	for _, mark := range witnessed {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -180,12 +181,20 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 	if err != nil {
 		return RestoreSummary{}, err
 	}
-	changes, err := o.readMemberChanges(index.Time)
-	if err != nil {
+	backup := protocol.Backup{State: state, Blobs: index.Blobs, KeyRecords: protocol.KeyRecords{}}
+	if err := o.addRecordedChanges(&backup, index.Time); err != nil {
 		return RestoreSummary{}, fmt.Errorf("a record of a change to members is unreadable, so nothing was restored: %w", err)
 	}
-	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: len(changes)}
-	return summary, o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs, MemberChanges: changes}, blobs[1:]...)
+	for _, address := range o.Cluster.ListCoordinators() {
+		records, err := o.Client.GetKeyRecords(ctx, address)
+		if err != nil && !errors.Is(err, client.ErrUnknownRoute) { // Releases before 0.5.0 store no rotation.
+			return RestoreSummary{}, fmt.Errorf("nothing was restored, because coordinator %s may know keys that members have rotated since the backup; "+
+				"start or repair it, and repeat the command: %w", address, err)
+		}
+		backup.KeyRecords.AddRecords(records)
+	}
+	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: len(backup.MemberChanges)}
+	return summary, o.Client.RestoreBackup(ctx, backup, blobs[1:]...)
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a

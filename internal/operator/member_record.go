@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// memberRecordDirectory, in the cluster directory, has one file for each confirmed command that changed members.
+	// memberRecordDirectory, in the cluster directory, has one file for each confirmed command that changed members or settings.
 	// It outlives the coordinators' disks, so that a restore can repeat the commands that the backup lacks.
 	memberRecordDirectory     = "member-changes"
 	memberRecordFormatVersion = 1
@@ -26,12 +27,17 @@ const (
 type memberRecord struct {
 	FormatVersion int `json:"format_version"`
 	// Time is after the command's commit, so a backup that started later includes the command.
-	Time    time.Time               `json:"time"`
-	Changes []protocol.MemberChange `json:"changes"`
+	Time        time.Time                               `json:"time"`
+	Changes     []protocol.MemberChange                 `json:"changes"`
+	RunSettings map[protocol.RunID]protocol.RunSettings `json:"run_settings,omitempty"`
 }
 
 func (o *Operator) recordMemberChanges(changes ...protocol.MemberChange) error {
-	record := memberRecord{FormatVersion: memberRecordFormatVersion, Time: identity.GetWallTime(), Changes: changes}
+	return o.writeRecord(memberRecord{Changes: changes})
+}
+
+func (o *Operator) writeRecord(record memberRecord) error {
+	record.FormatVersion, record.Time = memberRecordFormatVersion, identity.GetWallTime()
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err
@@ -43,12 +49,12 @@ func (o *Operator) recordMemberChanges(changes ...protocol.MemberChange) error {
 	return durable.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%.8s.json", record.Time.Format("20060102T150405Z"), rand.Text())), content)
 }
 
-// readMemberChanges returns the changes that were recorded from start on, oldest first.
-func (o *Operator) readMemberChanges(start time.Time) (changes []protocol.MemberChange, err error) {
+// addRecordedChanges adds to backup the changes that were recorded from start on, oldest first.
+func (o *Operator) addRecordedChanges(backup *protocol.Backup, start time.Time) error {
 	directory := filepath.Join(o.Directory, memberRecordDirectory)
 	files, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	var records []memberRecord
 	for _, file := range files {
@@ -57,15 +63,25 @@ func (o *Operator) readMemberChanges(start time.Time) (changes []protocol.Member
 		}
 		record, err := durable.ReadIndexFile[memberRecord](filepath.Join(directory, file.Name()), "sparsemerge member", memberRecordFormatVersion)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if !record.Time.Before(start) {
 			records = append(records, record)
 		}
 	}
 	slices.SortStableFunc(records, func(left, right memberRecord) int { return left.Time.Compare(right.Time) })
+	backup.RunSettings = map[protocol.RunID]protocol.RunSettings{}
 	for _, record := range records {
-		changes = append(changes, record.Changes...)
+		backup.MemberChanges = append(backup.MemberChanges, record.Changes...)
+		maps.Copy(backup.RunSettings, record.RunSettings)
 	}
-	return changes, nil
+	return nil
+}
+
+// RecordRunSettings notes the confirmed settings of run, so that a restore does not lower a safeguard such as minimum_updates.
+func (o *Operator) RecordRunSettings(run protocol.RunID, settings protocol.RunSettings) error {
+	if err := o.writeRecord(memberRecord{RunSettings: map[protocol.RunID]protocol.RunSettings{run: settings}}); err != nil {
+		return fmt.Errorf("the settings have taken effect, but a restore would undo them; repeat the command once the cluster directory is writable: %w", err)
+	}
+	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/testbed/knownbug"
 )
@@ -111,18 +114,119 @@ func TestUsedInvitationStaysInvalidAfterRestore(t *testing.T) {
 func TestRotatedKeyStaysInvalidAfterRestore(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
+	for _, name := range []string{"rotated", "reinvited-before", "reinvited-after"} {
+		c.enrolMember(name, name, "--contracts", "100")
+		c.runCommand("member", "rotate-key", "--directory", name)
+	}
+	c.enrolMember("reinvited-before", "reinvited-before", "--reinvite")
+	c.runCommand("cluster", "backup", "backup")
+	require.NoError(t, os.CopyFS(c.getPath("thief"), os.DirFS(c.getPath("rotated"))))
+	for _, name := range []string{"rotated", "rotated", "reinvited-after"} {
+		c.runCommand("member", "rotate-key", "--directory", name)
+	}
+	c.runCommand("member", "invite", "reinvited-after", "--reinvite")
+	expected := c.getMembersByName()
+
+	for range 2 {
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", "backup")
+		for name, actual := range c.getMembersByName() {
+			require.Equal(t, expected[name].PublicKey, actual.PublicKey, name)
+		}
+	}
+	c.expectError(4, "key", "member", "rotate-key", "--directory", "thief")
+	c.runCommand("member", "rotate-key", "--directory", "rotated")
+}
+
+func TestRestoreNeedsTheKeyRecordsOfEveryCoordinator(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
 	c.enrolMember("first", "first", "--contracts", "100")
-	oldKey := c.getMembersByName()["first"].PublicKey
 	c.runCommand("cluster", "backup", "backup")
 	c.runCommand("member", "rotate-key", "--directory", "first")
-	require.NotEqual(t, oldKey, c.getMembersByName()["first"].PublicKey)
+	expected := c.getMembersByName()["first"].PublicKey
+	survivor := c.cluster.Coordinators[2]
+	c.waitUntil(func(collector *assert.CollectT) { require.FileExists(collector, getKeyRecordPath(survivor)) })
+	c.eraseMachines(c.cluster.Coordinators[:2]...)
+	c.runCommand("cluster", "wait")
+
+	survivor.KillProcess()
+	c.expectError(3, "nothing was restored", "cluster", "restore", "backup")
+	require.NoError(t, survivor.StartProcess())
+	c.runCommand("cluster", "wait")
+	c.runCommand("cluster", "restore", "backup")
+	require.Equal(t, expected, c.getMembersByName()["first"].PublicKey)
+}
+
+// Without any coordinator's directory, only the member knows of its rotations.
+func TestMemberRepeatsItsKeyRotationAfterTheLossOfEveryMachine(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	names := []string{"agent", "command"}
+	for _, name := range names {
+		c.enrolMember(name, name, "--contracts", "100")
+	}
+	c.runCommand("cluster", "backup", "backup")
+	replaced := c.getMembersByName()
+	for _, name := range slices.Repeat(names, 2) {
+		c.runCommand("member", "rotate-key", "--directory", name)
+	}
+	expected := c.getMembersByName()["agent"].PublicKey
+	c.eraseMachines(c.cluster.Coordinators...)
+	c.runCommand("cluster", "restore", "backup")
+
+	var err error
+	if key := c.getMembersByName()["agent"].PublicKey; key.Equal(replaced["agent"].PublicKey) {
+		err = fmt.Errorf("key %x is valid again", key)
+	}
+	knownbug.ExpectFailure(t, "After the loss of every coordinator's machine, a restore accepts a rotated key until its member connects", err)
+
+	c.startAgent("agent")
+	c.waitUntil(func(collector *assert.CollectT) {
+		require.Equal(collector, expected, c.getMembersByName()["agent"].PublicKey)
+	})
+	c.runCommand("member", "rotate-key", "--directory", "command")
+	require.NotEqual(t, replaced["command"].PublicKey, c.getMembersByName()["command"].PublicKey)
+}
+
+func getKeyRecordPath(node *localcluster.Node) string {
+	return filepath.Join(node.Directory, "member-keys.json")
+}
+
+// eraseMachines erases every data directory, and also the key records of lostNodes.
+func (c *consortium) eraseMachines(lostNodes ...*localcluster.Node) {
+	for _, node := range lostNodes {
+		node.KillProcess()
+		require.NoError(c.t, os.RemoveAll(getKeyRecordPath(node)))
+	}
+	c.eraseCoordinators()
+}
+
+func TestRaisedMinimumOutlastsRestore(t *testing.T) {
+	t.Parallel()
+	c, _ := startTraining(t, 0)
+	c.enrolMember("third", "third", "--contracts", "100")
+	c.runCommand("cluster", "backup", "backup")
+	expected := c.getRun().Settings.GetLeastUpdateCount() + 1
+	c.runCommand("run", "update", "--set", fmt.Sprintf("minimum_updates=%d", expected))
 	c.eraseCoordinators()
 	c.runCommand("cluster", "restore", "backup")
-	var err error
-	if oldKey.Equal(c.getMembersByName()["first"].PublicKey) {
-		err = fmt.Errorf("key %x is valid again", oldKey)
+	require.Equal(t, expected, runJSON[protocol.RunStatus](c.shell, "run", "continue").Settings.MinimumUpdates)
+}
+
+func TestSuspensionOutlastsRevocationAndReinvitation(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	for _, name := range []string{"enrolled", "invited"} {
+		c.enrolMember(name, name, "--contracts", "100")
+		c.runCommand("member", "suspend", name)
+		if name == "invited" {
+			c.runCommand("member", "invite", name, "--reinvite")
+		}
+		c.runCommand("member", "revoke", name)
+		c.enrolMember(name, name, "--reinvite")
+		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()[name].State, name)
 	}
-	knownbug.ExpectFailure(t, "A restore undoes a member's own key rotation", err)
 }
 
 func TestBackupIncludesTheUpdatesSavedBeforeIt(t *testing.T) {

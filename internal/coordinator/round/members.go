@@ -25,8 +25,10 @@ type Member struct {
 
 	// RotatedKeys are the latest keys that the member itself has replaced, oldest first. They authenticate nothing.
 	RotatedKeys []ed25519.PublicKey `json:"rotated_keys,omitzero"`
+	// RotatedAt increases with each rotation, also if the clocks differ.
+	RotatedAt time.Time `json:"rotated_at,omitzero"`
 
-	// EnrolsSuspended holds the suspension of a member in the state MemberInvited.
+	// EnrolsSuspended holds the suspension of a member in the state MemberInvited or MemberRevoked.
 	EnrolsSuspended bool `json:"enrols_suspended,omitzero"`
 	// SuspensionEnd is the version whose publication ends an automatic suspension, or 0.
 	SuspensionEnd uint32 `json:"probation_end,omitzero"`
@@ -198,7 +200,7 @@ type RotateKey struct {
 	NewKey ed25519.PublicKey `json:"new_key"`
 }
 
-func (c *RotateKey) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error) {
 	member := s.FindMemberByKey(c.OldKey)
 	switch {
 	case member == nil || member.State == protocol.MemberRevoked:
@@ -211,11 +213,23 @@ func (c *RotateKey) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		if s.HasFormat(ResultFormatVersion) {
 			member.RotatedKeys = append(member.RotatedKeys[max(0, len(member.RotatedKeys)+1-rotationLimit):], c.OldKey)
+			member.RotatedAt = slices.MaxFunc([]time.Time{command.Time, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
 		}
 		s.setKey(member, c.NewKey)
 		member.Logged.Rotations++
 		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
 	}), nil
+}
+
+// ListKeyRecords returns a record for each member that has rotated its key.
+func (s *State) ListKeyRecords() protocol.KeyRecords {
+	records := protocol.KeyRecords{}
+	for _, member := range s.Members {
+		if !member.RotatedAt.IsZero() {
+			records[member.Name] = protocol.KeyRecord{PublicKey: member.PublicKey, RotatedAt: member.RotatedAt}
+		}
+	}
+	return records
 }
 
 // ChangeMember is an operator action on a member.
@@ -232,6 +246,11 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 	switch c.Action {
 	case protocol.ActionRevoke:
 		changed.State = protocol.MemberRevoked
+		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 && s.HasFormat(ResultFormatVersion) {
+			changed.EnrolsSuspended = true
+		} else if member.SuspensionEnd != 0 { // Without its end, an automatic suspension would become permanent.
+			changed.EnrolsSuspended = false
+		}
 	case protocol.ActionSuspend, protocol.ActionReinstate:
 		if member.State == protocol.MemberRevoked || (member.State == protocol.MemberInvited && !s.HasFormat(ResultFormatVersion)) {
 			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)

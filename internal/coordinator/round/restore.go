@@ -1,7 +1,9 @@
 package round
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -12,6 +14,10 @@ type Restore struct {
 	State json.RawMessage `json:"state"`
 	// MemberChanges were made after the backup. They are part of this command, so that no revoked key is valid in between.
 	MemberChanges []protocol.MemberChange `json:"member_changes,omitempty"`
+	// KeyRecords replace the keys of the backup that members have rotated since.
+	KeyRecords protocol.KeyRecords `json:"key_records,omitempty"`
+	// RunSettings replace those of the backup, from which `run continue` would otherwise start.
+	RunSettings map[protocol.RunID]protocol.RunSettings `json:"run_settings,omitempty"`
 }
 
 func (c *Restore) computeDecision(s *State, command *Command) (decision, error) {
@@ -34,9 +40,15 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 				run.uncountSavedUpdates()
 			}
 			run.Ending, run.Round = protocol.RunRestored, nil
+			if settings, isUpdated := c.RunSettings[run.ID]; isUpdated && s.HasFormat(ResultFormatVersion) {
+				run.Settings = settings
+			}
 		}
 		log(protocol.AuditRecord{Event: protocol.EventRestored})
 		for _, member := range s.Members {
+			if record := c.KeyRecords[member.Name]; record.RotatedAt.After(member.RotatedAt) && s.HasFormat(ResultFormatVersion) {
+				s.repeatKeyRotation(member, record, log)
+			}
 			if member.State == protocol.MemberInvited && s.HasFormat(ResultFormatVersion) { // The invitation may have been used since.
 				s.repeatMemberChange(protocol.MemberChange{Name: member.Name, Action: protocol.ActionInvalidateKey}, command, log)
 			}
@@ -52,6 +64,21 @@ func (r *Run) uncountSavedUpdates() {
 	for member := range r.Round.Saved {
 		r.changeParticipant(member, func(participant *Participant) { participant.SavedCount-- })
 	}
+}
+
+// repeatKeyRotation replaces the backup's key of member. Without a usable key in record, the member needs an invitation.
+func (s *State) repeatKeyRotation(member *Member, record protocol.KeyRecord, log auditor) {
+	member.RotatedAt = record.RotatedAt
+	if member.State == protocol.MemberInvited || member.State == protocol.MemberRevoked {
+		return
+	}
+	s.setKey(member, nil)
+	if len(record.PublicKey) != ed25519.PublicKeySize || s.FindMemberByKey(record.PublicKey) != nil {
+		member.State, member.EnrolsSuspended = protocol.MemberInvited, member.State == protocol.MemberSuspended
+		return
+	}
+	s.setKey(member, record.PublicKey)
+	log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", record.PublicKey)})
 }
 
 // repeatMemberChange skips a change that the state refuses, because the backup lacks the member or includes the change.

@@ -30,6 +30,8 @@ func (c *RecordStateMark) computeDecision(s *State, _ *Command) (decision, error
 	switch {
 	case mark.Generation > limit:
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "generation is %d, above the limit of 2^53", mark.Generation)
+	case mark.PrivacySequence > max(generationLimit, member.StateMark.PrivacySequence+generationStepLimit, member.StateMark.PrivacySequence) && s.HasFormat(ResultFormatVersion):
+		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "privacy_sequence is %d, above the limit of 2^53", mark.PrivacySequence)
 	case mark == member.StateMark || !mark.IncludesMark(member.StateMark):
 		return decision{}, nil
 	case member.Logged.StateMarks >= stateMarkLimit:

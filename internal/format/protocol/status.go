@@ -254,6 +254,10 @@ type Backup struct {
 	Blobs []digest.Digest `json:"blobs"`
 	// MemberChanges, in a restore, are those that the operator has made since the backup, oldest first.
 	MemberChanges []MemberChange `json:"member_changes,omitempty"`
+	// KeyRecords, in a restore, are the union of RouteKeyRecords over the replicas.
+	KeyRecords KeyRecords `json:"key_records,omitempty"`
+	// RunSettings, in a restore, has the latest settings of each run that the operator has updated since the backup.
+	RunSettings map[RunID]RunSettings `json:"run_settings,omitempty"`
 }
 
 // AuditRecord is one entry of the audit log.

@@ -1,0 +1,28 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"time"
+)
+
+// RouteKeyRecords returns the KeyRecords that the addressed replica has stored outside its data directory.
+const RouteKeyRecords Route = "GET /v1/operator/key-records"
+
+// KeyRecord is a member's key after a rotation. PublicKey is absent if a reinvitation had already removed that key.
+type KeyRecord struct {
+	PublicKey ed25519.PublicKey `json:"public_key,omitempty"`
+	RotatedAt time.Time         `json:"rotated_at"`
+}
+
+// KeyRecords has the latest rotation of each member, by name.
+type KeyRecords map[string]KeyRecord
+
+// AddRecords adopts the records of other that are later than those of r, and reports whether there was one.
+func (r KeyRecords) AddRecords(other KeyRecords) (isChanged bool) {
+	for name, record := range other {
+		if record.RotatedAt.After(r[name].RotatedAt) {
+			r[name], isChanged = record, true
+		}
+	}
+	return isChanged
+}
