@@ -120,10 +120,13 @@ func runBench(command *cobra.Command, options bench.Options, condition bench.Sto
 	}
 	defer func() { err = errors.Join(err, session.Close()) }()
 	session.RunRounds(ctx, condition)
-	if ctx.Err() != nil {
+	var report bench.Report
+	if ctx.Err() == nil {
+		report = session.FinishRun(ctx)
+	}
+	if ctx.Err() != nil { // The cancelled requests of the final checks would count as violations.
 		return errors.New("the benchmark was interrupted")
 	}
-	report := session.FinishRun(ctx)
 	if err := printResult(command, report, func(output io.Writer) { printBenchReport(output, report) }); err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,16 +16,23 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup DIRECTORY",
 		Short: "Copy the members, runs, versions and audit log of a running cluster",
 		Long: "Write a consistent copy of the replicated state to a new DIRECTORY while rounds continue.\n" +
-			"If the open round has saved updates, the command first waits for its publication.\n" +
+			"If the open round has saved updates, the command first waits for its publication. If that does not come,\n" +
+			"it writes a backup without those updates, and exits with code 5.\n" +
 			"The backup holds no private keys; keep the cluster directory too.",
 		Args: cobra.ExactArgs(1),
 	}
+	waitTimeout := command.Flags().Duration("wait", 0, "how long to wait for that publication (default: until two minutes after the round's deadline)")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
-		summary, err := cluster.CreateBackup(ctx, arguments[0])
+		summary, err := cluster.CreateBackup(ctx, arguments[0], *waitTimeout)
 		if err != nil {
 			return err
 		}
-		return printMessage(command, summary, "Wrote a backup of %s to %s.", formatBytes(summary.ByteCount), arguments[0])
+		err = printMessage(command, summary, "Wrote a backup of %s to %s.", formatBytes(summary.ByteCount), arguments[0])
+		if err == nil && summary.UnpublishedUpdateCount > 0 {
+			return withExitCode(exitCheckFailed, fmt.Errorf("the backup can be restored, but lacks %d saved update(s), because their round was not published in time; "+
+				"see `sparsemerge status`, and make another backup", summary.UnpublishedUpdateCount))
+		}
+		return err
 	})
 	return command
 }
@@ -42,6 +51,9 @@ func newRestoreCommand() *cobra.Command {
 		summary, err := cluster.RestoreBackup(ctx, arguments[0])
 		if err != nil {
 			return err
+		}
+		if summary.UnpublishedUpdateCount > 0 {
+			slog.Warn("the backup lacks updates that were saved before it", "update_count", summary.UnpublishedUpdateCount)
 		}
 		return printMessage(command, summary, "Restored the backup of %s, and repeated the later changes to its members that this cluster directory has recorded (%d).\n"+
 			"Members that `sparsemerge member list` shows as invited need an invitation with --reinvite.\n"+

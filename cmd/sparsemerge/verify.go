@@ -85,13 +85,13 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify EVIDENCE (--directory MEMBER_DIRECTORY | --cluster-key FILE)",
 		Short: "Check exported evidence offline",
 		Long: "Check the output of `sparsemerge evidence` or `sparsemerge member evidence` without a network: the signed manifest\n" +
-			"chain, the receipts, the weights of the covered versions and, if the export has updates, each round's exact sum.\n\n" +
+			"chain, the receipts, the scales and weights of the covered versions and, if the export has updates, each round's exact sum.\n\n" +
 			"The cluster's public key never comes from the evidence. The exit code is 5 if a check fails.",
 		Example: "  sparsemerge verify evidence --directory member\n  sparsemerge verify evidence --cluster-key cluster/monitor/cluster-key.pem",
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
 	}
-	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check the receipts that it retains")
+	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check the receipts and steps that it retains")
 	keyPath := command.Flags().String("cluster-key", "", "the cluster's public key `file`, "+identity.ClusterKeyFile)
 	command.MarkFlagsOneRequired("directory", "cluster-key")
 	command.MarkFlagsMutuallyExclusive("directory", "cluster-key")
@@ -100,11 +100,10 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		key, receipts, err := readTrustedInputs(*directory, *keyPath)
+		key, err := readTrustedInputs(*directory, *keyPath, &index)
 		if err != nil {
 			return err
 		}
-		index.Receipts = append(index.Receipts, receipts...)
 		summary, err := evidence.VerifyEvidence(command.Context(), arguments[0], index, key)
 		if err != nil && command.Context().Err() == nil {
 			return withExitCode(exitCheckFailed, fmt.Errorf("verification failed: %w", err))
@@ -117,17 +116,22 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func readTrustedInputs(memberDirectory, keyPath string) (ed25519.PublicKey, []protocol.Signed[protocol.Receipt], error) {
+// readTrustedInputs returns the cluster key, and adds the receipts and terms of memberDirectory to index.
+func readTrustedInputs(memberDirectory, keyPath string, index *evidence.Index) (ed25519.PublicKey, error) {
 	if memberDirectory == "" {
-		key, err := identity.ReadClusterKey(keyPath)
-		return key, nil, err
+		return identity.ReadClusterKey(keyPath)
 	}
 	joined, err := member.LoadConfig(memberDirectory)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	receipts, err := member.ReadReceipts(memberDirectory)
-	return joined.ClusterKey[:], receipts, err
+	if err != nil {
+		return nil, err
+	}
+	index.Receipts = append(index.Receipts, receipts...)
+	index.Terms, err = member.ReadRoundTerms(memberDirectory)
+	return joined.ClusterKey[:], err
 }
 
 func printVerification(output io.Writer, summary evidence.Summary) {
@@ -139,6 +143,12 @@ func printVerification(output io.Writer, summary evidence.Summary) {
 	} else {
 		fmt.Fprintf(output, "Sums\trounds %d to %d are the exact sums of %d signed updates\n",
 			summary.Version-summary.SummedRoundCount+1, summary.Version, summary.SummedUpdateCount)
+	}
+	fmt.Fprintf(output, "Scales\t%d versions have the scale that their quorum and delta give\n", summary.ScaledRoundCount)
+	if summary.ComparedRoundCount == 0 {
+		fmt.Fprintln(output, "Steps\tnot checked: that needs the --directory of a member with a saved update")
+	} else {
+		fmt.Fprintf(output, "Steps\t%d versions have the step, bound and quorum that this member was given\n", summary.ComparedRoundCount)
 	}
 	fmt.Fprintf(output, "Receipts\t%d saved and merged once, %d stale and never merged, %d outside these versions\n",
 		summary.SavedReceiptCount, summary.StaleReceiptCount, summary.UncoveredReceiptCount)

@@ -76,6 +76,9 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
 			current.job.ChecksumKey = p.getChecksumKey(run.Round)
+			if outcome := current.outcome; outcome.SavedCount > 0 && state.HasFormat(round.ResultFormatVersion) {
+				current.manifest.Quorum = protocol.Quorum{RosterCount: outcome.RosterCount, QuorumCount: outcome.QuorumCount, RosterWeight: outcome.RosterWeight}
+			}
 		}
 	})
 	if current == nil {

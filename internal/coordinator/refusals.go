@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
@@ -16,11 +19,19 @@ type refusalCounts struct {
 	mutex sync.Mutex
 	// pending is keyed by the member whose update was refused, or by noMember.
 	pending map[uint32]protocol.RefusalCounts
+	// waiters receive the result of the flush that takes pending.
+	waiters       []chan<- error
+	lastFlushTime time.Time
 }
 
-const noMember = 0
+const (
+	noMember = 0
+	// countFlushInterval bounds the log entries that any number of refusals add on one replica.
+	countFlushInterval = 100 * time.Millisecond
+)
 
-func (r *refusalCounts) addCounts(member uint32, counts protocol.RefusalCounts) {
+// addCounts accepts waiters with a free buffer slot.
+func (r *refusalCounts) addCounts(member uint32, counts protocol.RefusalCounts, waiters ...chan<- error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.pending == nil {
@@ -28,7 +39,7 @@ func (r *refusalCounts) addCounts(member uint32, counts protocol.RefusalCounts) 
 	}
 	sum := r.pending[member]
 	sum.AddCounts(counts)
-	r.pending[member] = sum
+	r.pending[member], r.waiters = sum, append(r.waiters, waiters...)
 }
 
 func (r *refusalCounts) addRefusal(code protocol.Code) {
@@ -43,19 +54,36 @@ func (r *refusalCounts) addStaleUpdate(member uint32) {
 	r.addCounts(member, protocol.RefusalCounts{StaleCount: 1})
 }
 
-func (r *refusalCounts) takeCounts() (counts map[uint32]protocol.RefusalCounts) {
+// takeCounts returns nothing unless a response waits for the counts, or tickInterval has passed since the last call that took them.
+func (r *refusalCounts) takeCounts() (counts map[uint32]protocol.RefusalCounts, waiters []chan<- error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	counts, r.pending = r.pending, nil
-	return counts
+	if len(r.waiters) > 0 || time.Since(r.lastFlushTime) >= tickInterval {
+		counts, waiters, r.pending, r.waiters, r.lastFlushTime = r.pending, r.waiters, nil, nil, time.Now()
+	}
+	return counts, waiters
 }
 
-// flushCounts replicates the counts. They are approximate: a crash loses a second's worth, and a retry may repeat it.
+// commitRefusedUpdate returns nil once the count is replicated.
+func (r *refusalCounts) commitRefusedUpdate(ctx context.Context, member uint32, code protocol.Code) error {
+	result := make(chan error, 1)
+	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}}, result)
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("count the refusal: %w", ctx.Err())
+	}
+}
+
+// flushCounts replicates the counts. A crash loses those of the last second for which no response waits, and a retry may repeat some.
 func (c *coordinator) flushCounts(ctx context.Context) error {
 	if !c.isConnected.Load() {
 		return nil
 	}
-	pending := c.counts.takeCounts()
+	pending, waiters := c.counts.takeCounts()
 	if len(pending) == 0 {
 		return nil
 	}
@@ -71,6 +99,9 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 			c.counts.addCounts(member, counts)
 		}
 	}
+	for _, waiter := range waiters {
+		waiter <- err
+	}
 	return err
 }
 
@@ -83,7 +114,7 @@ func (c *coordinator) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
 	return isErased
 }
 
-// logRefusal commits the record of a refused update before the member learns of it, and returns the error to send.
+// logRefusal commits the record or the count of a refused update before the member learns of it, and returns the error to send.
 func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, cause error) error {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](cause)
 	if !isRefusal || refusal.Code == protocol.CodeRevoked {
@@ -101,9 +132,7 @@ func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, c
 	// A sender that disconnects must not escape the log.
 	result, err := c.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {
-		c.counts.addRefusedUpdate(record.Member, refusal.Code)
-	} else if err != nil {
-		return err
+		err = c.counts.commitRefusedUpdate(ctx, record.Member, refusal.Code)
 	}
-	return cause
+	return cmp.Or(err, cause)
 }

@@ -16,7 +16,7 @@ func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	f := startRun(t, 1, func(*protocol.RunSettings) {})
 	ctx, member, backupDirectory := f.getContext(), f.members[0], filepath.Join(t.TempDir(), "backup")
 	update := f.signUpdate(member.key, f.createHeader(member, 1), 100, 1)
-	_, err := f.cluster.Operator.CreateBackup(ctx, backupDirectory)
+	_, err := f.cluster.Operator.CreateBackup(ctx, backupDirectory, 0)
 	require.NoError(t, err)
 	for _, node := range f.cluster.Coordinators {
 		node.KillProcess()

@@ -37,7 +37,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 	opener, contacts := &roundOpener{coordinator: c}, &contactRecorder{coordinator: c}
 	for _, work := range []task{
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
-		{name: "count refusals", step: c.flushCounts},
+		{name: "count refusals", step: c.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
 		{name: "store key rotations", step: c.followKeyRotations},
 		{name: "follow versions", step: c.followVersions, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},

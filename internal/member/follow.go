@@ -217,6 +217,9 @@ func (a *agent) detectLoss(view *timedView) error {
 		return nil
 	}
 	next.Run.Task = nil // Its delta may have been merged too.
+	if missing := a.listMissingMarks(); next.isLossDeclared(view, missing) {
+		return a.extendLoss(next, view, missing, reason)
+	}
 	return a.declareLoss(next, max(next.Run.LastSavedRound, view.Member.LastSavedRound), reason)
 }
 

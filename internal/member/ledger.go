@@ -31,7 +31,7 @@ const (
 	EventDiscarded LedgerEvent = "discarded"
 	// EventRetired discards the residual and the outbox of a run that a later run has replaced.
 	EventRetired LedgerEvent = "retired"
-	// EventDisputed moves nothing. It retains an expired Receipt that the round's manifest contradicts.
+	// EventDisputed moves nothing. It retains an expired Receipt and Terms that the round's manifest contradicts.
 	EventDisputed LedgerEvent = "disputed"
 )
 
@@ -51,7 +51,11 @@ type LedgerRecord struct {
 	LevelValue float64       `json:"level_value,omitempty"`
 	// Receipt is absent if the round's manifest resolved the outbox.
 	Receipt *protocol.Signed[protocol.Receipt] `json:"receipt,omitempty"`
-	Reason  string                             `json:"reason,omitempty"`
+	// Terms are those for which a saved update was built.
+	Terms  protocol.RoundTerms `json:"terms,omitzero"`
+	Reason string              `json:"reason,omitempty"`
+	// IsRepeated marks an EventLost that completes the previous one: it discards nothing, and the cluster gets no report.
+	IsRepeated bool `json:"is_repeated,omitzero"`
 }
 
 // Ledger lets a checker verify, for every coordinate of the current run, that
@@ -104,6 +108,20 @@ func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt
 		return err
 	})
 	return receipts, err
+}
+
+// ReadRoundTerms returns the terms of the saved updates that the ledger retains, also while its agent runs.
+func ReadRoundTerms(directory string) (terms []protocol.RoundTerms, err error) {
+	err = readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
+		records, err := readRecords(transaction, receiptBucket, ledgerBucket)
+		for _, record := range records {
+			if record.Terms.Round > 0 {
+				terms = append(terms, record.Terms)
+			}
+		}
+		return err
+	})
+	return terms, err
 }
 
 func readRecords(transaction *bbolt.Tx, bucketNames ...[]byte) (records []LedgerRecord, err error) {

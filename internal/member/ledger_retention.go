@@ -51,13 +51,13 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 		return err
 	}
 	for _, record := range expired {
-		if isDisputed, err := a.isReceiptDisputed(ctx, record.Receipt, view); protocol.GetCode(err) == protocol.CodeNotFound {
+		if isDisputed, err := a.isRecordDisputed(ctx, record, view); protocol.GetCode(err) == protocol.CodeNotFound {
 			unverified = append(unverified, record) // A restored cluster shows members no earlier run.
 		} else if err != nil {
 			return err
 		} else if isDisputed {
-			a.logger.Error("the cluster's manifest contradicts its receipt; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
-			disputed = append(disputed, LedgerRecord{Event: EventDisputed, Run: record.Run, Round: record.Round, Receipt: record.Receipt})
+			a.logger.Error("the cluster's manifest contradicts its receipt or descriptor; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
+			disputed = append(disputed, LedgerRecord{Event: EventDisputed, Run: record.Run, Round: record.Round, Receipt: record.Receipt, Terms: record.Terms})
 		}
 	}
 	return a.runLedgerTransaction(true, func(ledger *bbolt.Bucket) error {
@@ -74,14 +74,17 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 	})
 }
 
-// isReceiptDisputed accepts a nil receipt.
-func (a *agent) isReceiptDisputed(ctx context.Context, signed *protocol.Signed[protocol.Receipt], view *timedView) (bool, error) {
-	if signed == nil {
+// isRecordDisputed compares the receipt and the terms of record, each of which may be absent, with the round's manifest.
+func (a *agent) isRecordDisputed(ctx context.Context, record LedgerRecord, view *timedView) (bool, error) {
+	hasTerms := record.Terms.Round > 0
+	receipt := protocol.Receipt{Run: record.Terms.Run, Member: view.Member.ID, Round: record.Terms.Round}
+	if record.Receipt != nil {
+		var err error
+		if receipt, err = record.Receipt.VerifyMessage(a.config.ClusterKey[:]); err != nil {
+			return false, nil //nolint:nilerr // Without a valid signature, a receipt proves nothing.
+		}
+	} else if !hasTerms {
 		return false, nil
-	}
-	receipt, err := signed.VerifyMessage(a.config.ClusterKey[:])
-	if err != nil {
-		return false, nil //nolint:nilerr // Without a valid signature, a receipt proves nothing.
 	}
 	maximumUpdates := 0
 	if receipt.Member != view.Member.ID { // An excerpt lists only the update of the caller.
@@ -92,5 +95,6 @@ func (a *agent) isReceiptDisputed(ctx context.Context, signed *protocol.Signed[p
 		return true, nil
 	}
 	saved, isListed := manifest.FindUpdate(receipt.Member)
-	return (isListed && saved.Update == receipt.Update) != (receipt.Outcome == protocol.OutcomeSaved), err
+	isReceiptDisputed := record.Receipt != nil && (isListed && saved.Update == receipt.Update) != (receipt.Outcome == protocol.OutcomeSaved)
+	return isReceiptDisputed || (hasTerms && record.Terms.CheckManifest(manifest) != nil), err
 }

@@ -131,6 +131,7 @@ func (a *agent) recordOutcome(outbox *createdUpdate, isSaved bool, receipt *prot
 		run.Update, run.LastSavedRound, record.Event = &saved, outbox.Round, EventSaved
 		run.SavedSequence, run.IsDecayDue = outbox.Sequence, true
 		run.SavedCount++
+		record.Terms = outbox.Terms
 	} else {
 		run.Update = nil
 		run.MissedCount++

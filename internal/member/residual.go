@@ -147,7 +147,7 @@ func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string)
 	}
 	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: next.Generation}
 	run.Residual, run.Update, run.LastSavedRound = nil, nil, clusterSavedRound
-	run.StateLossCount++
+	run.StateLossCount, run.LossGeneration = run.StateLossCount+1, next.Generation
 	next.IsRecreated = false
 	a.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)
 	return a.commitState("loss", next, LedgerRecord{Event: EventLost, Run: run.ID, Round: clusterSavedRound, Reason: reason})

@@ -68,6 +68,8 @@ type runState struct {
 	MissedCount    int                 `json:"missed_count"`
 	StateLossCount int                 `json:"state_loss_count"`
 	UnreportedLoss *protocol.StateLoss `json:"unreported_loss,omitempty"`
+	// LossGeneration is the state's Generation after the last declared loss.
+	LossGeneration uint64 `json:"loss_generation,omitzero"`
 }
 
 // heldVersion is the newest verified version: a dense checkpoint and the downloaded deltas since. Its files are

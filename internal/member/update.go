@@ -21,6 +21,8 @@ type createdUpdate struct {
 	IsSaved    bool          `json:"is_saved"`
 	// Sequence is that of the last delta in the residual at that time.
 	Sequence uint64 `json:"sequence"`
+	// Terms are absent in an update of a release before 0.5.0.
+	Terms protocol.RoundTerms `json:"terms,omitzero"`
 
 	content []byte // stored under its own key
 }
@@ -106,6 +108,6 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 	content, err := protocol.SignUpdate(a.key, header, built.Payload)
 	return &createdUpdate{
 		Round: descriptor.Round, Digest: digest.ComputeSHA256(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight),
-		Sequence: run.AcceptedSequence, content: content,
+		Sequence: run.AcceptedSequence, Terms: descriptor.GetTerms(), content: content,
 	}, err
 }

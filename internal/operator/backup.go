@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -33,6 +34,8 @@ const (
 	// publicationTimeout is how long after its deadline a round counts as overdue.
 	publicationTimeout      = 2 * time.Minute
 	publicationPollInterval = 500 * time.Millisecond
+	// statusTimeout ends the wait for a version if the cluster loses its quorum.
+	statusTimeout = 30 * time.Second
 )
 
 type backupIndex struct {
@@ -49,6 +52,8 @@ type backupIndex struct {
 type BackupSummary struct {
 	Time      time.Time `json:"time"`
 	ByteCount int64     `json:"byte_count"`
+	// UnpublishedUpdateCount is how many updates were saved before the backup, but may be in none of its versions.
+	UnpublishedUpdateCount int `json:"unpublished_update_count,omitzero"`
 }
 
 // RestoreSummary describes a restore.
@@ -63,7 +68,8 @@ func getBackupBlobPath(directory string, name digest.Digest) string {
 }
 
 // CreateBackup copies the replicated state and its blobs to directory. It never replaces a complete backup.
-func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSummary, error) {
+// waitTimeout bounds the wait for the open round's version; 0 means until that round is overdue.
+func (o *Operator) CreateBackup(ctx context.Context, directory string, waitTimeout time.Duration) (BackupSummary, error) {
 	indexPath := filepath.Join(directory, backupIndexFile)
 	if _, err := os.Stat(indexPath); err == nil {
 		return BackupSummary{}, fmt.Errorf("%q already holds a backup; choose a new directory", directory)
@@ -71,7 +77,8 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	if err := durable.MakeDirectory(filepath.Join(directory, backupBlobDirectory)); err != nil {
 		return BackupSummary{}, err
 	}
-	if err := o.waitForSavedUpdates(ctx); err != nil {
+	unpublishedCount, err := o.waitForSavedUpdates(ctx, waitTimeout)
+	if err != nil {
 		return BackupSummary{}, err
 	}
 	backup, summary, err := o.downloadBackup(ctx, directory)
@@ -79,6 +86,7 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 		return BackupSummary{}, fmt.Errorf("the backup in %q is incomplete; repeat the command: %w", directory, err)
 	}
 	summary.ByteCount += int64(len(backup.State))
+	summary.UnpublishedUpdateCount = unpublishedCount
 	index := backupIndex{FormatVersion: backupFormatVersion, BackupSummary: summary, State: digest.ComputeSHA256(backup.State), Blobs: backup.Blobs}
 	index.Authority, index.ClusterKey = o.Credentials.AuthorityDigest, o.Credentials.ClusterKey
 	if err := durable.WriteFile(getBackupBlobPath(directory, index.State), backup.State); err != nil {
@@ -91,29 +99,30 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string) (BackupSu
 	return summary, durable.WriteFile(indexPath, content)
 }
 
-// waitForSavedUpdates returns once every update that is saved now is in a version, because a restore drops the
-// unpublished round. A cluster that cannot publish needs a backup most, so an overdue round only causes a warning.
-func (o *Operator) waitForSavedUpdates(ctx context.Context) error {
+// waitForSavedUpdates returns 0 once every update that is saved now is in a version, because a restore drops the
+// unpublished round. A cluster that cannot publish needs a backup most, so after timeout it returns the count of those updates.
+func (o *Operator) waitForSavedUpdates(ctx context.Context, timeout time.Duration) (unpublishedCount int, _ error) {
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil || len(status.Runs) == 0 {
-		return err
+		return 0, err
 	}
 	run := status.Runs[len(status.Runs)-1]
 	if run.Round == nil || run.Round.SavedCount == 0 {
-		return nil
+		return 0, nil
 	}
 	remaining := protocol.ConvertSeconds(max(0, run.Round.Descriptor.DeadlineSeconds-run.Round.ElapsedSeconds))
 	slog.Info("waiting for the publication of the saved updates", "round", run.Version+1, "deadline_in", remaining.Round(time.Second))
-	for start := time.Now(); time.Since(start) < remaining+publicationTimeout; {
+	for start := time.Now(); time.Since(start) < cmp.Or(timeout, remaining+publicationTimeout); {
 		if !wait.SleepForDuration(ctx, publicationPollInterval) {
-			return context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
-		if current, err := o.FindRun(ctx, run.ID.String()); err != nil || current.Version > run.Version {
-			return err
+		pollContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		current, err := o.FindRun(pollContext, run.ID.String())
+		if cancel(); err != nil || current.Version > run.Version {
+			return 0, err
 		}
 	}
-	slog.Warn("the round is overdue, so a restore of this backup will lack its updates", "round", run.Version+1)
-	return nil
+	return run.Round.SavedCount, nil
 }
 
 // downloadBackup starts again with a newer state if the replica that keeps the blobs is lost.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 func writeTestFile(t *testing.T, content string) string {
@@ -37,9 +36,10 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 	}
 }
 
-func TestWindows1252ThatPartlyReadsAsUTF8IsAccepted(t *testing.T) {
+// The same bytes are a UTF-8 file with one invalid byte. A wrong guess would store names that cannot be changed.
+func TestWindows1252ThatPartlyReadsAsUTF8IsRefusedWithTheRemedy(t *testing.T) {
 	_, err := ReadInvitees(writeTestFile(t, "name,contracts\nM\xfcller,1\nWei\xdf\x96Koch,2"))
-	knownbug.ExpectFailure(t, "`member invite --csv` refuses a Windows-1252 file that partly reads as UTF-8", err)
+	require.ErrorContains(t, err, `line 2 is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`)
 }
 
 func TestAmbiguousInviteesAreRefused(t *testing.T) {

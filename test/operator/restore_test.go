@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -248,6 +249,47 @@ func TestBackupIncludesTheUpdatesSavedBeforeIt(t *testing.T) {
 	c.eraseCoordinators()
 	c.runCommand("cluster", "restore", "backup")
 	require.Equal(t, run.Version+1, c.getRun().Version)
+}
+
+// startOpenRound returns a consortium whose second round has saved the update of the member "first", and stays open.
+func startOpenRound(t *testing.T) *consortium {
+	t.Helper()
+	c, firms := startTraining(t, 0)
+	c.submitDelta(firms[0], c.waitForTask(firms[0], c.getRun()), 0)
+	c.waitUntil(func(collector *assert.CollectT) { require.Equal(collector, 1, c.getRun().Round.SavedCount) })
+	return c
+}
+
+func TestBackupWithoutItsSavedUpdatesIsReported(t *testing.T) {
+	t.Parallel()
+	c := startOpenRound(t)
+	require.EqualValues(t, 2, c.getMembersByName()["first"].SavedCount)
+	stdout, stderr := c.expectExit(5, "cluster", "backup", "backup", "--wait", "1ms", "--json")
+	require.Contains(t, stdout, `"unpublished_update_count"`)
+	require.Contains(t, stderr, "lacks 1 saved update")
+
+	c.eraseCoordinators()
+	require.Equal(t, 1, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").UnpublishedUpdateCount)
+	require.EqualValues(t, 1, c.getMembersByName()["first"].SavedCount, "the restore has dropped the second round")
+}
+
+func TestBackupEndsIfTheQuorumIsLostDuringItsWait(t *testing.T) {
+	t.Parallel()
+	c := startOpenRound(t)
+	backup := c.newCommand("cluster", "backup", "backup")
+	diagnostics, err := backup.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, backup.Start())
+	line, _ := bufio.NewReader(diagnostics).ReadString('\n')
+	require.Contains(t, line, "waiting for the publication")
+	for _, node := range c.cluster.Coordinators[:2] {
+		require.NoError(t, node.SendSignal(syscall.SIGSTOP))
+	}
+	timer := time.AfterFunc(2*waitTimeout, func() { _ = backup.Process.Kill() })
+	defer timer.Stop()
+	require.Error(t, backup.Wait())
+	require.Equal(t, 3, backup.ProcessState.ExitCode())
+	require.NoFileExists(t, c.getPath("backup", "backup.json"))
 }
 
 // addManifests appends count blobs to the manifests of the backup's first run.

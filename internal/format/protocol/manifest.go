@@ -41,6 +41,8 @@ type Manifest struct {
 
 	Plan  Plan    `json:"plan,omitzero"`
 	Scale float64 `json:"scale"`
+	// Quorum has the other inputs of Scale. It is absent until every coordinator has release 0.5.0, and in an empty round.
+	Quorum Quorum `json:"quorum,omitzero"`
 	// Updates is sorted by member. An empty round has no Updates and no Delta.
 	Updates []SavedUpdate `json:"updates"`
 	Delta   BlobReference `json:"delta,omitzero"`

@@ -43,6 +43,8 @@ type Index struct {
 	// LastUnsummedRound is the newest round whose updates are absent. It equals Version if the export has no updates.
 	LastUnsummedRound uint32                              `json:"last_unsummed_round"`
 	Receipts          []protocol.Signed[protocol.Receipt] `json:"receipts,omitempty"`
+	// Terms are unsigned, so they come only from the directory of the member that verifies.
+	Terms []protocol.RoundTerms `json:"-"`
 }
 
 // layout resolves the paths in an evidence directory.

@@ -26,6 +26,10 @@ type Summary struct {
 	// SummedRoundCount is how many of the newest rounds had their delta recomputed from SummedUpdateCount updates.
 	SummedRoundCount  uint32 `json:"summed_round_count"`
 	SummedUpdateCount int    `json:"summed_update_count"`
+	// ScaledRoundCount is how many versions had their scale recomputed. ComparedRoundCount is how many had their step,
+	// delta bound and quorum compared with a member's RoundTerms.
+	ScaledRoundCount   int `json:"scaled_round_count"`
+	ComparedRoundCount int `json:"compared_round_count"`
 
 	SavedReceiptCount int `json:"saved_receipt_count"`
 	StaleReceiptCount int `json:"stale_receipt_count"`
@@ -42,6 +46,8 @@ type verifier struct {
 	digests        []digest.Digest
 	// mergedRounds maps each update in the chain to the round that lists it.
 	mergedRounds map[digest.Digest]uint32
+	// hasQuorums is true once a manifest has stated its quorum, because coordinators cannot be downgraded.
+	hasQuorums bool
 }
 
 // VerifyEvidence checks the evidence in directory against clusterKey, which must come from a trusted source, and reports the
@@ -71,7 +77,14 @@ func VerifyEvidence(ctx context.Context, directory string, index Index, clusterK
 	for _, manifest := range summed {
 		summary.SummedUpdateCount += len(manifest.Updates)
 	}
-	if err := v.verifySums(ctx, summed); err != nil {
+	err := v.verifySums(ctx, summed)
+	if err != nil {
+		return Summary{}, err
+	}
+	if summary.ComparedRoundCount, err = v.compareTerms(); err != nil {
+		return Summary{}, err
+	}
+	if summary.ScaledRoundCount, err = v.verifyScales(ctx); err != nil {
 		return Summary{}, err
 	}
 	return summary, v.verifyWeights(ctx)
@@ -101,6 +114,9 @@ func (v *verifier) appendManifest(version uint32) error {
 		return fmt.Errorf("its scale is %g, expected more than 0 and at most 1", manifest.Scale)
 	case len(manifest.Updates) > 0 && manifest.Plan.Step <= 0:
 		return fmt.Errorf("its step is %g, expected more than 0", manifest.Plan.Step)
+	}
+	if err := v.checkQuorum(manifest); err != nil {
+		return err
 	}
 	for index, update := range manifest.Updates {
 		if index > 0 && update.Member <= manifest.Updates[index-1].Member {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/learning/recipe"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 const testParameterCount = 5000
@@ -74,6 +72,7 @@ func (p *publisher) openRound(members ...uint32) *draft {
 	round := &draft{Manifest: p.manifests[0], sums: make([]int32, testParameterCount)}
 	round.Version, round.Previous, round.Plan, round.Scale, round.Weights = p.index.Version+1, p.previous, testPlan, 1, digest.Digest{}
 	for _, member := range members {
+		round.Quorum = protocol.Quorum{RosterCount: 3, QuorumCount: 2, RosterWeight: 30}
 		p.addUpdate(round, member, round.Version, 3)
 	}
 	return round
@@ -142,7 +141,7 @@ func TestCorrectHistoryVerifies(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Summary{
 		Run: p.index.Run, Version: 3, Manifest: p.previous, Weights: p.manifests[3].Weights,
-		SummedRoundCount: 3, SummedUpdateCount: 4, SavedReceiptCount: 2, StaleReceiptCount: 1, UncoveredReceiptCount: 1,
+		SummedRoundCount: 3, SummedUpdateCount: 4, ScaledRoundCount: 2, SavedReceiptCount: 2, StaleReceiptCount: 1, UncoveredReceiptCount: 1,
 	}, summary)
 }
 
@@ -204,14 +203,52 @@ func TestChangeToAnyFileIsDetected(t *testing.T) {
 }
 
 func TestWrongScaleOrStepIsDetected(t *testing.T) {
-	for name, tamper := range map[string]func(*publisher, *draft){
-		"scale": func(_ *publisher, round *draft) { round.Scale = 1e-12 },
-		"step":  func(_ *publisher, round *draft) { round.Plan.Step /= 1000 },
+	// The norm of the third delta is 0.01 * sqrt(38) / 20.
+	const halfNorm = 0.001541103500742244
+	belowQuorum := protocol.Quorum{RosterCount: 10, QuorumCount: 8, RosterWeight: 100}
+	for _, test := range []struct {
+		expected string
+		// announce changes the round before the member gets its terms, and tamper afterwards.
+		announce, tamper func(*draft)
+	}{
+		{"", func(round *draft) { round.Quorum, round.Scale = belowQuorum, 0.25 }, nil},
+		{"", func(round *draft) { round.Plan.DeltaBound, round.Scale = halfNorm, 0.5 }, nil},
+		{"has scale 1e-12, but its quorum, delta and delta_bound give 1", nil, func(round *draft) { round.Scale = 1e-12 }},
+		{"has scale 0.999", nil, func(round *draft) { round.Scale = 0.999 }},
+		{"has scale 1, but its quorum, delta and delta_bound give 0.25", func(round *draft) { round.Quorum = belowQuorum }, nil},
+		{"has step 1e-05, but the round's descriptor had 0.01", nil, func(round *draft) { round.Plan.Step = 1e-5 }},
+		{"has delta_bound 0.0015", nil, func(round *draft) { round.Plan.DeltaBound, round.Scale = halfNorm, 0.5 }},
+		{"a quorum of 8 of 10 members, but the round's descriptor had 2 of 3", nil, func(round *draft) { round.Quorum, round.Scale = belowQuorum, 0.25 }},
+		{"its roster has 0 members", nil, func(round *draft) { round.Quorum, round.Scale = protocol.Quorum{}, 1e-12 }},
 	} {
-		var missed error
-		if _, err := publishHistory(t, tamper).verifyEvidence(); err == nil {
-			missed = fmt.Errorf("a version with a tiny %s passes", name)
+		summary, err := publishHistory(t, func(p *publisher, round *draft) {
+			if test.announce != nil {
+				test.announce(round)
+			}
+			descriptor := protocol.Descriptor{
+				Run: round.Run, Round: round.Version, Plan: round.Plan, RosterCount: round.Quorum.RosterCount, QuorumCount: round.Quorum.QuorumCount,
+			}
+			p.index.Terms = []protocol.RoundTerms{descriptor.GetTerms(), {Run: round.Run, Round: 4}, {Run: protocol.RunID{2}, Round: 1}}
+			if test.tamper != nil {
+				test.tamper(round)
+			}
+		}).verifyEvidence()
+		if test.expected != "" {
+			require.ErrorContains(t, err, test.expected)
+			continue
 		}
-		knownbug.ExpectFailure(t, "`verify` takes a version's scale and step on trust", missed)
+		require.NoError(t, err)
+		require.Equal(t, 1, summary.ComparedRoundCount)
 	}
+}
+
+func TestScaleOfAnEarlierReleaseIsNotReportedAsVerified(t *testing.T) {
+	p := newPublisher(t)
+	earlier := p.openRound(1, 2)
+	earlier.Quorum, earlier.Scale = protocol.Quorum{}, 0.5
+	p.publishRound(earlier)
+	p.publishRound(p.openRound(1, 2))
+	summary, err := p.verifyEvidence()
+	require.NoError(t, err)
+	require.Equal(t, 1, summary.ScaledRoundCount)
 }

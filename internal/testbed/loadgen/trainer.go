@@ -205,10 +205,8 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 	if isAccepted {
 		t.addLastDelta(previous.Plan, state.Records)
 	}
-	if t.subtractSavedUpdates(task.Version); isDiscarded {
-		t.ledger = history.NewLedger(len(state.Residual))
-	}
-	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
+	t.subtractSavedUpdates(task.Version)
+	if guarantee, err := t.checkResidual(state, task, isAccepted, isDiscarded); err != nil {
 		w.Checker.ReportViolation(guarantee, "agent %d at the task of round %d: %v", t.member, task.Round, err)
 	}
 	w.recorder.addCount(countResidualChecks)
@@ -248,14 +246,16 @@ func (t *Trainer) addLastDelta(plan recipe.Plan, records []agent.LedgerRecord) {
 	t.ledger.AddDelta(plan, delta)
 }
 
-func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
+func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted, isDiscarded bool) (history.Guarantee, error) {
 	recordCount := state.DeletedCount + len(state.Records)
 	var lastRecord agent.LedgerRecord
-	var knownSavedRound uint32
+	var knownSavedRound, reportedRound uint32
 	for _, lastRecord = range state.Records {
 		switch lastRecord.Event {
 		case agent.EventLost:
-			knownSavedRound = max(knownSavedRound, lastRecord.Round)
+			if knownSavedRound = max(knownSavedRound, lastRecord.Round); !lastRecord.IsRepeated {
+				reportedRound = lastRecord.Round
+			}
 		case agent.EventSaved:
 			knownSavedRound = max(knownSavedRound, lastRecord.Round)
 		default:
@@ -265,8 +265,10 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 	isLossDeclared := lastRecord.Event == agent.EventLost && (isAfterRestore || recordCount > t.knownRecordCount)
 	t.knownRecordCount, t.lossToleranceCount = recordCount, max(0, t.lossToleranceCount-1)
 	if isLossDeclared {
-		t.lossRounds[lastRecord.Round] = true
+		t.lossRounds[reportedRound] = true
 		t.workload.recorder.addCount(countDeclaredLosses)
+	}
+	if isLossDeclared || isDiscarded {
 		t.ledger = history.NewLedger(len(state.Residual))
 	}
 	difference := t.ledger.CompareResidual(state.Residual)

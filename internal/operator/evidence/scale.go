@@ -1,0 +1,90 @@
+package evidence
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
+)
+
+// scaleTolerance is relative. It allows for another order of the float64 additions in the delta's norm.
+const scaleTolerance = 1e-6
+
+// checkQuorum requires a quorum that is consistent with the updates. It must be called in the order of the versions.
+func (v *verifier) checkQuorum(manifest protocol.Manifest) error {
+	quorum := manifest.Quorum
+	if v.hasQuorums = v.hasQuorums || quorum != (protocol.Quorum{}); !v.hasQuorums || len(manifest.Updates) == 0 {
+		return nil
+	}
+	if quorum.RosterCount < 1 || quorum.RosterWeight < manifest.GetSavedWeight() {
+		return fmt.Errorf("its roster has %d members of weight %d, but its updates have weight %d", quorum.RosterCount, quorum.RosterWeight, manifest.GetSavedWeight())
+	}
+	return nil
+}
+
+// compareTerms returns the number of versions that it has compared with Index.Terms.
+func (v *verifier) compareTerms() (int, error) {
+	rounds := map[uint32]bool{}
+	for _, terms := range v.Terms {
+		if terms.Run != v.Run || terms.Round > v.Version {
+			continue
+		}
+		if err := terms.CheckManifest(v.manifests[terms.Round]); err != nil {
+			return 0, err
+		}
+		rounds[terms.Round] = true
+	}
+	return len(rounds), nil
+}
+
+// verifyScales recomputes the scale of each version that has a quorum and a delta in the evidence, and returns their number.
+func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
+	partitioning, err := codec.NewPartitioning(v.parameterCount)
+	if err != nil {
+		return 0, err
+	}
+	for _, manifest := range v.manifests[v.BaseVersion+1:] {
+		quorum := manifest.Quorum
+		if len(manifest.Updates) == 0 || quorum == (protocol.Quorum{}) {
+			continue
+		}
+		norm, err := v.computeDeltaNorm(ctx, partitioning, manifest)
+		if err != nil {
+			return 0, fmt.Errorf("round %d: %w", manifest.Version, err)
+		}
+		expected := recipe.ComputeRoundScale(recipe.MergeOutcome{
+			Plan: manifest.Plan, SavedCount: len(manifest.Updates), SavedWeight: manifest.GetSavedWeight(), SumNorm: norm,
+			QuorumCount: quorum.QuorumCount, RosterCount: quorum.RosterCount, RosterWeight: quorum.RosterWeight,
+		})
+		if isEqual := math.Abs(manifest.Scale-expected) <= scaleTolerance*expected; !isEqual {
+			return 0, fmt.Errorf("version %d has scale %g, but its quorum, delta and delta_bound give %g", manifest.Version, manifest.Scale, expected)
+		}
+		roundCount++
+	}
+	return roundCount, nil
+}
+
+func (v *verifier) computeDeltaNorm(ctx context.Context, partitioning *codec.Partitioning, manifest protocol.Manifest) (float64, error) {
+	delta, err := v.OpenDelta(ctx, manifest)
+	if err != nil {
+		return 0, err
+	}
+	defer delta.Close()
+	var mutex sync.Mutex
+	var squaredNorm float64
+	err = codec.ReadDelta(partitioning, delta, func(_ int, sums []int32) {
+		var blockTotal float64
+		for _, sum := range sums {
+			blockTotal += float64(sum) * float64(sum)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		squaredNorm += blockTotal
+	})
+	return math.Sqrt(squaredNorm), cmp.Or(err, ctx.Err())
+}
