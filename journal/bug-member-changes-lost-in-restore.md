@@ -10,6 +10,6 @@
 and the state machine applies them in the same entry, so no revoked key is valid in between. A repeated invitation has no token, because the original may have been used.
 
 **Cost.** A new stored format, version 1. A reinvited member needs another invitation. The order of a record and a backup comes from the operator's wall clock.
-A member's own `rotate-key` never passes through the operator's machine, so a restore still undoes it.
+A member's own `rotate-key` never passes through the operator's machine, so it has [a record of its own](bug-restore-undoes-key-rotation.md).
 
-**Test.** `TestChangesToMembersOutlastRestore`; `TestRotatedKeyStaysInvalidAfterRestore` is expected to fail.
+**Test.** `TestChangesToMembersOutlastRestore`.

@@ -12,9 +12,9 @@ which were saved after the backup command began.
 **Rejected.** Publishing the round during the restore. The lost cluster may have signed another manifest for that version, and members who hold that version could
 subtract the two and see the sum of fewer than `minimum_updates` updates.
 
-**Cost.** A backup can wait for one round. If the round is two minutes overdue, the backup is written with a warning, because a cluster that cannot publish needs it most.
+**Cost.** A backup can wait for one round. If the round is two minutes overdue, the backup is written and [reported](bug-backup-reports-false-success.md), because a cluster that cannot publish needs it most.
 
-**Test.** `TestBackupIncludesTheUpdatesSavedBeforeIt`.
+**Test.** `TestBackupIncludesTheUpdatesSavedBeforeIt`, and `TestBackupWithoutItsSavedUpdatesIsReported` for the count.
 
 **Independent check.** The finder's script now times out, and an independent model judged the script wrong, not the fix. Its round is one update short of the quorum, so
 it closes only at the default deadline of 600 s, and the script allows the backup 120 s. With that limit lifted and nothing else changed, the backup took 600 s and the restored

@@ -9,4 +9,4 @@
 **Fix.** The agent answers 409 whenever the cluster lacks the result, and a 404 with a refusal is that refusal. A follower logs that the run has no
 result, and joins the next.
 
-**Test.** `TestRestoreCannotRollVersionsBack`.
+**Test.** `TestRestoreCannotRollVersionsBack`, `test_only_a_missing_route_is_reported_as_an_older_release`.

@@ -263,14 +263,14 @@ func startOpenRound(t *testing.T) *consortium {
 func TestBackupWithoutItsSavedUpdatesIsReported(t *testing.T) {
 	t.Parallel()
 	c := startOpenRound(t)
-	require.EqualValues(t, 2, c.getMembersByName()["first"].SavedCount)
+	require.Equal(t, 2, c.getMembersByName()["first"].SavedCount)
 	stdout, stderr := c.expectExit(5, "cluster", "backup", "backup", "--wait", "1ms", "--json")
 	require.Contains(t, stdout, `"unpublished_update_count"`)
 	require.Contains(t, stderr, "lacks 1 saved update")
 
 	c.eraseCoordinators()
 	require.Equal(t, 1, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").UnpublishedUpdateCount)
-	require.EqualValues(t, 1, c.getMembersByName()["first"].SavedCount, "the restore has dropped the second round")
+	require.Equal(t, 1, c.getMembersByName()["first"].SavedCount, "the restore has dropped the second round")
 }
 
 func TestBackupEndsIfTheQuorumIsLostDuringItsWait(t *testing.T) {

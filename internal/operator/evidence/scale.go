@@ -15,14 +15,14 @@ import (
 // scaleTolerance is relative. It allows for another order of the float64 additions in the delta's norm.
 const scaleTolerance = 1e-6
 
-// checkQuorum requires a quorum that is consistent with the updates. It must be called in the order of the versions.
+// checkQuorum refuses a manifest that omits its quorum after an earlier one has stated it. It must be called in the order of the versions.
 func (v *verifier) checkQuorum(manifest protocol.Manifest) error {
 	quorum := manifest.Quorum
 	if v.hasQuorums = v.hasQuorums || quorum != (protocol.Quorum{}); !v.hasQuorums || len(manifest.Updates) == 0 {
 		return nil
 	}
-	if quorum.RosterCount < 1 || quorum.RosterWeight < manifest.GetSavedWeight() {
-		return fmt.Errorf("its roster has %d members of weight %d, but its updates have weight %d", quorum.RosterCount, quorum.RosterWeight, manifest.GetSavedWeight())
+	if quorum.RosterCount < 1 {
+		return fmt.Errorf("its roster has %d members, expected at least 1", quorum.RosterCount)
 	}
 	return nil
 }
