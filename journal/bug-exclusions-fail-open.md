@@ -24,7 +24,7 @@ stops the scan, because it may have been moved from another file system. A runni
 **Cost.** Listing 100,000 local files with two patterns takes 5.8 s of CPU instead of 3.2 s, and without patterns 0.7 s instead of 1.7 s. The target of a link
 in an excluded directory is excluded too. A coincidence of name and size can stop a scan. Without birth times, as on many NFS mounts, a move stops it.
 
-**Limit.** A copy is another file. So is a file that enters and leaves an excluded directory between two scans, or that is edited and moved to another file system.
+**Limit.** See bug-unrecorded-excluded-files.md.
 
 **Test.** `python/tests/test_exclusions.py`. Its seeded test of random links, moves and losses also ran with 150 seeds, with and without birth
 times, and found no excluded text.

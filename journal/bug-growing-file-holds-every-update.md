@@ -1,15 +1,16 @@
-# A growing file kept a member out of the rounds without a message
+# A growing file kept a member out of the rounds
 
 **Found by** an independent model that checked the fixes to the member agent and the trainer.
 
 **How it showed.** A line was appended to a JSON Lines file of 1,500 contracts every 0.2 s. In 30 s the member saved no update, where the trainer of 0.4.0
-saved 24. The log said "no problems" after each scan. Updates resumed once the file stopped growing.
+saved 24. Updates resumed once the file stopped growing.
 
-**Cause.** The hold ends only after a scan during which no file changed.
+**Cause.** The hold ended only after a scan during which no file changed. On a large and busy share, no scan need ever be like that.
 
-**Fix.** Only the silence is fixed: the trainer warns after each such scan. Until it has read the file again it cannot tell an appended contract from a
-removed one, so an upload at that time could hold a withdrawn contract's training.
+**Fix.** A change during a scan causes one more scan. The files that change during that one are dropped from the corpus and reported. That withdraws their
+contracts, so the hold can end, and a running trainer does not add them again. A first fix only logged a warning.
 
-**Cost.** A file that changes during every scan keeps the member out of the rounds. The privacy guide says to exclude it.
+**Cost.** Such a file is not trained on until a start at which it is unchanged, and a trainer that has no other file exits. Keeping the unchanged prefix of a
+growing file was not built: each check would read the whole file.
 
-**Test.** `test_change_during_the_scan_continues_the_hold_with_a_warning`.
+**Test.** `test_hold_ends_although_a_file_changes_during_scans`.

@@ -218,6 +218,15 @@ def test_lines_without_a_contract_are_refused_for_privacy(tmp_path, database_pat
     assert len(list_private_texts(corpus, are_distinct=True)) > 30
 
 
+def test_exact_copies_with_different_contract_values_are_one_distinct_contract(tmp_path, database_path):
+    records = [{"contract": f"{name}{index}", "text": f"text {index}"} for index in range(40) for name in "ab"]
+    (tmp_path / "export.jsonl").write_text("\n".join(map(json.dumps, records)))
+    for index in range(40):
+        (tmp_path / f"{index}.txt").write_text(f"text {index}")
+    corpus = scan_corpus(database_path)
+    assert len(corpus.list_privacy_units("text", True)) == len(list_private_texts(corpus, are_distinct=True)) > 30
+
+
 def test_shared_clause_does_not_merge_declared_contracts(tmp_path, database_path):
     records = [{"contract": index, "text": text} for index in range(40) for text in ("shared clause", f"own {index}")]
     (tmp_path / "clauses.jsonl").write_text("\n".join(map(json.dumps, records)))

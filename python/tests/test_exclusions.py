@@ -185,14 +185,12 @@ def test_skipped_directory_in_a_covered_one_stays_excluded_after_a_move():
     assert scan_texts() == PUBLIC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="some moves out of an excluded directory are not noticed")
-@pytest.mark.parametrize("path", ["data/Acme/a.txt", "data/Acme/Snapshots/a.txt"])
-def test_file_without_a_recorded_fingerprint_is_not_read_after_a_move(path):
-    write_files(path)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that keeps none of its metadata is read")
+def test_file_that_is_renamed_and_saved_between_two_scans_is_not_read(monkeypatch):
+    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
+    write_files("data/Acme/a.txt")
     scan_texts("Acme")
-    Path(path).rename("data/b.txt")
-    if "Snapshots" not in path:
-        save_by_rename("data/b.txt", "revised")
+    save_by_rename(Path("data/Acme/a.txt").rename("data/b.txt"), "revised")
     with contextlib.suppress(SparsemergeError):
         assert scan_texts() == PUBLIC
 
@@ -213,7 +211,7 @@ def test_line_of_an_earlier_release_whose_directory_was_deleted_names_its_file()
     EXCLUSIONS_PATH.write_text("Acme\n")
     with pytest.raises(SparsemergeError, match=r"'Acme' matches nothing.*member/exclusions.txt"):
         scan_texts("Acme")
-    EXCLUSIONS_PATH.write_text("")
+    EXCLUSIONS_PATH.write_text("lifted: Acme\n")
     assert scan_texts() == PUBLIC
 
 
@@ -266,8 +264,10 @@ def test_mistyped_line_stops_the_scan_until_it_is_corrected():
     with pytest.raises(SparsemergeError, match="'Acne' matches nothing"):
         scan_texts()
     EXCLUSIONS_PATH.write_text("Acme\n")
+    with pytest.raises(SparsemergeError, match="add a new line such as `lifted: Acne`"):
+        scan_texts()
+    EXCLUSIONS_PATH.write_text("Acme\nlifted: Acne\n")
     assert scan_texts() == PUBLIC
-    assert EXCLUSIONS_PATH.read_text() == "Acme\nlifted: Acne\n"
 
 
 def test_brackets_are_literal_and_case_is_folded():

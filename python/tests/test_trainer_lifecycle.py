@@ -1,10 +1,7 @@
 """Which runs `sparsemerge-train` joins, which results it delivers, and what it sends after a withdrawal."""
 
-import argparse
-import contextlib
 import json
 import shutil
-import types
 
 import filelock
 import pytest
@@ -15,8 +12,6 @@ from tiny_models import create_model
 from transformers import AutoTokenizer
 
 import sparsemerge
-from sparsemerge.agent.update_hold import UpdateHold
-from sparsemerge.commands.corpus_monitor import CorpusMonitor
 from sparsemerge.training.passage_order import PositionCheckpoint
 
 # Calls `interrupt` instead of a function, which is `original`.
@@ -156,18 +151,6 @@ def test_waiting_trainer_notices_removed_contracts(consortium, adapter_directory
     shutil.rmtree(data_directory)
     assert trainer.wait(TIMEOUT_SECONDS) == 1
     assert (directory / "scan-pending").exists()
-
-
-def test_change_during_the_scan_continues_the_hold_with_a_warning(tmp_path, caplog):
-    corpus = types.SimpleNamespace(iterate_file_checks=lambda: iter([True]))
-    hold = UpdateHold(tmp_path)
-    hold.begin_scan()
-    arguments = argparse.Namespace(directory=tmp_path, exclude=[])
-    with contextlib.closing(CorpusMonitor(arguments, corpus, [], hold)) as monitor:
-        monitor.end_scan()
-    assert (tmp_path / "scan-pending").exists()
-    hold.release()
-    assert "a file changed during the scan" in caplog.text
 
 
 def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluation(

@@ -3,12 +3,13 @@
 import argparse
 import contextlib
 import logging
+import sys
 import threading
 import time
 from collections.abc import Iterator
 
 from sparsemerge.agent.update_hold import UpdateHold
-from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, scan_contracts
+from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
@@ -24,11 +25,13 @@ def monitor_corpus(arguments: argparse.Namespace, hold: UpdateHold, adds_files: 
     """Scans the contracts and records withdrawals. The corpus stays locked and monitored until the context ends."""
     hold.begin_scan()
     exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
-    with open_corpus(arguments, adds_files=adds_files, waits=True) as corpus:
-        record_contracts(arguments.directory, corpus.list_digests())
-        with contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, hold)) as monitor:
-            monitor.end_scan()
-            yield monitor
+    with (
+        open_corpus(arguments, adds_files=adds_files, waits=True) as corpus,
+        contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, hold)) as monitor,
+    ):
+        monitor.record_scan()
+        monitor.end_scan()
+        yield monitor
 
 
 class CorpusMonitor:
@@ -49,6 +52,8 @@ class CorpusMonitor:
     def close(self) -> None:
         """Stops the thread. A hold that it has started lasts until the next scan."""
         self._stop_request.set()
+        if isinstance(sys.exception(), KeyboardInterrupt):  # The thread may be blocked by an unreachable file server.
+            return
         if self._thread:
             self._thread.join()
         self._thread = None
@@ -65,11 +70,22 @@ class CorpusMonitor:
         if self._thread and not self._thread.is_alive():
             self._scan_again()
 
+    def record_scan(self) -> bool:
+        """Returns whether a contract was withdrawn, until the end of the scan that the corpus has just completed.
+
+        Changes during that scan are read by a second one. A file that changes during the second one is dropped, because
+        further scans may never end without a change.
+        """
+        directory = self._arguments.directory
+        if any(self._corpus.iterate_file_checks()):
+            self._scan_files()
+            if self._corpus.drop_changed_files():
+                report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
+        return record_contracts(directory, self._corpus.list_digests())
+
     def end_scan(self) -> None:
-        """Ends the hold, unless a file has changed during the scan, and starts the thread."""
-        if self._find_change(self._corpus):
-            logger.warning("a file changed during the scan; nothing is sent until a scan ends without a change")
-        else:
+        """Follows record_scan. Ends the hold, unless a pattern was added during the scan, and starts the thread."""
+        if not self._has_new_pattern():
             self._hold.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
@@ -77,19 +93,24 @@ class CorpusMonitor:
     def _scan_again(self) -> None:
         self.close()
         self._hold.begin_scan()
-        directory = self._arguments.directory
-        # A deleted pattern applies until the next start, at which the agent detects a lost file.
-        self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
-        problems_path = directory / PROBLEMS_FILE_NAME
-        scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, adds_files=False)
-        if record_contracts(directory, self._corpus.list_digests()):
+        self._scan_files()
+        if self.record_scan():
             raise ContractWithdrawnError
         self.end_scan()
+
+    def _scan_files(self) -> None:
+        # A deleted pattern applies until the next start, at which the agent detects a lost file.
+        self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
+        problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
+        scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, adds_files=False)
 
     def _find_change(self, corpus: Corpus) -> bool:
         for is_changed in corpus.iterate_file_checks():
             if is_changed or self._stop_request.is_set():
                 return is_changed
+        return self._has_new_pattern()
+
+    def _has_new_pattern(self) -> bool:
         return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
 
     def _wait_for_change(self) -> None:

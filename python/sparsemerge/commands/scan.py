@@ -18,7 +18,7 @@ from sparsemerge.documents.contracts import Contract, is_json_lines
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import check_exclusions, select_files
+from sparsemerge.documents.listing import check_exclusions, record_covered_files, select_files
 from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.errors import SparsemergeError
 
@@ -95,7 +95,9 @@ def store_exclusions(arguments: argparse.Namespace) -> list[str]:
     new_patterns = list_new_patterns(arguments.directory, list_exclusions(arguments))
     check_exclusions(arguments.data, new_patterns, arguments.directory)
     store_patterns(arguments.directory, arguments.exclude)
-    return list_exclusions(arguments)
+    patterns = list_exclusions(arguments)
+    record_covered_files(arguments.data, patterns, arguments.directory)  # The first scan can be much later.
+    return patterns
 
 
 def list_exclusions(arguments: argparse.Namespace) -> list[str]:
@@ -109,8 +111,14 @@ def list_exclusions(arguments: argparse.Namespace) -> list[str]:
 def scan_contracts(
     corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None, adds_files: bool = True
 ) -> None:
-    """Updates `corpus` and logs the counts. Every problem is written to `problems_path`, or else logged."""
-    summary = corpus.scan_files(data_path, exclusions, adds_files)
+    """Updates `corpus` and calls report_scan."""
+    corpus.scan_files(data_path, exclusions, adds_files)
+    report_scan(corpus, data_path, problems_path)
+
+
+def report_scan(corpus: Corpus, data_path: Path, problems_path: Path | None) -> None:
+    """Logs the counts, and writes every problem to `problems_path` or the log. Raises if there is no contract."""
+    summary = corpus.compute_summary()
     for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT if problems_path else None):
         logger.warning("%s", message)
     counts = ", ".join(f"{count} {kind}" for kind, count in summary.problem_counts.items())

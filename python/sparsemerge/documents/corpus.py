@@ -5,6 +5,7 @@ held-out split.
 """
 
 import collections
+import contextlib
 import dataclasses
 import functools
 import hashlib
@@ -82,6 +83,13 @@ UNIT_PROBLEMS = {
 CREATE_DRAFTS_TABLE = """
 DROP TABLE IF EXISTS temp.drafts; CREATE TEMP TABLE drafts (group_key INTEGER PRIMARY KEY, is_draft, is_ambiguous);
 """
+# The digest of a text includes its "contract" value, so groups with the same passages are compared by these sums.
+INSERT_EXACT_COPIES = """
+INSERT INTO drafts SELECT group_key, 1, 0 FROM (
+    SELECT group_key, row_number() OVER (PARTITION BY sum(key >> 31), sum(key & 0x7FFFFFFF) ORDER BY group_key) AS rank
+    FROM contracts CROSS JOIN samples ON contract = id WHERE contracts.objective = ? GROUP BY group_key)
+WHERE rank > 1
+"""
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
@@ -130,21 +138,15 @@ class Corpus:
 
         Without `adds_files`, a file that has no contract in the corpus is reported instead of read.
         """
-        try:
+        with self._update_contracts():
             scan = self._query_number("SELECT max(scan) FROM files") + 1
             items = select_files(root, exclusions, self.directory, is_review=False)
-            with self._database:
-                self._add_files(self._list_changed_files(items, scan, adds_files), scan)
-                self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
-                self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
-            self._database.executescript(CREATE_KEY_INDEX)
-            with self._database:
-                self._assign_units()
-        except sqlite3.OperationalError as error:
-            message = f"cannot update the corpus in {self.directory}, which needs 1.1 times the size of the text"
-            raise SparsemergeError(f"{message}: {error}") from error
-        except sqlite3.DatabaseError as error:
-            raise SparsemergeError(f"cannot read {self._path}: {error}; delete it to rebuild it") from error
+            self._add_files(self._list_changed_files(items, scan, adds_files), scan)
+            self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
+        return self.compute_summary()
+
+    def compute_summary(self) -> CorpusSummary:
+        """Counts the contracts and problems of the last scan."""
         contract_count = self._query_number("SELECT sum(contract_count) FROM files")
         return CorpusSummary(
             contract_count,
@@ -155,10 +157,17 @@ class Corpus:
 
     def iterate_file_checks(self) -> Iterator[bool]:
         """Yields for each file on which a contract depends whether it was changed or removed since the last scan."""
-        query, row_id = "SELECT rowid, path, signature FROM dependencies WHERE rowid > ? ORDER BY rowid LIMIT ?", 0
-        while rows := self._database.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
-            row_id, resolve_directory = rows[-1][0], functools.cache(os.path.realpath)
-            yield from (_get_signature(path, resolve_directory) != signature for _, path, signature in rows)
+        return (is_changed for _, is_changed in self._check_dependencies())
+
+    def drop_changed_files(self) -> bool:
+        """Reports the files that have changed since the last scan as skipped. Returns whether there are any."""
+        query = "SELECT path, scan FROM files WHERE id = ?"
+        file_ids = sorted({file_id for file_id, is_changed in self._check_dependencies() if is_changed})
+        with self._update_contracts() if file_ids else contextlib.nullcontext():
+            for path, scan in [self._database.execute(query, [file_id]).fetchone() for file_id in file_ids]:
+                detail = "it changed during a scan, and is read at the next start"
+                self._add_file(Path(os.fsdecode(path)), None, scan, [Problem(os.fsdecode(path), "skipped", detail)])
+        return bool(file_ids)
 
     def list_problems(self) -> Iterator[str]:
         """Yields one message per problem of the last scan."""
@@ -196,6 +205,9 @@ class Corpus:
             rows = [(key, unit != key, flag) for key, unit, flag in self._group_drafts(objective, is_exhaustive=True)]
             with self._database:
                 self._database.executemany("INSERT INTO drafts VALUES (?, ?, ?)", rows)
+        elif self._query_number("SELECT count(*) FROM contracts WHERE group_key != digest"):
+            with self._database:
+                self._database.execute(INSERT_EXACT_COPIES, [objective])
         problems = []
         for condition, problem in {} if are_distinct else UNIT_PROBLEMS.items():
             query = f"""SELECT DISTINCT path FROM contracts JOIN copies ON contract = contracts.id
@@ -224,6 +236,30 @@ class Corpus:
             WHERE objective IN ('text', 'completion', 'chat') AND key = ? LIMIT 1"""
         objective, text, path = self._database.execute(query, [key]).fetchone()
         return decode_record(objective, text) | ({} if objective == "text" else {"path": os.fsdecode(path)})
+
+    @contextlib.contextmanager
+    def _update_contracts(self) -> Iterator[None]:
+        """Encloses a transaction that changes `files`, and then updates the contracts and their units."""
+        try:
+            with self._database:
+                yield
+                self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
+            self._database.executescript(CREATE_KEY_INDEX)
+            with self._database:
+                self._assign_units()
+        except sqlite3.OperationalError as error:
+            message = f"cannot update the corpus in {self.directory}, which needs 1.1 times the size of the text"
+            raise SparsemergeError(f"{message}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            raise SparsemergeError(f"cannot read {self._path}: {error}; delete it to rebuild it") from error
+
+    def _check_dependencies(self) -> Iterator[tuple[int, bool]]:
+        query = "SELECT rowid, file, path, signature FROM dependencies WHERE rowid > ? ORDER BY rowid LIMIT ?"
+        row_id = 0
+        while rows := self._database.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
+            row_id, resolve_directory = rows[-1][0], functools.cache(os.path.realpath)
+            for _, file_id, path, signature in rows:
+                yield file_id, _get_signature(path, resolve_directory) != signature
 
     def _query_number(self, query: str, *parameters: object) -> int:
         return self._database.execute(query, parameters).fetchone()[0] or 0

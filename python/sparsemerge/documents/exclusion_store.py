@@ -24,12 +24,13 @@ MARKER_FILE_NAME = "covered-files.created"
 # Only a line with the first prefix ends an exclusion, because a deleted line looks like a restored file.
 LIFTED_PREFIX, CONFIRMED_PREFIX = "lifted:", "confirmed:"
 FORMAT_VERSION = 1
-# `lift_count` counts the lines that lifted the pattern before it was added again. `is_refused` is set if a scan has
-# stopped because the pattern has never matched. The other columns are those of Exclusion.
+# `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from
+# a lift until then. The other columns are those of Exclusion.
 SCHEMA = """CREATE TABLE exclusions (
-    pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_refused INTEGER DEFAULT 0,
+    pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0,
     may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
-    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'')"""
+    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'',
+    denial_time INTEGER DEFAULT 0, other_identities BLOB DEFAULT x'')"""
 LOCK_TIMEOUT_SECONDS = 60
 
 
@@ -41,8 +42,8 @@ def list_patterns(directory: Path, flags: Sequence[str] = ()) -> list[str]:
     path = directory / EXCLUSIONS_FILE_NAME
     if lost_patterns := [
         pattern
-        for pattern, (lift_count, is_refused) in rows.items()
-        if pattern not in patterns and lift_counts[pattern] <= lift_count and not (is_refused and path.exists())
+        for pattern, lift_count in rows.items()
+        if pattern not in patterns and lift_counts[pattern] <= lift_count
     ]:
         raise SparsemergeError(
             f"{path} {'lacks' if path.exists() else 'is missing, and had'} {', '.join(map(repr, lost_patterns))}, so "
@@ -59,27 +60,29 @@ def list_new_patterns(directory: Path, patterns: Sequence[str]) -> list[str]:
 
 
 def store_patterns(directory: Path, flags: Sequence[str]) -> None:
-    """Appends `flags` to the text file, and forgets the patterns that were lifted or corrected."""
+    """Appends `flags` to the text file, and forgets the patterns that were lifted."""
     if not (patterns := list_patterns(directory, flags)) and not _list_rows(directory):
         return
     with _open_database(directory, is_writable=True) as database:
         stored_patterns, lift_counts = _parse_lines(directory)
         ended_patterns = [pattern for pattern in _select_rows(database) if pattern not in patterns]
         lines = [pattern for pattern in patterns if pattern not in stored_patterns]
-        # The agent has recorded a mistyped line like any other.
-        lines += [f"{LIFTED_PREFIX} {pattern}" for pattern in ended_patterns if not lift_counts[pattern]]
+        # If the line that lifted a pattern was edited back, an older copy of the file would look like another lift.
+        for pattern, lift_count in _select_rows(database, is_lifted=True).items():
+            lines += [f"{LIFTED_PREFIX} {pattern}"] * (lift_count - lift_counts[pattern]) * (pattern in patterns)
         if lines:
             content = b"\n".join([*_read_content(directory).splitlines(), *map(os.fsencode, lines), b""])
             replace_file(directory / EXCLUSIONS_FILE_NAME, content)
-        database.executemany("DELETE FROM exclusions WHERE pattern = ?", zip(map(os.fsencode, ended_patterns)))
+        query = "REPLACE INTO exclusions (pattern, lift_count, is_lifted) VALUES (?, ?, 1)"
+        database.executemany(query, [(os.fsencode(pattern), lift_counts[pattern]) for pattern in ended_patterns])
         _insert_lines(database, directory)
 
 
 def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]:
     """Returns `patterns` with what is stored about them. Writes nothing."""
     with _open_database(directory, is_writable=False) as database:
-        query = """SELECT roots, forms, identities, traits, name_traits, may_have_character_class
-            FROM exclusions WHERE pattern = ?"""
+        query = """SELECT roots, forms, identities, traits, name_traits, denial_time, other_identities,
+            may_have_character_class FROM exclusions WHERE pattern = ?"""
         rows = {pattern: database.execute(query, [os.fsencode(pattern)]).fetchone() for pattern in patterns}
     return [_decode_exclusion(pattern, *row) if row else Exclusion(pattern) for pattern, row in rows.items()]
 
@@ -88,16 +91,16 @@ def save_exclusions(directory: Path, exclusions: Sequence[Exclusion]) -> None:
     """Stores what a complete walk has learned about those of `exclusions` that are in the text file."""
     if not _parse_lines(directory)[0]:
         return
-    query = """UPDATE exclusions SET is_refused = ?, may_have_character_class = ?, roots = ?, forms = ?,
-        identities = ?, traits = ?, name_traits = ? WHERE pattern = ?"""
+    query = """UPDATE exclusions SET denial_time = ?, may_have_character_class = ?, roots = ?, forms = ?,
+        identities = ?, traits = ?, name_traits = ?, other_identities = ? WHERE NOT is_lifted AND pattern = ?"""
     with _open_database(directory, is_writable=True) as database:
         _insert_lines(database, directory)
         for item in exclusions:
             texts = [json.dumps(sorted(values)) for values in (item.roots, item.forms)]
-            hash_sets = (item.identities, item.traits, item.name_traits)
+            hash_sets = (item.identities, item.traits, item.name_traits, item.other_identities)
             blobs = [numpy.fromiter(values, "<i8").tobytes() for values in hash_sets]
-            flags = [not item.roots, item.may_have_character_class]
-            database.execute(query, [*flags, *texts, *blobs, os.fsencode(item.pattern)])
+            numbers = [item.denial_time, item.may_have_character_class]
+            database.execute(query, [*numbers, *texts, *blobs, os.fsencode(item.pattern)])
 
 
 def _decode_exclusion(
@@ -107,6 +110,8 @@ def _decode_exclusion(
     identities: bytes,
     traits: bytes,
     name_traits: bytes,
+    denial_time: int,
+    other_identities: bytes,
     may_have_character_class: int,
 ) -> Exclusion:
     return Exclusion(
@@ -116,6 +121,8 @@ def _decode_exclusion(
         identities=set(numpy.frombuffer(identities, "<i8").tolist()),
         traits=set(numpy.frombuffer(traits, "<i8").tolist()),
         name_traits=set(numpy.frombuffer(name_traits, "<i8").tolist()),
+        denial_time=denial_time,
+        other_identities=set(numpy.frombuffer(other_identities, "<i8").tolist()),
         may_have_character_class=bool(may_have_character_class),
     )
 
@@ -149,21 +156,20 @@ def _parse_lines(directory: Path) -> tuple[list[str], collections.Counter[str]]:
     return patterns, collections.Counter(lifted_patterns)
 
 
-def _list_rows(directory: Path) -> dict[str, tuple[int, int]]:
+def _list_rows(directory: Path) -> dict[str, int]:
     with _open_database(directory, is_writable=False) as database:
         return _select_rows(database)
 
 
-def _select_rows(database: sqlite3.Connection) -> dict[str, tuple[int, int]]:
-    rows = database.execute("SELECT pattern, lift_count, is_refused FROM exclusions")
-    return {os.fsdecode(pattern): (lift_count, is_refused) for pattern, lift_count, is_refused in rows}
+def _select_rows(database: sqlite3.Connection, is_lifted: bool = False) -> dict[str, int]:
+    rows = database.execute("SELECT pattern, lift_count FROM exclusions WHERE is_lifted = ?", [is_lifted])
+    return {os.fsdecode(pattern): lift_count for pattern, lift_count in rows}
 
 
 def _insert_lines(database: sqlite3.Connection, directory: Path) -> None:
     patterns, lift_counts = _parse_lines(directory)
-    query = (
-        "INSERT INTO exclusions (pattern, lift_count) VALUES (?, ?) ON CONFLICT (pattern) DO UPDATE SET lift_count = ?"
-    )
+    query = """INSERT INTO exclusions (pattern, lift_count) VALUES (?, ?)
+        ON CONFLICT (pattern) DO UPDATE SET lift_count = ?, is_lifted = 0"""
     database.executemany(query, [(os.fsencode(item), lift_counts[item], lift_counts[item]) for item in patterns])
 
 

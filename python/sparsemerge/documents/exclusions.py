@@ -16,9 +16,12 @@ class Exclusion:
     Attributes:
         roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
-        identities: The permanent identity and the path identity of each file and directory that it has covered.
+        identities: The permanent identity and the path identity of each file and directory that it has covered,
+            and the identities of their copies.
         traits: The traits of the files that it has covered, except those that another file already had.
-        name_traits: The name traits of the files that it covered at the last scan, except those of other files.
+        name_traits: The name and birth traits of the files that it covered at the last scan, except other files'.
+        denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
+        other_identities: With `denial_time`, the identities and path identities of all that it has not covered.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
     """
 
@@ -28,6 +31,8 @@ class Exclusion:
     identities: set[int] = dataclasses.field(default_factory=set)
     traits: set[int] = dataclasses.field(default_factory=set)
     name_traits: set[int] = dataclasses.field(default_factory=set)
+    denial_time: int = 0
+    other_identities: set[int] = dataclasses.field(default_factory=set)
     may_have_character_class: bool = False
 
 

@@ -18,13 +18,20 @@ class Fingerprints:
 
     Attributes:
         identity: Equal for all links to one inode.
-        is_permanent: Whether `identity` includes the birth time. Otherwise a later file can reuse it.
         traits: A move to another file system, or on one without birth times, preserves at least one. So does a copy.
+        birth_time: In nanoseconds, or 0 if the file system does not report it.
+        change_time: In nanoseconds. A move updates it.
     """
 
     identity: int
-    is_permanent: bool
     traits: tuple[int, ...]
+    birth_time: int
+    change_time: int
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether `identity` includes the birth time. Otherwise a later file can reuse it."""
+        return bool(self.birth_time)
 
 
 def compute_fingerprints(real_path: str) -> Fingerprints:
@@ -35,7 +42,7 @@ def compute_fingerprints(real_path: str) -> Fingerprints:
         traits = [(name, status.st_size), (status.st_size, status.st_mtime_ns // 1000)]
         traits += [] if birth_time else [(status.st_ino, name)]
     identity = _compute_hash((status.st_ino, birth_time or status.st_dev))
-    return Fingerprints(identity, bool(birth_time), tuple(map(_compute_hash, traits)))
+    return Fingerprints(identity, tuple(map(_compute_hash, traits)), birth_time, status.st_ctime_ns)
 
 
 def compute_path_identity(real_path: str) -> int:
@@ -46,6 +53,17 @@ def compute_path_identity(real_path: str) -> int:
 def compute_name_trait(real_root: str, real_path: str) -> int:
     """Is all that remains of a file below `real_root` that is moved and then replaced by a save."""
     return _compute_hash(("name", real_root, real_path.rpartition("/")[2]))
+
+
+def compute_birth_trait(real_root: str, birth_time: int) -> int:
+    """Also survives a new name if the save keeps the birth time, as Word's does on a Windows or macOS share."""
+    return _compute_hash(("birth", real_root, birth_time))
+
+
+def compute_copy_identities(real_path: str, fingerprints: Fingerprints) -> list[int]:
+    """Identifies a copy of a covered file, also after an edit or a move, without equaling its own identities."""
+    identities = [compute_path_identity(real_path), *([fingerprints.identity] if fingerprints.is_permanent else [])]
+    return [_compute_hash(("copy", identity)) for identity in identities]
 
 
 def _get_birth_time(path: str) -> int:

@@ -18,6 +18,8 @@ from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_pat
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import (
     Fingerprints,
+    compute_birth_trait,
+    compute_copy_identities,
     compute_fingerprints,
     compute_name_trait,
     compute_path_identity,
@@ -50,6 +52,8 @@ METADATA_DIRECTORY = compile_patterns(
 )
 MAXIMUM_LINK_COUNT = 40  # As in Linux.
 PROGRESS_INTERVAL_SECONDS = 10
+# A file that is created after a scan has begun can have a birth time this much earlier.
+TIMESTAMP_RESOLUTION_NANOSECONDS = 2 * 10**9
 
 
 @dataclasses.dataclass
@@ -57,6 +61,7 @@ class _Entry:
     """A file or directory. `path` is the one to report, and `route` is the same below the real path of the root.
 
     `matches` has the exclusions that match one of its paths, and `covers` also those of its parents and its identity.
+    `is_retained` holds in a skipped directory, such as a recycle bin, and `is_denied` after a PermissionError.
     """
 
     path: Path
@@ -67,6 +72,8 @@ class _Entry:
     matches: set[Exclusion] = dataclasses.field(default_factory=set)
     covers: set[Exclusion] = dataclasses.field(default_factory=set)
     problem: Problem | None = None
+    is_retained: bool = False
+    is_denied: bool = False
 
 
 def list_files(root: Path) -> Iterator[Path | Problem]:
@@ -96,6 +103,13 @@ def select_files(
     return _report_progress(walker)
 
 
+def record_covered_files(root: Path, patterns: Sequence[str], own_directory: Path) -> None:
+    """Stores what those of `patterns` that no scan has matched cover now. select_files reports any errors."""
+    if exclusions := [exclusion for exclusion in load_exclusions(own_directory, patterns) if not exclusion.roots]:
+        _Walker(root, exclusions, own_directory).find_covered_files()
+        save_exclusions(own_directory, exclusions)
+
+
 def check_exclusions(root: Path, patterns: Sequence[str], own_directory: Path) -> None:
     """Raises SparsemergeError unless each of `patterns` matches a path below `root`."""
     unmatched = {Exclusion(pattern) for pattern in patterns}
@@ -108,7 +122,7 @@ def check_exclusions(root: Path, patterns: Sequence[str], own_directory: Path) -
 
 def _describe_unmatched(exclusions: Iterable[Exclusion], root: Path) -> str:
     patterns = ", ".join(sorted(repr(exclusion.pattern) for exclusion in exclusions))
-    return f"--exclude {patterns} matches nothing below {root}; correct or remove the pattern"
+    return f"--exclude {patterns} matches nothing below {root}; mount the share, or correct or remove the pattern"
 
 
 def _report_progress(walker: "_Walker") -> Iterator[Path | Problem]:
@@ -145,6 +159,9 @@ class _Walker:
                 pattern = min(exclusion.pattern for exclusion in entry.matches or entry.covers)
                 detail = "it matches --exclude {!r}" if entry.matches else "--exclude {!r} covers it by another path"
                 yield Problem(str(entry.path), "excluded", detail.format(pattern))
+            elif not entry.problem and (exclusions := self._get_copy_covers(entry)):
+                pattern = min(exclusion.pattern for exclusion in exclusions)
+                yield Problem(str(entry.path), "excluded", f"it may be a copy of what --exclude {pattern!r} covers")
             elif entry.problem or not entry.is_directory:
                 yield entry.problem or entry.path
 
@@ -153,56 +170,78 @@ class _Walker:
         known_traits = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.traits}
         known_names = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.name_traits}
         covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
-        covered_traits, matched = set[int](), set[Exclusion]()
+        covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
         other_traits = array.array("q")  # Pairs of an identity and a trait.
-        suspects: list[tuple[Path, int, tuple[int, ...], list[Exclusion]]] = []
+        other_identities = array.array("q")
+        start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
+        suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
         suspect_traits = known_names | known_traits
         for entry in self.walk_entries(visits_all_routes=True):
             matched |= entry.matches
+            denied.update(entry.covers if entry.is_denied else ())
             if not (fingerprints := entry.fingerprints):
                 continue
             name_traits = [compute_name_trait(self._real_root, entry.real_path)] if fingerprints.traits else []
+            if name_traits and fingerprints.birth_time and not (entry.covers and fingerprints.birth_time > start_time):
+                name_traits.append(compute_birth_trait(self._real_root, fingerprints.birth_time))
             traits = (*fingerprints.traits, *name_traits)
+            # Each snapshot has new paths, and outlasts a move of its files.
+            path_identities = [] if entry.is_retained else [compute_path_identity(entry.real_path)]
             if entry.covers:
-                path_identity = compute_path_identity(entry.real_path)
-                self._add_covers([fingerprints.identity, path_identity], entry.covers)
-                covered_traits.update(traits)
+                self._add_covers([fingerprints.identity, *path_identities], entry.covers)
+                (retained_traits if entry.is_retained else covered_traits).update(traits)
                 for exclusion in entry.covers:
                     exclusion.identities.update([fingerprints.identity] if fingerprints.is_permanent else [])
-                    exclusion.identities.add(path_identity)
+                    exclusion.identities.update(path_identities)
                     exclusion.traits.update(fingerprints.traits)
-                    covered_names[exclusion].update(name_traits)
+                    covered_names[exclusion].update([] if entry.is_retained else name_traits)
             elif not entry.problem:
+                other_identities.extend([fingerprints.identity, *path_identities])
                 other_traits.extend(value for trait in traits for value in (fingerprints.identity, trait))
                 class_matches = self._matcher.match_character_classes(entry.route)
-                if class_matches or not suspect_traits.keys().isdisjoint(traits):
-                    suspects.append((entry.path, fingerprints.identity, traits, class_matches))
+                if class_matches or not suspect_traits.keys().isdisjoint(traits) or self._get_copy_covers(entry):
+                    suspects.append((entry, fingerprints, traits, class_matches))
 
         errors: dict[Exclusion, str] = {}
-        for path, identity, traits, class_matches in suspects:
-            if identity in self._covers:  # A later route has covered it.
+        for entry, fingerprints, traits, class_matches in suspects:
+            if fingerprints.identity in self._covers:  # A later route has covered it.
                 continue
             for exclusion in class_matches:
-                errors.setdefault(exclusion, _describe_character_class(exclusion, path))
-            for trait in traits:
-                if trait in suspect_traits and trait not in covered_traits:  # A copy leaves its original in place.
-                    errors.setdefault(suspect_traits[trait], _describe_moved_file(suspect_traits[trait], path))
+                errors.setdefault(exclusion, _describe_character_class(exclusion, entry.path))
+            copied = self._get_copy_covers(entry)
+            for trait in suspect_traits.keys() & traits:
+                if trait not in covered_traits:  # The rest of a moved directory would be read.
+                    errors.setdefault(suspect_traits[trait], _describe_moved_file(suspect_traits[trait], entry.path))
+                elif trait in known_traits:
+                    copied.add(known_traits[trait])
+            for exclusion in copied:
+                exclusion.identities.update(copy_identities := compute_copy_identities(entry.real_path, fingerprints))
+                self._add_covers(copy_identities, {exclusion})
         identities, trait_values = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 2).T
         is_other = numpy.isin(identities, numpy.fromiter(self._covers, numpy.int64), invert=True)
-        shared_traits = covered_traits.intersection(map(int, trait_values[is_other])) - known_traits.keys()
+        shared_traits = (covered_traits | retained_traits).intersection(
+            map(int, trait_values[is_other])
+        ) - known_traits.keys()
         for exclusion in self._exclusions:
             exclusion.traits -= shared_traits
             if exclusion in matched:
                 exclusion.may_have_character_class &= exclusion in errors
                 self._matcher.record_match(exclusion)
+                exclusion.denial_time = 0
             elif exclusion.roots:
                 logger.warning("--exclude %r no longer matches a path below %s", exclusion.pattern, self._root)
+            if exclusion in denied:
+                exclusion.denial_time = start_time
+                exclusion.other_identities.update(other_identities)
+            elif not exclusion.denial_time:
+                exclusion.other_identities.clear()
             if exclusion in errors:
                 exclusion.name_traits |= covered_names[exclusion] - shared_traits
             elif self._real_root in exclusion.roots:  # Names are common, so only those of the last scan are kept.
                 exclusion.name_traits = covered_names[exclusion] - shared_traits
         unmatched = [exclusion for exclusion in self._exclusions if not exclusion.roots and exclusion not in errors]
-        location = f", in the command line and in {self._own_directory}/{EXCLUSIONS_FILE_NAME}"
+        path = f"{self._own_directory}/{EXCLUSIONS_FILE_NAME}"
+        location = f": in the command line, and in {path} by putting `{LIFTED_PREFIX}` before the old line"
         return [*errors.values(), *([_describe_unmatched(unmatched, self._root) + location] if unmatched else [])]
 
     def walk_entries(self, visits_all_routes: bool) -> Iterator[_Entry]:
@@ -232,13 +271,16 @@ class _Walker:
                     children = sorted((_is_directory(item), item.name, item.is_symlink()) for item in items)
             except OSError as error:
                 problem = Problem(str(directory.path), "unreadable", str(error.strerror))
-                yield dataclasses.replace(directory, problem=problem)
+                yield dataclasses.replace(directory, problem=problem, is_denied=isinstance(error, PermissionError))
                 continue
             subdirectories = []
             for is_directory, name, is_link in children:
+                if is_link and directory.is_retained:  # It has been deleted or replaced, but its target has not.
+                    continue
                 if entry := self._create_entry(directory, name, is_link, is_directory):
                     yield entry
-                    subdirectories += [entry] if is_directory and not entry.problem else []
+                    is_entered = not entry.problem or (entry.is_retained and entry.covers)
+                    subdirectories += [entry] if is_directory and is_entered else []
             pending += reversed(subdirectories)
 
     def _create_entry(self, parent: _Entry, name: str, is_link: bool, is_directory: bool) -> _Entry | None:
@@ -247,7 +289,7 @@ class _Walker:
             return None
         location = _join_path(parent.real_path, name)
         entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory)
-        entry.covers, steps = set(parent.covers), [location]
+        entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
         try:
             if is_link:
                 entry.real_path, link_steps = _resolve_path(parent.real_path, name)
@@ -259,7 +301,9 @@ class _Walker:
                 self._match_entry(entry, steps)
             if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
                 entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
+                entry.is_retained = not is_link
         except OSError as error:
+            entry.is_denied = isinstance(error, PermissionError)
             entry.problem = Problem(str(entry.path), "unreadable", str(error.strerror))
         if is_link and entry.covers and any(is_inside(path, entry.real_path) for path in (location, self._real_root)):
             # An excluded link to a parent directory does not withhold everything else in that directory.
@@ -278,11 +322,30 @@ class _Walker:
             fingerprints = entry.fingerprints if step == entry.real_path else compute_fingerprints(step)
             entry.covers.update(self._covers.get(fingerprints.identity, ()))
             entry.covers.update(self._covers.get(compute_path_identity(step), ()))
+        entry.covers.update(
+            exclusion
+            for exclusion in self._exclusions
+            if _may_come_from_denied_directory(entry.real_path, entry.fingerprints, exclusion)
+            and self._real_root in exclusion.roots
+        )
+
+    def _get_copy_covers(self, entry: _Entry) -> set[Exclusion]:
+        if not (entry.fingerprints and entry.fingerprints.traits):
+            return set()
+        identities = compute_copy_identities(entry.real_path, entry.fingerprints)
+        return {exclusion for identity in identities for exclusion in self._covers.get(identity, ())}
 
     def _add_covers(self, identities: Iterable[int], exclusions: set[Exclusion]) -> None:
         added = frozenset(exclusions)
         for identity in identities:
             self._covers[identity] = self._covers[identity] | added if identity in self._covers else added
+
+
+def _may_come_from_denied_directory(real_path: str, fingerprints: Fingerprints, exclusion: Exclusion) -> bool:
+    """Reports whether the file or directory existed at the last scan, was not seen by it, and may have moved since."""
+    return 0 < fingerprints.birth_time < exclusion.denial_time <= fingerprints.change_time and (
+        exclusion.other_identities.isdisjoint([fingerprints.identity, compute_path_identity(real_path)])
+    )
 
 
 def _describe_moved_file(exclusion: Exclusion, path: Path) -> str:

@@ -1,0 +1,64 @@
+"""Neither a file that keeps changing nor a blocked file server stalls the trainer."""
+
+import argparse
+import json
+import threading
+
+import pytest
+
+from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.commands.corpus_monitor import monitor_corpus
+from sparsemerge.documents.corpus import Corpus
+
+
+@pytest.fixture
+def arguments(tmp_path):
+    for name in ("data", "member"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "data/lease.txt").write_text("lease")
+    (tmp_path / "data/export.jsonl").write_text('{"text": "record"}\n')
+    return argparse.Namespace(data=tmp_path / "data", directory=tmp_path / "member", exclude=[], scan_only=False)
+
+
+@pytest.mark.parametrize(("change_count", "expected_count"), [(1, 3), (100, 1)])
+def test_hold_ends_although_a_file_changes_during_scans(arguments, monkeypatch, change_count, expected_count):
+    def scan_and_append(*values):
+        summary = scan_files(*values)
+        if texts:
+            with (arguments.data / "export.jsonl").open("a") as file:
+                print(json.dumps({"text": texts.pop()}), file=file)
+        return summary
+
+    hold, directory = UpdateHold(arguments.directory), arguments.directory
+    with monitor_corpus(arguments, hold, adds_files=True):
+        (directory / "discard-residual").unlink()
+    scan_files, texts = Corpus.scan_files, [f"record {index}" for index in range(change_count)]
+    monkeypatch.setattr(Corpus, "scan_files", scan_and_append)
+    with monitor_corpus(arguments, hold, adds_files=True) as monitor:
+        monitor.check_contracts()
+        assert not (directory / "scan-pending").exists()
+        assert monitor._corpus.count_contracts() == expected_count
+    is_dropped = expected_count == 1
+    assert (directory / "discard-residual").exists() == is_dropped
+    assert ("it changed during a scan" in (directory / "data-problems.log").read_text()) == is_dropped
+
+
+def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
+    def check_files(_):
+        if threading.current_thread() is not threading.main_thread():
+            is_blocked.set()
+            is_released.wait(60)
+            is_blocked.clear()
+        return iter([False])
+
+    def interrupt_trainer():
+        with monitor_corpus(arguments, UpdateHold(arguments.directory), adds_files=True):
+            is_blocked.wait()
+            raise KeyboardInterrupt
+
+    is_blocked, is_released = threading.Event(), threading.Event()
+    monkeypatch.setattr(Corpus, "iterate_file_checks", check_files)
+    with pytest.raises(KeyboardInterrupt):
+        interrupt_trainer()
+    assert is_blocked.is_set()
+    is_released.set()
