@@ -7,6 +7,9 @@
   deleted characters are erased first, because LibreOffice reads a field's whole result. A field directly between two deletions is
   left out and reported: LibreOffice saves a deleted field without any mark. A rendering with markers evaluates conditions. RTF
   shading patterns become fills, and a shape keeps a fill that has the color of some text.
+- **Displayed fields:** That rule also dropped a displayed field between two deletions. It now applies only to files with LibreOffice's
+  signature. For those no fix exists: with the field deleted and displayed, the two files' text streams are identical, and their table
+  streams differ in four bytes that look like counts of words and characters. That case has a test that is expected to fail.
 - **Failed:** Converting `.odt` to `.odt` does not evaluate conditions. Turning `w:vanish` into `w:strike` in Word 2003 XML lost
   that too.
 - **Cost:** A second conversion for each `.doc` file, and the dependency olefile. Only generated files test the rules; none was

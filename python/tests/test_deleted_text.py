@@ -89,12 +89,25 @@ def test_deleted_field_of_a_binary_word_file_is_skipped():
     assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "to", "Acme"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a field between two deletions of a .doc file is lost")
-def test_displayed_field_between_deletions_of_a_binary_word_file_is_read():
+@pytest.mark.parametrize(
+    "signature",
+    [
+        b"bjbj\0\0\0\0",  # Word's.
+        pytest.param(
+            b"Caolan80",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="LibreOffice's .doc loses a field between two deletions"
+            ),
+        ),
+    ],
+    ids=["Word", "LibreOffice"],
+)
+def test_displayed_field_between_deletions_of_a_binary_word_file_is_read(signature):
     deletion = '<w:del w:id="1" w:author="A"><w:r><w:delText>secret</w:delText></w:r></w:del>'
     field = FIELD_BEGIN, "<w:r><w:instrText>MERGEFIELD Client</w:instrText></w:r>", FIELD_SEPARATOR, "Acme", FIELD_END
     content = create_word_file(format_paragraph("Pay ", deletion, *field, deletion))
-    assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "Acme"]
+    content = convert_with_libreoffice(content, "doc", "test").replace(b"Caolan80", signature)
+    assert read_words(content) == ["Pay", "Acme"]
 
 
 @pytest.mark.parametrize(("is_deleted", "expected_words"), [(False, ["Pay", "now", "Note"]), (True, ["Pay", "now"])])

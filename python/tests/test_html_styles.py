@@ -132,6 +132,70 @@ def test_displayed_input_value_is_read():
     assert extract_html_text(markup).text == "Rent 410"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text that only a script hides is read")
-def test_text_that_a_script_hides_is_skipped():
-    assert extract_html_text("<p id=note>secret<p>kept<script>note.hidden = true</script>").text == "kept"
+def test_input_type_has_any_letter_case():
+    assert extract_html_text("Rent <input type=Text value=410>").text == "Rent 410"
+
+
+def test_strike_that_begins_like_a_column_marker_is_skipped():
+    assert extract_html_text("<S> <C>\nPay <s><c>secret</c></s> now.").text.split() == ["Pay", "now."]
+
+
+@pytest.mark.parametrize(
+    "sheet", [".note{display:block}", "@media screen{.note{display:block!important}}", "body{visibility:visible}"]
+)
+def test_style_in_noscript_reveals_only_the_whole_page(sheet):
+    head = f"<style>.note{{display:none}} {'body{visibility:hidden}' * ('body' in sheet)}</style>"
+    markup = f"{head}<noscript><style>{sheet}</style></noscript><p class=note>secret<p>kept"
+    assert extract_html_text(markup).text == "kept"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "note.hidden = true",
+        "document.getElementById('note').style.display = 'none'",
+        'const item = document.querySelector("p.a"); if (!isStaff) item?.remove()',
+        "document.querySelectorAll('.a').forEach((item, index) => item.classList.add('d-none'))",
+        "for (const item of document.getElementsByClassName('a')) item.textContent = ''",
+        "$(document).ready(function () { $('#note').hide(); });",
+        "addEventListener('DOMContentLoaded', hideNote); function hideNote() { note.style.visibility = 'hidden' }",
+        "window.onload = () => jQuery('.a').css('display', 'none')",
+        "(function () { var item; item = note; function run() { item.hidden = !0 } run() })()",
+    ],
+)
+def test_text_that_a_script_hides_is_skipped_and_reported(script):
+    extraction = extract_html_text(f"<p id=note class=a>secret<p>kept<script>{script}</script>")
+    assert (extraction.text, list(extraction.omissions)) == ("kept", ["partly hidden"])
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "button.addEventListener('click', () => { note.hidden = true })",
+        "function collapse() { $('#note').hide() } button.onclick = collapse",
+        "$('#note').hide(); $('#note').fadeIn()",
+        "if (isEnglish) $('#note').show(); else $('#note').remove()",
+        "// note.hidden = true\nlog('note.hidden = true')",
+        "var note = createElement('div'); note.hidden = true; $('body').hide(); $('p:eq(').hide()",
+        "(" * 2000 + "function (",
+    ],
+    ids=lambda script: script[:30],
+)
+def test_text_that_no_script_hides_at_the_load_is_read(script):
+    assert extract_html_text(f"<p id=note>kept<script>{script}</script>").text == "kept"
+
+
+@pytest.mark.parametrize(
+    "head",
+    ["<link rel=Stylesheet href=//example.invalid/a.css>", "<style>@import 'https://example.invalid/a.css';</style>"],
+)
+def test_class_with_which_a_remote_library_hides_text_is_skipped_and_reported(head):
+    body = "<p class='note d-none'>secret<p class=hidden>secret<p class='hidden md:block'>kept<p class=hidden-xs>too"
+    extraction = extract_html_text(head + body)
+    assert (extraction.text.split(), list(extraction.omissions)) == (["kept", "too"], ["partly hidden"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text that a computed or remote rule hides is read")
+def test_text_that_a_script_hides_by_a_computed_name_is_skipped():
+    markup = "<p id=note1>secret<p>kept<script>document.getElementById('note' + 1).hidden = true</script>"
+    assert extract_html_text(markup).text == "kept"

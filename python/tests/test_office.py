@@ -1,4 +1,5 @@
 import gzip
+import struct
 from pathlib import Path
 
 import pytest
@@ -102,6 +103,21 @@ def test_fields_without_a_stored_result_are_evaluated():
     runs = ["Pay ", format_field("LISTNUM"), " ", format_field("FORMDROPDOWN", entries), " "]
     body = format_paragraph(*runs, format_field(r"LISTNUM \l 3 \s 4"), " now", properties=format_number(0))
     assert extract_office_text(create_word_file(body, numbering=NUMBERING)).text == "Article I Pay 1. cash (iv) now"
+
+
+def test_list_fields_count_in_the_built_in_lists():
+    begin, end = (f'<w:fldChar w:fldCharType="{kind}"/>' for kind in ("begin", "end"))
+    arguments = ["", r"LegalDefault \l 2", r"LegalDefault \l 2", "LegalDefault", r'"X" \l 2 \s 3', "OutlineDefault"]
+    fields = (f"<w:r>{begin}<w:instrText>LISTNUM {text}</w:instrText>{end}</w:r>" for text in arguments)
+    content = create_word_file("".join(format_paragraph(field, " Rent") for field in fields))
+    assert extract_office_text(content).text.split()[::2] == ["1)", "1.1.", "1.2.", "2.", "c)", "I."]
+
+
+def test_start_of_a_level_that_repeats_its_start_override_applies_once():
+    level = '<w:lvl w:ilvl="1"><w:start w:val="3"/><w:numFmt w:val="decimal"/><w:lvlText w:val="%1.%2"/></w:lvl>'
+    override = f'<w:lvlOverride w:ilvl="1"><w:startOverride w:val="3"/>{level}</w:lvlOverride>'
+    paragraphs = [format_number(level, list_id=2) for level in (0, 1, 0, 1)]
+    assert read_labels(paragraphs, [("decimal", "%1"), ("decimal", "%2")], override) == ["1", "1.3", "2", "2.1"]
 
 
 def test_deleted_paragraph_mark_joins_two_clauses():
@@ -289,3 +305,12 @@ def test_number_that_is_alone_in_its_cell_is_read():
     row = f"<w:tr><w:tc>{number}</w:tc><w:tc>{format_paragraph('Rent')}</w:tc></w:tr>"
     content = create_word_file(f"<w:tbl>{row * 2}</w:tbl>", numbering=NUMBERING)
     assert extract_office_text(content).text == "1.\tRent\n2.\tRent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text of a picture is not read")
+def test_text_of_a_metafile_picture_is_read():
+    window = struct.pack("<IHhh", 5, 0x020C, 100, 400)
+    records = window + struct.pack("<IHh4shh", 8, 0x0521, 4, b"Rent", 40, 10) + struct.pack("<IH", 3, 0)
+    picture = struct.pack("<HHHIHIH", 1, 9, 0x300, 9 + len(records) // 2, 0, 8, 0) + records
+    content = rb"{\rtf1 Tax\par{\pict\wmetafile8\picw400\pich100\picwgoal8000\pichgoal2000 %s}\par}"
+    assert extract_office_text(content % picture.hex().encode()).text.split() == ["Tax", "Rent"]

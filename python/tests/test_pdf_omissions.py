@@ -89,10 +89,27 @@ def test_text_under_a_scan_with_other_lines_is_skipped():
     assert extract_pdf_text(content).text == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text under a scan with the same lines counts as its OCR")
 def test_text_under_a_scan_with_other_words_on_the_same_lines_is_skipped():
     content = paste_scan(draw_lines(*CLAUSES), draw_lines(*(clause[::-1] for clause in CLAUSES)), 842)
     assert extract_pdf_text(content).text == ""
+
+
+def test_only_the_line_that_a_scan_replaces_is_skipped_and_reported():
+    lines = [*CLAUSES[:20], "Accept seventy francs whenever they insist upon another offer", *CLAUSES[21:]]
+    extraction = extract_pdf_text(paste_scan(draw_lines(*lines), draw_lines(*CLAUSES), 842))
+    assert extraction.text.splitlines() == CLAUSES[:20] + CLAUSES[21:]
+    assert "partly redacted" in extraction.omissions
+
+
+def test_ocr_text_beside_its_words_is_read():
+    content = paste_scan(draw_lines(*CLAUSES), f"1 0 0 1 3 0 cm {draw_lines(*CLAUSES)}", 842)
+    assert extract_pdf_text(content).text.splitlines() == CLAUSES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a word under a scan with the same spaces counts as OCR")
+def test_word_under_a_scan_with_another_word_of_its_width_is_skipped():
+    content = paste_scan(draw_lines(*CLAUSES).replace("francs", "secret"), draw_lines(*CLAUSES), 842)
+    assert "secret" not in extract_pdf_text(content).text
 
 
 def test_shapes_of_a_drawing_are_not_compared_with_one_another(monkeypatch):

@@ -70,10 +70,11 @@ def read_names(directory, names):
     return [getattr(result, "detail", result) for _, results in files for result in results]
 
 
-def test_reader_that_is_killed_during_its_reply_is_replaced(tmp_path, monkeypatch):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_reader_that_is_killed_or_suspended_during_its_reply_is_replaced(tmp_path, monkeypatch, signal_number):
     def send_partial_message(connection, content):
         os.write(connection.fileno(), len(content).to_bytes(4) + content[:1])
-        os.kill(os.getpid(), signal.SIGKILL)
+        os.kill(os.getpid(), signal_number)
 
     def extract_text(content, path):
         if not (marker := tmp_path / "killed").exists():
@@ -82,6 +83,8 @@ def test_reader_that_is_killed_during_its_reply_is_replaced(tmp_path, monkeypatc
         return Extraction(content.decode())
 
     monkeypatch.setitem(EXTRACTORS, ".pdf", extract_text)
+    if signal_number == signal.SIGSTOP:
+        monkeypatch.setattr(parallel_reading, "REPLY_TIMEOUT_SECONDS", 1, raising=False)
     assert read_names(tmp_path, ["a.txt", "b.pdf", "c.txt"]) == ["a.txt", "b.pdf", "c.txt"]
 
 

@@ -113,9 +113,16 @@ def test_undeclared_other_encoding_is_reported(tmp_path, text, encoding, expecte
     assert read_content(tmp_path / "a.txt", text.encode(encoding))[0] == expected_kind
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a very short text file is silently read as Windows-1252")
-def test_very_short_file_in_another_code_page_is_right_or_reported(tmp_path):
-    assert read_content(tmp_path / "a.txt", "Fee: 5 zł".encode("cp1250"))[0] in ("Fee: 5 zł", "possibly garbled")
+@pytest.mark.parametrize(
+    ("text", "encoding"), [("Fee: 5 zł", "cp1250"), ("Nájemné č. 5", "cp1250"), ("Kira sözleşmesi", "cp1254")]
+)
+def test_very_short_file_in_another_code_page_is_right_or_reported(tmp_path, text, encoding):
+    assert read_content(tmp_path / "a.txt", text.encode(encoding))[0] in (text, "possibly garbled")
+
+
+@pytest.mark.parametrize("text", ["Fee: £5", "the tenant\u2019s fee"])
+def test_very_short_western_file_with_only_symbols_is_not_reported(tmp_path, text):
+    assert read_content(tmp_path / "a.txt", text.encode("cp1252")) == [text]
 
 
 def test_history_of_an_alpaca_record_precedes_its_instruction(tmp_path):

@@ -15,8 +15,19 @@ import olefile
 MINIMUM_VERSION, FORMATTING_PAGES_OFFSET, PIECE_TABLE_OFFSET = 0xC1, 0xFA, 0x1A2
 ENCRYPTION_FLAG, SECOND_TABLE_FLAG, COMPRESSION_FLAG = 0x100, 0x200, 1 << 30
 PAGE_BYTES, DELETION_PROPERTY, OPTIONAL_HYPHEN = 512, 0x0800, 0x1F
+# LibreOffice and OpenOffice write this where Word identifies the program that has created and revised the file.
+LIBREOFFICE_SIGNATURE, SIGNATURE_OFFSET = b"Caolan80", 0x22
 # By the top three bits of a property's code. With None, the first byte is the length of the rest.
 OPERAND_BYTES = (1, 1, 2, 4, 2, 2, None, 3)
+
+
+def is_saved_by_libreoffice(content: bytes) -> bool:
+    """Reports whether the file may have a deleted field without a mark. Word marks each deleted character."""
+    try:
+        with olefile.OleFileIO(io.BytesIO(content)) as storage:
+            return bool(storage.openstream("WordDocument").read().startswith(LIBREOFFICE_SIGNATURE, SIGNATURE_OFFSET))
+    except (OSError, ValueError, IndexError, struct.error):
+        return True
 
 
 def erase_deleted_text(content: bytes) -> bytes:

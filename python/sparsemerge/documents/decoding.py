@@ -4,7 +4,8 @@ import codecs
 import contextlib
 import dataclasses
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
 import chardet
 import webencodings
@@ -18,6 +19,10 @@ TEXT_ENCODINGS += ["cp1250", "cp1251", "cp1252", "cp1253", "cp1254", "cp932", "c
 PRIOR_CONFIDENCES: dict[str | None, float] = {"Windows-1252": 0.05}
 # A file is refused if an encoding outside TEXT_ENCODINGS has this much more confidence.
 MAXIMUM_CONFIDENCE_DEFICIT = 0.15
+# With a smaller lead over another reading of its words, as in a very short file, the encoding is reported.
+MINIMUM_CONFIDENCE_MARGIN = 0.03
+NON_ASCII_WORD = re.compile(rb"(?<![A-Za-z\x80-\xff])[A-Za-z]*+[\x80-\xff][A-Za-z\x80-\xff]*")
+LETTERS = re.compile(r"[^\W\d_]{2,}")
 DECLARATION = re.compile(
     rb"(?is)<!--.*?(?:-->|\Z)|<(?:meta\s[^<>]*?charset|\?xml\s[^<>]*?encoding)\s*=[\s\"']*([\w.:-]+)"
 )
@@ -39,8 +44,10 @@ def detect_encoding(content: bytes) -> tuple[str, dict[str, str]]:
     rival = chardet.detect(content, max_bytes=2**31)
     rival_name, deficit = rival["encoding"] or name, rival["confidence"] - scores[name]
     if deficit <= 0 or content.decode(rival_name, "replace") == content.decode(name, "replace"):
-        return name, {}
-    if deficit > MAXIMUM_CONFIDENCE_DEFICIT:
+        if not (close_name := _find_close_encoding(content, name, results)):
+            return name, {}
+        rival_name = close_name
+    elif deficit > MAXIMUM_CONFIDENCE_DEFICIT:
         raise ValueError(f"its encoding seems to be {rival_name}, which is not supported; save it as UTF-8")
     return name, {"possibly garbled": f"it is read as {name}, but may be {rival_name}; save it as UTF-8"}
 
@@ -60,6 +67,18 @@ def extract_decoded_text(content: bytes, extract: Callable[[str], Extraction], i
     if is_damaged and (count := extraction.text.count(REPLACEMENT)):
         omissions = {"possibly garbled": f"{count} characters are not UTF-8, unlike the rest; correct them"}
     return dataclasses.replace(extraction, omissions=extraction.omissions | omissions)
+
+
+def _find_close_encoding(content: bytes, name: str, results: Sequence[Mapping[str, Any]]) -> str | None:
+    """Returns an encoding that fits about as well as `name`, and in which a word has other letters."""
+    confidences = {item["encoding"]: item["confidence"] for item in results}
+    words = b" ".join(set(NON_ASCII_WORD.findall(content)))
+    for rival_name, confidence in confidences.items():
+        if confidence > confidences[name] - MINIMUM_CONFIDENCE_MARGIN:
+            own_words = set(LETTERS.findall(words.decode(name, "replace")))
+            if not own_words.issuperset(LETTERS.findall(words.decode(rival_name, "replace"))):
+                return rival_name
+    return None
 
 
 def _is_utf_8(content: bytes) -> bool:

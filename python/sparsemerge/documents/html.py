@@ -15,7 +15,8 @@ from turbohtml.etree import document_fromstring, to_lxml_html
 from sparsemerge.documents.decoding import extract_decoded_text
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_number
 from sparsemerge.documents.html_resources import OMITTED_WORD, ResourceEmbedder
-from sparsemerge.documents.html_styles import Styles, compute_styles
+from sparsemerge.documents.html_styles import HIDING_DECLARATION, Styles, compute_styles, remove_revealing_styles
+from sparsemerge.documents.html_suspects import list_suspect_elements
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.renderers import print_with_chromium
 from sparsemerge.documents.symbol_fonts import decode_symbols
@@ -24,15 +25,13 @@ LIST_MARKERS = {"a": "lower_alpha", "A": "upper_alpha", "i": "lower_roman", "I":
 EMPTY_XML_ELEMENT = re.compile(r"<(?!br\b)([\w:]++)([^<>]*)/>")
 # In the plain-text tables of EDGAR, <S> and <C> mark the columns.
 COLUMN_MARKERS = re.compile(r"(?i)<s>([\s-]*<c>)+")
+STRIKE_TAG = re.compile(r"(?i)<(/?)s(?=[\s>])")
 DOCTYPE = re.compile(r"<!doctype[^<>]*>|$", re.IGNORECASE)
 HIDDEN_ELEMENTS = (
     "//del | //s | //strike | //template | //noscript | //noembed | //iframe | //canvas | //video | //audio | //object"
     " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //xml"
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
-)
-HIDING_DECLARATION = re.compile(
-    r"display:(none|table-column)|(content-)?visibility:(hidden|collapse)|text-decoration:.*line-through|mso-hide:all"
 )
 # The width equals that of Chromium's window.
 PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
@@ -50,10 +49,13 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     if markup.startswith("<?xml"):
         markup = EMPTY_XML_ELEMENT.sub(r"<\1\2></\1>", re.sub(r"<!\[CDATA\[|\]\]>", "", markup))
     # lxml's own parser ends an inline element such as <s> at a paragraph inside it, and a browser's does not.
-    root: Any = to_lxml_html(document_fromstring(COLUMN_MARKERS.sub("", markup)))
+    root: Any = to_lxml_html(document_fromstring(_remove_column_markers(markup)))
     base_reference = root.xpath("string(//base/@href)")
+    suspect_elements = list_suspect_elements(root)
     lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
-    hidden_count = sum(map(_remove_element, root.xpath(HIDDEN_ELEMENTS)))
+    for sheet in root.xpath("//noscript//style"):
+        sheet.text = remove_revealing_styles(sheet.text or "")
+    hidden_count = sum(map(_remove_element, [*root.xpath(HIDDEN_ELEMENTS), *suspect_elements]))
     if styles := compute_styles(root):
         for element, style in styles.items():
             if any(HIDING_DECLARATION.match(":".join(item)) for item in style.items()):
@@ -68,6 +70,18 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     if own_text != text:
         omissions["partly unsupported"] = "the words that a linked style sheet adds are skipped; save the page as PDF"
     return Extraction(own_text, omissions, tuple(sorted(embedder.paths)))
+
+
+def _remove_column_markers(markup: str) -> str:
+    """An <s> with an end tag is a strike."""
+    open_positions: list[int] = []
+    for tag in STRIKE_TAG.finditer(markup):
+        if not tag[1]:
+            open_positions.append(tag.start())
+        elif open_positions:
+            open_positions.pop()
+    positions = set(open_positions)
+    return COLUMN_MARKERS.sub(lambda match: "" if match.start() in positions else match[0], markup)
 
 
 def _count_characters(element: HtmlElement) -> int:
@@ -106,10 +120,9 @@ def _convert_to_text(root: HtmlElement, styles: Styles) -> str:
         fonts[element] = font or fonts[element.getparent()]
         element.text = decode_symbols(fonts[element], element.text or "")
         element.tail = decode_symbols(fonts[element.getparent()], element.tail or "")
-    for field in root.xpath(
-        "//input[@value][not(@type) or contains(' text date number email tel ', concat(' ', @type, ' '))]"
-    ):
-        field.tag, field.text = "span", f" {field.get('value')} "
+    for field in root.xpath("//input[@value]"):
+        if field.get("type", "text").lower() in ("text", "date", "number", "email", "tel"):
+            field.tag, field.text = "span", f" {field.get('value')} "
     for ordered_list in root.findall(".//ol"):
         number = int(start) if (start := ordered_list.get("start", "")).isdecimal() else 1
         list_style = styles[ordered_list].get("list-style", "").partition(" ")[0]

@@ -27,6 +27,9 @@ LAYOUT_DECLARATION = re.compile(
     rf"|overflow[\w-]*:(hidden|clip)|(max-)?(width|height):0|font-size:.*(\(|{TINY_LENGTH})|.*(var|gradient)\("
     rf"|(left|right|top|bottom|inset|text-indent|margin)[\w-]*:.*(-{LARGE_LENGTH}|(?<![\d.])\d{{4}}|\d{{3}}[%v]|\()"
 )
+HIDING_DECLARATION = re.compile(
+    r"display:(none|table-column)|(content-)?visibility:(hidden|collapse)|text-decoration:.*line-through|mso-hide:all"
+)
 # These may add words or numbers, or cover the text of other elements.
 OVERLAY_DECLARATION = re.compile(r"content:(?!none|normal).*[^\W_]|position:(absolute|fixed)")
 SELECTOR_NAME = re.compile(r"[.#]([\w-]+)")
@@ -78,6 +81,27 @@ def compute_styles(root: HtmlElement) -> Styles | None:
             return None
         styles[element] = values
     return styles
+
+
+def remove_revealing_styles(source: str) -> str:
+    """Reduces a style sheet of `noscript` to what hides text, so that text must be visible with and without scripts.
+
+    Rules for the whole page stay, because they undo a style that hides it until its scripts have loaded.
+    """
+    parts = []
+    for item in tinycss2.parse_blocks_contents(source, skip_comments=True, skip_whitespace=True):
+        if item.type == "declaration":
+            name, value = PROPERTY_NAMES.get(item.lower_name, item.lower_name), _serialize_tokens(item.value).lower()
+            if HIDING_DECLARATION.match(f"{name}:{value}") or _may_hide_text(name, value):
+                parts.append(f"{item.serialize()};")
+        elif item.type != "error":
+            prelude = _serialize_tokens(item.prelude)
+            if item.content is None or prelude in ("html", "body"):
+                parts.append(item.serialize())
+            else:
+                keyword = f"@{item.at_keyword} " if item.type == "at-rule" else ""
+                parts.append(f"{keyword}{prelude}{{{remove_revealing_styles(_serialize_tokens(item.content))}}}")
+    return "".join(parts)
 
 
 @functools.lru_cache(maxsize=1024)

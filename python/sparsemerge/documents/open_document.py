@@ -5,6 +5,7 @@ import functools
 
 from lxml import etree
 
+from sparsemerge.documents.binary_word import is_saved_by_libreoffice
 from sparsemerge.documents.package import Package, remove_elements
 from sparsemerge.documents.pdf import iterate_words
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -58,7 +59,7 @@ def remove_undisplayed_content(content: bytes, original: bytes | None = None) ->
                 break
         return False
 
-    hidden_elements = FIELDS_BETWEEN_DELETIONS(root) if original else []
+    hidden_elements = FIELDS_BETWEEN_DELETIONS(root) if original and is_saved_by_libreoffice(original) else []
     remove_elements(root, changes := TRACKED_CHANGES(root))
     hidden_elements += [*HIDDEN_ELEMENTS(root), *filter(is_hidden, FIELDS(root)), *_find_hidden_sections(package, root)]
     hidden_count = sum(len(text) for element in hidden_elements for text in element.itertext())

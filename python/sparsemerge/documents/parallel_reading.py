@@ -9,6 +9,8 @@ import logging
 import multiprocessing
 import multiprocessing.connection
 import pickle
+import socket
+import struct
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -24,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 # These limit the results that wait for an earlier file.
 FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 32, 256 << 20
-FILE_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 1
+FILE_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 60, 1
 
 Result = TypeVar("Result")
 Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
@@ -48,7 +50,10 @@ class _Reader:
 
     def __init__(self, read: Callable[[Path], Iterable[Any]]) -> None:
         requests, self.requests = multiprocessing.Pipe(duplex=False)
-        self.results, results = multiprocessing.Pipe(duplex=False)
+        self.results, results = multiprocessing.Pipe()
+        # A reader that is suspended in the middle of its reply then counts as crashed.
+        with socket.fromfd(self.results.fileno(), socket.AF_UNIX, socket.SOCK_STREAM) as receiver:
+            receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", REPLY_TIMEOUT_SECONDS, 0))
 
         def serve_requests() -> None:
             initialize_process()

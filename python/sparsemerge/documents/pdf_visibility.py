@@ -7,6 +7,7 @@ import math
 import numpy
 import pypdfium2
 from numpy import ndarray
+from numpy.lib.stride_tricks import sliding_window_view
 from pypdfium2 import raw
 from scipy.spatial import KDTree
 
@@ -35,6 +36,13 @@ MAXIMUM_GROUP_COUNT = 8
 MAXIMUM_PAIR_COUNT = 1 << 20
 # A scan has at least this many times as much ink in the boxes of its OCR text as half a line above or below them.
 MINIMUM_INK_RATIO = 1.3
+# A line is no OCR of a scan if it has at least this many spaces, and the scan has ink in over this share of them.
+MINIMUM_SPACE_COUNT, MAXIMUM_INKED_SPACE_SHARE = 4, 0.34
+# A space is a number of adjacent blank columns of samples in this box at a word's start, in units of its height.
+# The box is extended to the left by the width of the space in the text layer, within these limits.
+SPACE_WINDOW, MINIMUM_SPACE_WIDTH, MAXIMUM_SPACE_WIDTH, BLANK_COLUMN_COUNT = (0, 0.2, 0.2, -0.2), 0.3, 0.7, 3
+# Of a whole text layer from its scan, in the same units. A later one must fit this share of the spaces more.
+PAGE_OFFSETS, OFFSET_MARGIN = (0, -0.15, 0.15, -0.3, 0.3, -0.45, 0.45), 0.03
 # Of the glyphs of a scanned page. A stamp in the margin may precede the image.
 MAXIMUM_UNCOVERED_SHARE = 0.05
 
@@ -84,6 +92,8 @@ def select_invisible_glyphs(
         is_pasted = (~is_invisible & ~is_undrawn & (owners < scan_index)).mean() > MAXIMUM_UNCOVERED_SHARE
         if is_pasted or not _matches_image(page, pixels, text, is_under_image):
             is_recognized &= is_undrawn
+        else:
+            is_recognized &= is_undrawn | ~_select_displaced_lines(page, pixels, text)
     if is_recognized.any():
         levels = background[:, is_recognized[is_tested]].min(axis=0)
         is_cover[: max(scan_index, is_image.argmax()) + 1] = False
@@ -104,6 +114,30 @@ def _matches_image(page: pypdfium2.PdfPage, pixels: ndarray, text: PageText, gly
     )
     own_ink, *neighboring_ink = abs(levels - numpy.median(levels)).mean(axis=(1, 2, 3))
     return bool(own_ink > MINIMUM_INK_RATIO * min(neighboring_ink))
+
+
+def _select_displaced_lines(page: pypdfium2.PdfPage, pixels: ndarray, text: PageText) -> ndarray:
+    """Reports which glyphs are in a line whose spaces are not those between the words that `pixels` display."""
+    lines = text.line_indices[text.glyph_indices]
+    (indices,) = (text.is_boundary[1:-1] & (lines[1:] == lines[:-1])).nonzero()
+    boxes = rotate_boxes(text.read_line_boxes(text.glyph_indices[indices + 1]), text.direction)
+    # OCR programs place the start of a word exactly, but not its end.
+    heights = boxes[:, 3:] - boxes[:, 1:2]
+    space_widths = boxes[:, :1] - rotate_boxes(text.glyph_boxes[indices], text.direction)[:, 2:3]
+    boxes = boxes[:, [0, 1, 0, 3]] + heights * SPACE_WINDOW
+    boxes[:, :1] -= space_widths.clip(MINIMUM_SPACE_WIDTH * heights, MAXIMUM_SPACE_WIDTH * heights)
+
+    def detect_ink(offset: float) -> ndarray:
+        windows = boxes + heights * [offset, 0, offset, 0]
+        levels = sample_pixels(page, pixels, rotate_boxes(windows, text.direction.conjugate())).min(axis=0)
+        is_blank = numpy.ptp(levels, axis=1 if text.direction.real else 2) < 2 * MINIMUM_CONTRAST
+        return sliding_window_view(is_blank, BLANK_COLUMN_COUNT, 1).sum(axis=2).max(axis=1) < BLANK_COLUMN_COUNT
+
+    results = [detect_ink(offset) for offset in PAGE_OFFSETS]
+    limit = min(result.sum() for result in results) + OFFSET_MARGIN * len(indices)
+    has_ink = next(result for result in results if result.sum() <= limit)
+    space_counts, ink_counts = (numpy.bincount(lines[indices], weights, lines[-1] + 1) for weights in (None, has_ink))
+    return ((space_counts >= MINIMUM_SPACE_COUNT) & (ink_counts > MAXIMUM_INKED_SPACE_SHARE * space_counts))[lines]
 
 
 def _select_covers(objects: PageObjects) -> ndarray:

@@ -16,6 +16,12 @@ FIELD_SWITCH = re.compile(r"\\([ls])\s*(\d+)")
 NUMBER_FIELD = re.compile(r'(?i)[\s_]*(?:AUTONUM|SEQ AutoNr)(LGL|OUT|)(?=.*\*\s*(roman|alpha)|)(?=.*\\s\s*"?(.)|)')
 # The label of AUTONUMOUT at each level, with the name of a format for the number.
 OUTLINE_LABELS = ["upperroman.", "upperalpha.", "decimal.", "alpha)", "(decimal)", *["(alpha)", "(roman)"] * 3]
+# The lists of LISTNUM fields that a document does not define. A field with another undefined name uses the first.
+BUILT_IN_LISTS = {
+    "NumberDefault": [label.format(name) for label in ("{})", "({})", "{}.") for name in ("decimal", "alpha", "roman")],
+    "OutlineDefault": OUTLINE_LABELS,
+    "LegalDefault": ["decimal."] * LEVEL_COUNT,
+}
 # LibreOffice spells out this many consecutive numbers in one run.
 NUMBER_BATCH_SIZE = 200
 _rendered_batches: dict[tuple[str, str, int], list[str]] = {}
@@ -34,10 +40,12 @@ class Numbering:
         self._counters: dict[str, dict[int, int]] = {}
         self._levels: dict[str, dict[int, etree._Element]] = {}
         self._start_overrides: dict[tuple[str, int], int] = {}
+        self._restart_values: dict[tuple[str, int], int] = {}
         self._used_lists: set[str] = set()
         # For LISTNUM fields. The name "" selects the list that was used last.
         self._named_lists: dict[str, str] = {}
         self._field_depth = 0
+        self._built_in_counters = collections.defaultdict[str, list[int]](list)
         # For AUTONUM fields, by outline level. Body text has the level LEVEL_COUNT.
         self._field_counters: dict[int, int] = {}
         for item in root.iter(f"{W}num"):
@@ -47,6 +55,9 @@ class Numbering:
             definition = styles.get(get_value(definition, "w:numStyleLink"), definition)
             levels = (*definition.iter(f"{W}lvl"), *item.iter(f"{W}lvl"))
             self._levels[list_id] = {int(level.get(f"{W}ilvl", 0)): level for level in levels}
+            for level in levels:  # The w:start of an override with w:startOverride only repeats that.
+                if not get_value(level, "../w:startOverride"):
+                    self._restart_values[list_id, int(level.get(f"{W}ilvl", 0))] = int(get_value(level, "w:start", "0"))
             for override in item.iter(f"{W}lvlOverride"):
                 if start := get_value(override, "w:startOverride"):
                     self._start_overrides[list_id, int(override.get(f"{W}ilvl", 0))] = int(start)
@@ -68,11 +79,22 @@ class Numbering:
         if not (match := LIST_FIELD.match(instruction)):
             return ""
         list_id, switches = self._named_lists.get(match[1].strip(), ""), dict(FIELD_SWITCH.findall(instruction))
-        if (depth := int(switches.get("l", self._field_depth + 1)) - 1) not in self._levels.get(list_id, {}):
+        depth = int(switches.get("l", self._field_depth + 1 if list_id else 1)) - 1
+        if not list_id and depth in range(LEVEL_COUNT):
+            return self._count_built_in_item(match[1].strip(), depth, switches.get("s"))
+        if depth not in self._levels.get(list_id, {}):
             return ""
         if "s" in switches:
             self._counters[list_id][depth] = int(switches["s"]) - 1
         return self._count_item(list_id, depth, properties)
+
+    def _count_built_in_item(self, name: str, depth: int, start: str | None) -> str:
+        counters = self._built_in_counters[name]
+        counters[:] = [*counters, *[1] * (depth - len(counters)), 0][: depth + 1]
+        counters[depth] = int(start) if start else counters[depth] + 1
+        label = BUILT_IN_LISTS.get(name, BUILT_IN_LISTS["NumberDefault"])[depth]
+        prefix = "".join(f"{number}." for number in counters[:depth]) if name == "LegalDefault" else ""
+        return prefix + re.sub(r"\w+", lambda match: format_list_number(match[0], counters[depth]), label)
 
     def _count_automatic_field(self, match: re.Match[str], depth: int) -> str:
         counters = self._field_counters = {key: count for key, count in self._field_counters.items() if key <= depth}
@@ -89,7 +111,8 @@ class Numbering:
 
         def take_start(index: int) -> int:
             """Each w:startOverride applies once."""
-            return self._start_overrides.pop((list_id, index), int(get_value(levels.get(index, level), "w:start", "0")))
+            start = int(get_value(levels.get(index, level), "w:start", "0"))
+            return self._start_overrides.pop((list_id, index), self._restart_values.get((list_id, index), start))
 
         counters[depth] = counters[depth] + 1 if depth in counters else take_start(depth)
         if list_id not in self._used_lists:  # A w:startOverride restarts only the level of the list's first paragraph.
