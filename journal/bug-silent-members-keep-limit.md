@@ -8,6 +8,7 @@
 
 **Fix.** Limited members count among the updates of a [round that was empty although enough arrived](bug-plans-that-cannot-save.md). After such a round no weight is limited until a
 round saves. Lifting only the limits that the minimum needs was rejected: the members that it would select could be silent too.
+A [later fix](bug-minority-lifts-limits.md) narrows this rule.
 
 **Cost.** Empty and saved rounds alternate until the limit ends. Limited members that are hostile have their full weight in that one saved round, within its bounds.
 

@@ -45,7 +45,7 @@ func (c *coordinator) addNextRound(command *round.Publish) {
 			command.LegacyRecipe = run.Recipe
 		}
 		if state.HasFormat(round.ResultFormatVersion) {
-			command.CoarseRoundCount = policy.CountCoarseRounds(run)
+			command.CoarseRoundCount, command.ExemptMembers = policy.PlanCorrection(run)
 		}
 		command.Opening, command.SinceClose = planOpening(state, run.PreviewVersion(command), sinceClose), sinceClose
 	})

@@ -81,7 +81,8 @@ func (c *consortium) commitTick(elapsed time.Duration) {
 
 func (c *consortium) preparePublication(closeTime time.Duration) *round.Command {
 	require.True(c.t, c.run.Round.Closed)
-	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime), CoarseRoundCount: policy.CountCoarseRounds(c.run)}
+	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime)}
+	command.CoarseRoundCount, command.ExemptMembers = policy.PlanCorrection(c.run)
 	if len(c.run.Round.Saved) > 0 {
 		command.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(fmt.Append(nil, command.Round)), Size: deltaSize}
 	}

@@ -40,22 +40,31 @@ func computeMinimumEntries(plan protocol.Plan, parameterCount int) int {
 	return max(1, min(plan.CountSelectedEntries(parameterCount), plan.ByteLimit)/nearlyEmptyDivisor)
 }
 
+// canSaveRound reports whether a plan should adapt to group, so that it can save a round without the rest of the roster.
+// Limited members may complete the updates of others, but only a majority of the roster overrules the screening.
+func canSaveRound(run *round.Run, group []uint32, rosterCount, minimumUpdates int) bool {
+	unlimitedCount := len(slices.DeleteFunc(slices.Clone(group), run.Screening.State.IsWeightLimited))
+	return len(group) >= max(1, minimumUpdates) && (2*unlimitedCount >= minimumUpdates || 2*len(group) > rosterCount)
+}
+
 // listLimitedMembers returns the members that have a limited weight. minimumUpdates of the members in contact, or of all
-// if those are too few, keep their full weight: otherwise no round could save an update, and no limit could end.
-// Members in contact may send nothing, so every member has its full weight after a round that enough updates left empty.
+// if those cannot save a round, keep their full weight: otherwise no round could save an update, and no limit could end.
+// Members in contact may send nothing, so run.ExemptMembers keep it too.
 func listLimitedMembers(run *round.Run, members []*round.Member, minimumUpdates int) (limited []uint32) {
-	if run.CoarseRoundCount > 0 {
-		return nil
+	var roster []uint32
+	for _, member := range members {
+		roster = append(roster, member.ID)
 	}
-	available := slices.DeleteFunc(slices.Clone(members), func(member *round.Member) bool { return run.Participants[member.ID].IsAbsent })
-	if len(available) < minimumUpdates {
-		available = slices.Clone(members)
+	available := slices.DeleteFunc(slices.Clone(roster), func(member uint32) bool { return run.Participants[member].IsAbsent })
+	if !canSaveRound(run, available, len(roster), minimumUpdates) {
+		available = slices.Clone(roster)
 	}
 	evidence := run.Screening.State
-	slices.SortStableFunc(available, func(a, b *round.Member) int { return cmp.Compare(evidence.NoiseSums[a.ID], evidence.NoiseSums[b.ID]) })
-	for _, member := range members {
-		if evidence.IsWeightLimited(member.ID) && !slices.Contains(available[:min(minimumUpdates, len(available))], member) {
-			limited = append(limited, member.ID)
+	slices.SortStableFunc(available, func(a, b uint32) int { return cmp.Compare(evidence.NoiseSums[a], evidence.NoiseSums[b]) })
+	exempt := slices.Concat(available[:min(minimumUpdates, len(available))], run.ExemptMembers)
+	for _, member := range roster {
+		if evidence.IsWeightLimited(member) && !slices.Contains(exempt, member) {
+			limited = append(limited, member)
 		}
 	}
 	return limited

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -42,20 +43,23 @@ func findLargest[Value cmp.Ordered](values []Value, rank int) Value {
 	return values[len(values)-rank]
 }
 
-// CountCoarseRounds returns Run.CoarseRoundCount after the closed round of run. Only full weights or a finer step help a
-// round that is empty although minimum_updates members have sent an update from a residual that is not zero.
-func CountCoarseRounds(run *round.Run) int {
+// PlanCorrection returns Run.CoarseRoundCount and Run.ExemptMembers after the closed round of run. Only full weights or a
+// finer step help a round that is empty although minimum_updates members have sent an update from a residual that is not zero.
+func PlanCorrection(run *round.Run) (coarseRoundCount int, exemptMembers []uint32) {
 	if len(run.Round.Saved) > 0 {
-		return 0
+		return 0, nil
 	}
-	arrivedCount := 0
-	for member := range run.Round.Pending {
+	var senders []uint32
+	for _, member := range slices.Sorted(maps.Keys(run.Round.Pending)) {
 		if run.Participants[member].Statistics.Magnitude > 0 {
-			arrivedCount++
+			senders = append(senders, member)
+			if run.Screening.State.IsWeightLimited(member) {
+				exemptMembers = append(exemptMembers, member)
+			}
 		}
 	}
-	if arrivedCount < max(1, run.Round.Descriptor.MinimumUpdates) {
-		return run.CoarseRoundCount
+	if !canSaveRound(run, senders, len(run.Round.Roster), run.Round.Descriptor.MinimumUpdates) {
+		return run.CoarseRoundCount, nil
 	}
-	return run.CoarseRoundCount + 1
+	return run.CoarseRoundCount + 1, exemptMembers
 }

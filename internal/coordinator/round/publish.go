@@ -24,8 +24,9 @@ type Publish struct {
 	// TrainedTime is what the round adds to Run.TrainedTime if it has saved an update.
 	TrainedTime time.Duration `json:"trained_time,omitzero"`
 	SinceClose  time.Duration `json:"since_close"`
-	// CoarseRoundCount replaces Run.CoarseRoundCount.
-	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
+	// CoarseRoundCount and ExemptMembers replace those fields of the Run.
+	CoarseRoundCount int      `json:"coarse_round_count,omitzero"`
+	ExemptMembers    []uint32 `json:"exempt_members,omitzero"`
 	Opening
 	// LegacyPlan takes the place of Next below PolicyFormatVersion.
 	LegacyPlan *protocol.Plan `json:"next_plan,omitempty"`
@@ -76,7 +77,7 @@ func (r *Run) addVersion(command *Publish) {
 		}
 	}
 	r.Manifests, r.Retained.Deltas[command.Round] = append(r.Manifests, command.Manifest), command.Delta
-	r.Round, r.LastPublication, r.CoarseRoundCount = nil, &command.Publication, command.CoarseRoundCount
+	r.Round, r.LastPublication, r.CoarseRoundCount, r.ExemptMembers = nil, &command.Publication, command.CoarseRoundCount, command.ExemptMembers
 }
 
 func (r *Run) countParticipation(round *Round) {

@@ -50,6 +50,8 @@ type Run struct {
 	PlannedRoundCount int `json:"planned_round_count,omitzero"`
 	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates updates arrived.
 	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
+	// ExemptMembers are the limited members whose updates arrived in the last round, if that was such a round.
+	ExemptMembers []uint32 `json:"exempt_members,omitzero"`
 }
 
 // Participant is what a run remembers about a member.

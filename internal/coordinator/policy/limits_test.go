@@ -1,0 +1,125 @@
+package policy_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/testbed/knownbug"
+)
+
+func (c *consortium) listLimitedRoster() (limited []uint32) {
+	for _, member := range c.listRoster() {
+		if c.run.Round.Roster[member] < c.run.Round.MinimumWeight {
+			limited = append(limited, member)
+		}
+	}
+	return limited
+}
+
+// setSenders makes exactly the given members send honest updates.
+func (s *simulatedRun) setSenders(members ...uint32) {
+	clear(s.deviations)
+	for _, member := range members {
+		s.deviations[member] = typicalDeviation
+	}
+}
+
+func TestALimitedMinorityAloneLiftsNoLimitAndRefinesNoStep(t *testing.T) {
+	limited := []uint32{1, 2, 3, 4, 5, 6}
+	for name, absent := range map[string][]uint32{"the others are silent": nil, "the others are absent": {7, 8, 9, 10, 11, 12, 13}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulatedRun(t, 1, 13)
+			s.setSenders(limited...)
+			s.limitWeights(0, limited...)
+			s.markAbsent(absent...)
+			require.Equal(t, 4, s.openRound().Descriptor.MinimumUpdates)
+			for range 5 {
+				require.Equal(t, limited, s.listLimitedRoster())
+				require.False(t, s.runRound())
+				require.Zero(t, s.run.CoarseRoundCount)
+			}
+		})
+	}
+}
+
+func TestAnEmptyRoundLiftsOnlyTheLimitsOfItsSendersForOneRound(t *testing.T) {
+	s := newSimulatedRun(t, 1, 13)
+	s.setSenders(1, 7, 8, 9)
+	s.limitWeights(0, 1, 2, 3)
+	s.openRound()
+	require.False(t, s.runRound())
+	require.Equal(t, []uint32{2, 3}, s.listLimitedRoster())
+	s.setSenders()
+	require.False(t, s.runRound())
+	require.Equal(t, []uint32{1, 2, 3}, s.listLimitedRoster())
+}
+
+func TestALimitedMajorityIsSavedAlthoughTheOthersSendNothing(t *testing.T) {
+	s := newSimulatedRun(t, 1, 13)
+	s.setSenders(1, 2, 3, 4, 5, 6, 7)
+	s.limitWeights(0, 1, 2, 3, 4, 5, 6, 7)
+	s.openRound()
+	require.Equal(t, 1, s.countEmptyRounds())
+}
+
+// Members 1 to 3 are hostile, and the round needs one of them. journal/bug-minority-lifts-limits.md shows why all three are exempt.
+func TestAnEmptyRoundLiftsNoMoreLimitsThanTheMinimumNeeds(t *testing.T) {
+	s := newSimulatedRun(t, 1, 13)
+	s.setSenders(1, 2, 3, 7, 8, 9)
+	s.limitWeights(0, 1, 2, 3)
+	s.openRound()
+	require.False(t, s.runRound())
+	var err error
+	if limitedCount := len(s.listLimitedRoster()); limitedCount < 2 {
+		err = fmt.Errorf("%d of 3 limits remain, expected 2", limitedCount)
+	}
+	knownbug.ExpectFailure(t, "While fewer than minimum_updates honest members send updates, a minority can spoil one round", err)
+}
+
+// refineStep lets 4 of 13 members send empty updates while the others pause, and returns the step before the pause.
+func refineStep(t *testing.T) (s *simulatedRun, initialStep float64) {
+	s = newSimulatedRun(t, 1, 13)
+	s.setSenders(5, 6, 7, 8, 9, 10, 11, 12, 13)
+	s.openRound()
+	require.LessOrEqual(t, s.countEmptyRounds(), 1)
+	initialStep = s.run.Round.Descriptor.Plan.Step
+	s.setSenders()
+	for member := range uint32(4) {
+		s.falseReports[member+1] = round.Statistics{Magnitude: typicalDeviation, Norm: 1}
+	}
+	for range 15 {
+		require.False(t, s.runRound())
+	}
+	return s, initialStep
+}
+
+func TestNoMinorityRefinesTheStepWhileTheOthersPause(t *testing.T) {
+	s, initialStep := refineStep(t)
+	var err error
+	if factor := initialStep / s.run.Round.Descriptor.Plan.Step; factor > 16 {
+		err = fmt.Errorf("the step was divided by %g", factor)
+	}
+	knownbug.ExpectFailure(t, "While fewer than minimum_updates honest members send updates, a minority can spoil one round", err)
+}
+
+func TestARefinedStepLastsForOneRoundOfHonestUpdates(t *testing.T) {
+	s, initialStep := refineStep(t)
+	s.setSenders(5, 6, 7, 8, 9, 10, 11, 12, 13)
+	for range 3 {
+		require.True(t, s.runRound())
+		require.InDelta(t, 1, s.run.Round.Descriptor.Plan.Step/initialStep, 0.5)
+	}
+}
+
+// The coordinators see what they see in refineStep, but the four members are honest.
+func TestAnHonestMinorityWithSmallResidualsIsSavedWhileTheOthersPause(t *testing.T) {
+	s := newSimulatedRun(t, 1, 13)
+	s.setSenders(5, 6, 7, 8, 9, 10, 11, 12, 13)
+	s.openRound()
+	require.LessOrEqual(t, s.countEmptyRounds(), 1)
+	s.deviations = map[uint32]float64{1: 1e-6, 2: 1e-6, 3: 1e-6, 4: 1e-6}
+	require.LessOrEqual(t, s.countEmptyRounds(), 4)
+}
