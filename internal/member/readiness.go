@@ -56,7 +56,7 @@ func (t *trainerActivity) recordRunRequest() {
 	t.isPreparing, t.previousTaskID = true, ""
 }
 
-// resetReadiness makes a trainer without a model idle: no result awaits its evaluation, and no round 1 opens for it.
+// resetReadiness makes a trainer that asks for a result idle: no result awaits its evaluation, and no round 1 opens for it.
 func (t *trainerActivity) resetReadiness() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

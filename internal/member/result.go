@@ -48,8 +48,6 @@ type adapterResult struct {
 
 // handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
 func (a *agent) handleResult(request *http.Request) (any, error) {
-	a.trainer.beginTaskRequest(a.trainer.getProfile().Mode) // This ends the preparation that the trainer announced for its last evaluation.
-	a.trainer.endTaskRequest(nil)
 	run, selected, isCurrentRun, err := a.waitForResult(request)
 	if err != nil {
 		return nil, err
@@ -67,7 +65,6 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 
 // handleAdapter serves a trainer that has no model of the run.
 func (a *agent) handleAdapter(request *http.Request) (any, error) {
-	a.trainer.resetReadiness()
 	run, selected, _, err := a.waitForResult(request)
 	if err != nil || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
 		return adapterResult{RunResult: selected}, err
@@ -88,22 +85,30 @@ func (a *agent) handleAdapter(request *http.Request) (any, error) {
 
 // waitForResult returns the result of the request's run, and whether that run is still the cluster's newest.
 func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, isCurrentRun bool, err error) {
+	a.trainer.resetReadiness()
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
 		return run, selected, false, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
 	}
 	if selected, err = a.cluster.WaitForResult(request.Context(), run); err != nil {
 		return run, selected, false, convertMissingRun(run, err)
 	}
-	// Coordinators before release 0.5.0 also answer for a run that is running or was restored.
 	view, err := a.cluster.PollView(request.Context(), "", a.getReadiness())
-	switch {
-	case err != nil:
-	case view.Run.IsZero():
-		err = convertMissingRun(run, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run"))
-	case view.Run == run && (view.RunState != protocol.RunFinished || view.Version != selected.LastVersion):
-		err = protocol.NewRefusal(protocol.CodeConflict, "run %s is not finished or was extended; get a task", run)
+	if err != nil {
+		return run, selected, false, err
 	}
-	return run, selected, view.Run == run, err
+	return run, selected, view.Run == run, checkResult(run, selected, view.View)
+}
+
+// checkResult takes a view that was requested after selected. Both reads are linearizable, so the view is not the older one.
+// Coordinators before release 0.5.0 also return a result for a run that is running or was restored.
+func checkResult(run protocol.RunID, selected protocol.RunResult, view protocol.View) error {
+	switch {
+	case view.Run.IsZero():
+		return convertMissingRun(run, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run"))
+	case view.Run == run && (view.RunState != protocol.RunFinished || view.Version != selected.LastVersion):
+		return protocol.NewRefusal(protocol.CodeConflict, "run %s is not finished or was extended; get a task", run)
+	}
+	return nil
 }
 
 // convertMissingRun keeps the cluster's status 404 from the trainer, to which it means an unknown route.

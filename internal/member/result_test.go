@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,7 +133,30 @@ func TestRequestForAnEarlierAdapterDoesNotMakeTheTrainerReady(t *testing.T) {
 	waitUntil(t, "the agent has the next run", func() bool { run, _ := m.trainer.GetRun(t.Context(), firstRun); return run != nil })
 
 	var result protocol.RunResult
-	require.NoError(t, m.getJSON("/v1/adapter?held_version=1&run_id="+firstRun.String(), &result))
-	require.EqualValues(t, 1, result.Version)
-	require.Equal(t, protocol.ReadinessIdle, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).Readiness)
+	for _, path := range []string{"/v1/adapter?held_version=1&run_id=", "/v1/result?run_id="} {
+		require.NoError(t, m.getJSON(path+firstRun.String(), &result))
+		require.EqualValues(t, 1, result.Version)
+		require.Equal(t, protocol.ReadinessIdle, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).Readiness, path)
+	}
+}
+
+// Each coordinator in turn misses the end of a run, so the agent's does too.
+func TestLaggingCoordinatorDoesNotRefuseTheResultOfAFinishedRun(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	m.startAgent()
+	for _, coordinator := range cluster.Coordinators {
+		cluster.createRun(nil)
+		m.trainRounds(1)
+		require.NoError(t, coordinator.SendSignal(syscall.SIGSTOP))
+		cluster.controlRun(protocol.ActionStop)
+		waitUntil(t, "the other coordinators have finished the run", func() bool {
+			view, err := cluster.Operator.Client.GetView(t.Context(), "")
+			return err == nil && view.RunState == protocol.RunFinished
+		})
+		require.NoError(t, coordinator.SendSignal(syscall.SIGCONT))
+		_, err := m.trainer.GetResult(t.Context(), cluster.run)
+		require.NoError(t, err)
+	}
 }

@@ -16,7 +16,7 @@ from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.progress import format_counters
-from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError
+from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError, SparsemergeError
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
@@ -189,35 +189,38 @@ class Member:
 
     def _iterate_until_result(self, rounds: RoundLoop, layout: AdapterLayout) -> Iterator[Round]:
         """Continues the rounds if the run is extended before its result is known."""
-        run_id = rounds.task.run_id
+        run_id, retried_task_id = rounds.task.run_id, None
         while True:
             with contextlib.suppress(RunReplacedError):  # A run finishes before the next one is created.
                 yield from rounds
-            if self._load_result(rounds, layout):
-                return
-            if self.get_run().run_id == run_id and (task := self._agent.wait_for_task()).run_id == run_id:
-                rounds.start_from_task(task)
-            elif self._load_result(rounds, layout):  # The extension has ended too.
-                return
-            else:
-                raise RunReplacedError(f"the operator has replaced run {run_id}, and the cluster has no result of it")
+            try:
+                return self._load_result(rounds, layout)
+            except ObsoleteTaskError as error:
+                refusal = error
+            if self.get_run().run_id != run_id or (task := self._agent.wait_for_task()).run_id != run_id:
+                break
+            if task.state == "finished" and task.id == retried_task_id:
+                raise SparsemergeError(f"run {run_id} has finished, but its result is unavailable: {refusal}")
+            retried_task_id = task.id
+            rounds.start_from_task(task)
+        try:  # An extension may have ended too.
+            return self._load_result(rounds, layout)
+        except ObsoleteTaskError as error:
+            message = f"the operator has replaced run {run_id}, and the cluster has no result of it"
+            raise RunReplacedError(message) from error
 
-    def _load_result(self, rounds: RoundLoop, layout: AdapterLayout) -> bool:
-        """Loads the run's result, and returns False if it has none, or one that the loop must fetch."""
-        try:
-            result = self._agent.wait_for_result(rounds.task.run_id)
-        except ObsoleteTaskError:
-            return False
+    def _load_result(self, rounds: RoundLoop, layout: AdapterLayout) -> None:
+        """Loads the run's result. Raises ObsoleteTaskError if it has none, or one that the loop must fetch."""
+        result = self._agent.wait_for_result(rounds.task.run_id)
         if result["version_path"]:
             layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
         elif result["version"] != rounds.final_version:
-            return False
+            raise ObsoleteTaskError(f"the result is version {result['version']}, which the model does not hold")
         self.result_version = result["version"]
         self.final_task = dataclasses.replace(rounds.task, state="finished", version=result["last_version"])
         if result["version"] != result["last_version"]:
             reason = "has too few evaluations" if result.get("is_last_unconfirmed") else "is clearly worse"
             logger.warning("the result is version %d; version %d %s", result["version"], result["last_version"], reason)
-        return True
 
 
 def _read_specification(run: Run) -> dict[str, Any]:

@@ -1,0 +1,55 @@
+"""A result that the cluster refuses, and the durability of one that it delivers."""
+
+import os
+from pathlib import Path
+
+import pytest
+from member_runs import start_run
+from tiny_models import create_model
+
+import sparsemerge
+from sparsemerge.agent.client import ObsoleteTaskError
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.result_directory import install_adapter
+from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.shared_agent import SharedAgent
+
+
+def test_permanently_refused_result_ends_the_loop_with_its_cause(consortium, base_directory, monkeypatch):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=2)
+    consortium.run_command("run", "stop")
+    requested_runs = []
+
+    def refuse_result(agent, run_id):
+        requested_runs.append(run_id)
+        assert len(requested_runs) < 10, "the request is repeated without end"
+        raise ObsoleteTaskError("version 0 is gone")
+
+    monkeypatch.setattr(SharedAgent, "wait_for_result", refuse_result)
+    with sparsemerge.Member(member_directory) as member, pytest.raises(SparsemergeError, match="version 0 is gone"):
+        list(member.iterate_rounds(model))
+
+
+def test_adapter_is_synced_before_its_rename_and_the_renames_afterwards(tmp_path, monkeypatch):
+    events = []
+    rename_path = Path.rename
+    for name, version in (("adapter", 1), ("adapter.new", 2)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "weights").write_text(name)
+        RunRecord("run", version).write_file(tmp_path / name)
+
+    def record_sync(descriptor):
+        status = os.fstat(descriptor)
+        path = next(path for path in (tmp_path, *tmp_path.rglob("*")) if os.path.samestat(path.stat(), status))
+        events.append(str(path.relative_to(tmp_path)))
+
+    def record_rename(path, target):
+        events.append(f"rename {path.name}")
+        return rename_path(path, target)
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    monkeypatch.setattr(Path, "rename", record_rename)
+    install_adapter(tmp_path, RunRecord("run", 2))
+    assert sorted(events[:3]) == ["adapter.new", "adapter.new/training.json", "adapter.new/weights"]
+    assert events[3:] == ["rename adapter", "adapters", "rename adapter.new", "."]
