@@ -113,12 +113,16 @@ func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testin
 func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
 	t.Parallel()
 	f := startPausedMember(t)
-	version := f.getVersion()
-	f.proxy.downloadAllowance.Store(0) // A download would now be stuck, and so be seen.
-	f.trainUntil("5 rounds have passed", func(status member.Status) bool {
+	version, reported := f.getVersion(), f.getStatus()
+	f.proxy.downloadAllowance.Store(unlimitedAllowance) // The agent probes the link only in a later round.
+	later := f.trainUntil("5 rounds have passed", func(status member.Status) bool {
 		require.Nil(t, status.Download)
+		if f.getVersion() > version {
+			f.proxy.downloadAllowance.Store(0) // A download would now be stuck, and so be seen.
+		}
 		return f.getVersion() >= version+5
 	})
+	require.Less(t, later.BytesReceived-reported.BytesReceived, int64(denseSize/20))
 	f.proxy.downloadAllowance.Store(unlimitedAllowance)
 	f.controlRun(protocol.ActionStop)
 	f.returning.checkVersion(f.returning.waitForTask())

@@ -78,6 +78,9 @@ func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	forward := func(destination, source net.Conn, isDropped func(count int) bool) {
 		defer func() { _ = destination.Close() }()
 		for buffer := make([]byte, proxyBufferSize); ; {
+			if p.isHalfDuplex.Load() { // A whole buffer in each direction would outlast the stall timeout on a slow link.
+				buffer = buffer[:uploadThreshold]
+			}
 			count, err := source.Read(buffer)
 			if err != nil || isDropped(count) {
 				return

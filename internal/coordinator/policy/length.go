@@ -17,6 +17,9 @@ const (
 	latencySeconds = 1
 	// firstDeltaUpdateCount is the assumed size of a delta, in updates, so that round 1 trains as long as the later ones.
 	firstDeltaUpdateCount = 4
+	// largestDeltaShare is the share of a round that its delta may take on the slowest supported link. The rest lets a
+	// member catch up; an agent reports its link as too slow above 0.9.
+	largestDeltaShare = 0.8
 	// computeSpread is how many times longer than the median a supported member's step is.
 	computeSpread = 4
 	// pipelinedRoundsPerStep is the most rounds that the median member's step spans.
@@ -62,10 +65,10 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 		}
 		trainingSeconds = min(max(transferSeconds+latencySeconds, stepSeconds), longestSeconds)
 	}
-	if settings.Overlap && !isFixed {
-		return trainingSeconds, min(max(trainingSeconds, transferSeconds), longestSeconds)
+	if roundSeconds = trainingSeconds + transferSeconds; settings.Overlap && !isFixed {
+		roundSeconds = max(trainingSeconds, transferSeconds)
 	}
-	return trainingSeconds, min(trainingSeconds+transferSeconds, longestSeconds)
+	return trainingSeconds, min(max(roundSeconds, getTransferSeconds(run, deltaSize)/largestDeltaShare), longestSeconds)
 }
 
 // findDeltaSize returns the size of the newest retained delta, or 0. An empty round has no delta.

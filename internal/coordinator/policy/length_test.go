@@ -9,6 +9,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/platform/config"
 )
 
@@ -23,7 +24,7 @@ func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
 		{"deadline_seconds = 110", 1000, 90, 90},
 		{"slowest_link_mbit = 60", 1, 2, 2},
 		{"training_seconds = 30", 40, 30, 30},
-		{"training_seconds = 5", 1, 5, 12},
+		{"training_seconds = 5", 1, 5, 12.5},
 		{"overlap = false", 1, 13, 25},
 		{"overlap = false", 10, 40, 52},
 		{"local_steps = 8", 1, 60, 72},
@@ -131,4 +132,20 @@ func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
 	c.commitTick(310 * time.Second)
 	c.trainRound(313 * time.Second)
 	require.Equal(t, 13*time.Second, c.run.TrainedTime)
+}
+
+func TestADeltaTakesAtMostFourFifthsOfARoundOnTheSlowestLink(t *testing.T) {
+	for _, overlap := range []bool{false, true} {
+		for _, trainingSeconds := range []float64{0, 0.1} {
+			c := newConsortium(t, 10)
+			c.run.Settings.Overlap, c.run.Settings.TrainingSeconds = overlap, trainingSeconds
+			c.recipe = func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan {
+				return protocol.Plan{EntryLimit: testPlan.EntryLimit, ByteLimit: deltaSize / 20}
+			}
+			c.openRound()
+			c.trainRound(0)
+			const deltaSeconds = 10
+			require.GreaterOrEqual(t, c.run.Round.Descriptor.RoundSeconds, deltaSeconds/0.8, "overlap %t, training_seconds %g", overlap, trainingSeconds)
+		}
+	}
 }

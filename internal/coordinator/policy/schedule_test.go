@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestReservationsFollowContactsThatCommitBetweenPlanningAndOpening(t *testing.T) {
@@ -51,4 +54,39 @@ func TestOnlyABlockingTrainerKeepsItsReservationAfterASave(t *testing.T) {
 		require.Equal(t, c.run.GetVersion(), c.run.Participants[10].LastSavedRound)
 		require.Equal(t, isExpected, c.run.Round.Reservations.Awaited[10], "step_seconds %v", stepSeconds)
 	}
+}
+
+// closeRoundWithSilentMember lets 9 of 10 members upload at quorumShare of the planned length, and returns the share at which the round closed.
+func (c *consortium) closeRoundWithSilentMember(quorumShare float64) float64 {
+	length := c.run.Round.Descriptor.RoundSeconds
+	elapsed := protocol.ConvertSeconds(quorumShare * length)
+	for c.commitTick(elapsed); !c.run.Round.Closed; c.submitUpdates(c.listRoster()[:9], 0) {
+		for _, member := range c.listRoster()[:9] {
+			c.state.ApplyCommand(&round.Command{RecordDeferral: &round.RecordDeferral{Round: c.run.GetVersion() + 1, Member: member}})
+		}
+		c.commitTick(elapsed)
+		elapsed += protocol.ConvertSeconds(length / 100)
+	}
+	c.state.ApplyCommand(c.preparePublication(elapsed))
+	return elapsed.Seconds() / length
+}
+
+func TestASilentMemberDelaysALateQuorumByAtMostATenth(t *testing.T) {
+	listLengths := func(quorumShare float64) (shares []float64) {
+		c := newConsortium(t, 10)
+		c.openRound()
+		for range 6 {
+			shares = append(shares, c.closeRoundWithSilentMember(quorumShare))
+		}
+		return shares
+	}
+	require.InDelta(t, 1.1, slices.Max(listLengths(1)), 0.025)
+	const quorumShare = 1.65
+	shares := listLengths(quorumShare)
+	require.InDeltaSlice(t, []float64{quorumShare, quorumShare, quorumShare, quorumShare}, []float64{shares[0], shares[1], shares[3], shares[4]}, 0.025)
+	var err error
+	if longest := slices.Max(shares); longest > 1.1*quorumShare {
+		err = fmt.Errorf("the quorum arrived at %g times the planned length, and a round lasted %.2f times", quorumShare, longest)
+	}
+	knownbug.ExpectFailure(t, "While the quorum is late, a silent member doubles that lateness in every third round", err)
 }

@@ -111,7 +111,7 @@ func TestMemberThatStopsFlippingRegainsItsWeightPermanently(t *testing.T) {
 		require.Len(t, result.suspensionRounds[0], 1)
 		endRound := [seedCount]int{35, 40, 40}[seedIndex]
 		if result.discardsResidual {
-			endRound = 40
+			endRound = [seedCount]int{37, 40, 40}[seedIndex]
 		}
 		require.Less(t, slices.Max(result.limitedRounds[0]), endRound)
 	})

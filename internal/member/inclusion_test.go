@@ -1,0 +1,102 @@
+package member_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+)
+
+var inclusionMemberCount = flag.Int("inclusion-members", 400, "number of agent processes in BenchmarkInclusion")
+
+// checkPipelinedInclusion runs pipelined trainers, of which slowCount have a half-duplex link of 95% of slowest_link_mbit.
+// It requires that each member is saved in any 10 of roundCount rounds that follow every member's first task.
+func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount int, linkMbit, compression float64) {
+	cluster := startCluster(t)
+	cluster.parameterCount = catchUpParameterCount
+	var members []*testMember
+	var proxies []*testProxy
+	for index := range memberCount {
+		var proxyURL string
+		if index < slowCount {
+			proxies = append(proxies, startProxy(t))
+			proxyURL = proxies[index].URL
+		}
+		members = append(members, cluster.joinMember(fmt.Sprintf("firm %03d", index), proxyURL))
+		members[index].startAgent()
+	}
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 60, 0, true, 2
+		settings.SlowestLinkMbit, settings.Learning.Compression = linkMbit, compression
+	})
+	for _, m := range members {
+		m.waitForTask()
+	}
+	for _, proxy := range proxies {
+		proxy.downloadLimiter.SetLimit(rate.Limit(0.95 * linkMbit * bytesPerMegabit))
+		proxy.isHalfDuplex.Store(true)
+	}
+	for _, m := range members {
+		m.startTrainer()
+	}
+	lastSavedRounds, longestStreak, slowSavedCount, startTime := map[uint32]uint32{}, uint32(0), 0, time.Now()
+	for round := uint32(1); round <= uint32(roundCount); round++ {
+		cluster.waitForVersion(round)
+		manifest := members[0].getManifest(round)
+		for index, m := range members {
+			if _, isSaved := manifest.FindUpdate(m.id); isSaved {
+				if lastSavedRounds[m.id] = round; index < slowCount {
+					slowSavedCount++
+				}
+			}
+			longestStreak = max(longestStreak, round-lastSavedRounds[m.id])
+			require.Less(t, longestStreak, uint32(10), "%s in round %d", m.name, round)
+		}
+	}
+	t.Logf("the longest streak of misses is %d, the slow members were saved in %.2f of the rounds, and a round took %.1f s",
+		longestStreak, float64(slowSavedCount)/float64(slowCount*roundCount), time.Since(startTime).Seconds()/float64(roundCount))
+}
+
+func TestPipelinedTrainerOnTheSlowestLinkIsSavedInAny10Rounds(t *testing.T) {
+	t.Parallel()
+	checkPipelinedInclusion(t, 5, 1, 20, 2, 50)
+}
+
+// BenchmarkInclusion takes about 10 minutes, and 20 GB of memory with 400 members.
+func BenchmarkInclusion(b *testing.B) {
+	checkPipelinedInclusion(b, *inclusionMemberCount, *inclusionMemberCount/10, 25, 0.2, 100)
+}
+
+// Each step of the slow trainer ends after the round of its task has closed.
+func TestTrainerWhoseStepExceedsABlockingRoundIsSaved(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []member.TrainerMode{member.ModeBlocking, member.ModePipelined} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
+			slow.trainer.Mode, fast.trainer.Mode = mode, member.ModeLockstep
+			cluster.createRun(func(settings *protocol.RunSettings) {
+				setShortPipelinedRounds(settings)
+				settings.Overlap = false
+			})
+			slow.startAgent()
+			fast.startAgent()
+			go slow.keepRequestOpen()
+			for _, savedRound := range []uint32{3, 6} {
+				fast.waitForStatus("the round opens", func(status member.Status) bool { return status.Round == savedRound-2 })
+				slow.submitLateDelta(slow.waitForTask(), fast)
+				task := slow.waitForTask()
+				fast.trainRounds(1)
+				slow.waitForStatus("the late delta is saved", func(status member.Status) bool { return status.LastSavedRound == savedRound })
+				slow.submitDelta(task)
+			}
+		})
+	}
+}
