@@ -139,6 +139,23 @@ func TestRotatedKeyStaysInvalidAfterRestore(t *testing.T) {
 	c.runCommand("member", "rotate-key", "--directory", "rotated")
 }
 
+// The first restore erases the member, but not the record of its rotation.
+func TestRotationOfAnEarlierEnrolmentIsNotRestored(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.runCommand("cluster", "backup", "first-backup")
+	c.enrolMember("first", "first", "--contracts", "100")
+	c.runCommand("member", "rotate-key", "--directory", "first")
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "first-backup")
+	c.enrolMember("new-key", "first", "--reinvite")
+	expected := c.getMembersByName()["first"].PublicKey
+	c.runCommand("cluster", "backup", "second-backup")
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "second-backup")
+	require.Equal(t, expected, c.getMembersByName()["first"].PublicKey)
+}
+
 func TestRestoreNeedsTheKeyRecordsOfEveryCoordinator(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)

@@ -212,7 +212,7 @@ func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error
 	}
 	return newEffect(func(log auditor) {
 		if s.HasFormat(ResultFormatVersion) {
-			member.RotatedKeys = append(member.RotatedKeys[max(0, len(member.RotatedKeys)+1-rotationLimit):], c.OldKey)
+			member.addRotatedKey()
 			member.RotatedAt = slices.MaxFunc([]time.Time{command.Time, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
 		}
 		s.setKey(member, c.NewKey)
@@ -221,12 +221,17 @@ func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error
 	}), nil
 }
 
-// ListKeyRecords returns a record for each member that has rotated its key.
+// addRotatedKey appends the current key to RotatedKeys.
+func (m *Member) addRotatedKey() {
+	m.RotatedKeys = append(m.RotatedKeys[max(0, len(m.RotatedKeys)+1-rotationLimit):], m.PublicKey)
+}
+
+// ListKeyRecords returns a record for each member that has rotated its key since its enrolment.
 func (s *State) ListKeyRecords() protocol.KeyRecords {
 	records := protocol.KeyRecords{}
 	for _, member := range s.Members {
-		if !member.RotatedAt.IsZero() {
-			records[member.Name] = protocol.KeyRecord{PublicKey: member.PublicKey, RotatedAt: member.RotatedAt}
+		if len(member.RotatedKeys) > 0 {
+			records[member.Name] = protocol.KeyRecord{PublicKey: member.PublicKey, TokenDigest: member.TokenDigest, RotatedAt: member.RotatedAt}
 		}
 	}
 	return records

@@ -68,10 +68,11 @@ func (r *Run) uncountSavedUpdates() {
 
 // repeatKeyRotation replaces the backup's key of member. Without a usable key in record, the member needs an invitation.
 func (s *State) repeatKeyRotation(member *Member, record protocol.KeyRecord, log auditor) {
-	member.RotatedAt = record.RotatedAt
-	if member.State == protocol.MemberInvited || member.State == protocol.MemberRevoked {
+	if record.TokenDigest != member.TokenDigest || member.State == protocol.MemberInvited || member.State == protocol.MemberRevoked {
 		return
 	}
+	member.RotatedAt = record.RotatedAt
+	member.addRotatedKey()
 	s.setKey(member, nil)
 	if len(record.PublicKey) != ed25519.PublicKeySize || s.FindMemberByKey(record.PublicKey) != nil {
 		member.State, member.EnrolsSuspended = protocol.MemberInvited, member.State == protocol.MemberSuspended

@@ -3,15 +3,19 @@ package protocol
 import (
 	"crypto/ed25519"
 	"time"
+
+	"sparsemerge/internal/format/digest"
 )
 
 // RouteKeyRecords returns the KeyRecords that the addressed replica has stored outside its data directory.
 const RouteKeyRecords Route = "GET /v1/operator/key-records"
 
-// KeyRecord is a member's key after a rotation. PublicKey is absent if a reinvitation had already removed that key.
+// KeyRecord is a member's key after a rotation.
 type KeyRecord struct {
-	PublicKey ed25519.PublicKey `json:"public_key,omitempty"`
-	RotatedAt time.Time         `json:"rotated_at"`
+	PublicKey ed25519.PublicKey `json:"public_key"`
+	// TokenDigest identifies the enrolment whose key was rotated. The record says nothing about another one.
+	TokenDigest digest.Digest `json:"token_digest"`
+	RotatedAt   time.Time     `json:"rotated_at"`
 }
 
 // KeyRecords has the latest rotation of each member, by name.
