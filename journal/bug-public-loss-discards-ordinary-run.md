@@ -24,8 +24,8 @@ voters report held-out losses, only those move the best version. The case above 
 **Failed attempts for private runs,** whose result is still chosen on the public text:
 - A longer text. The last column has the wrong sign as often as the one before it.
 - The tolerance of 25%. It would deliver the last row, and [small damage by noise](bug-small-private-run-damages-model.md) is the usual one there.
-- Held-out losses with noise, by calculation only. Sixteen reports at epsilon 8 need a noise multiplier of 5.2 with a whole second budget, and 16 with a tenth of the
-  first. The changes of single sequences had a root mean square of up to 0.5 nats. Clipped there, the mean of 64 contracts has noise of 1.8% or 5.6% of the base loss,
-  which is no better than today's 2%. A larger sample, or a rule that averages many members, could be; that needs a new disclosure and its accounting, and was not built.
+- Held-out losses with noise, by calculation only. Sixteen reports at epsilon 8 need a noise multiplier of 3 with a whole second budget, and 16 with a tenth of the
+  first. The changes of single sequences had a root mean square of up to 0.5 nats. Clipped there, the mean of 64 contracts has noise of 1.0% or 5.6% of the base loss,
+  and longer sequences give fewer contracts. Only the first beats today's 2%. It needs a new disclosure, and a proof that no contract is ever both held out and trained on. It was not built.
 
 **Tests.** `TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage`. `TestPrivateRunDoesNotDeliverSmallDamage` is expected to fail.

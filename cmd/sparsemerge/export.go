@@ -42,7 +42,7 @@ func newExportCommand() *cobra.Command {
 		case *best && run.Settings.Privacy.IsRequired():
 			return protocol.NewRefusal(protocol.CodeNotFound, "run %q is private, so it has no held-out loss and no best version; omit --best, or use --version", run.Name)
 		case *best && run.BestVersion == nil:
-			return protocol.NewRefusal(protocol.CodeNotFound, "run %q has no best version, because no version has losses from half of the members; omit --best", run.Name)
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %q has no best version, because no version has held-out losses from half of the members; omit --best", run.Name)
 		case *best:
 			*version = *run.BestVersion
 		case *last:

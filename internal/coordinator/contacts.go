@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,8 +80,24 @@ func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []ui
 
 // collectReadiness returns the readiness of each member that is ready or preparing on any replica that answers.
 func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.Readiness {
+	return mergeReadiness(c.queryPeers(ctx))
+}
+
+// hasAllContacts reports whether every replica that may serve members has answered. That needs the leader's answer,
+// unless all have answered.
+func hasAllContacts(peers []peerResponse) bool {
+	var servingIDs []uint64
+	for _, peer := range peers {
+		servingIDs = append(servingIDs, peer.ServingIDs...)
+	}
+	return !slices.ContainsFunc(peers, func(peer peerResponse) bool {
+		hasAnswered := peer.err == nil || errors.Is(peer.err, errEarlierRelease)
+		return !hasAnswered && (len(servingIDs) == 0 || slices.Contains(servingIDs, peer.id))
+	})
+}
+
+func mergeReadiness(peers []peerResponse) map[uint32]protocol.Readiness {
 	readiness := map[uint32]protocol.Readiness{}
-	peers := c.queryPeers(ctx)
 	for _, peer := range peers {
 		for _, member := range peer.Preparing {
 			readiness[member] = protocol.ReadinessPreparing

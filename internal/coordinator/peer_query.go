@@ -26,6 +26,8 @@ type peerState struct {
 	// Ready and Preparing list the members that are in contact with the replica.
 	Ready     []uint32 `json:"ready"`
 	Preparing []uint32 `json:"preparing"`
+	// ServingIDs lists, on the leader only, the replicas that it reaches. No other one can serve members.
+	ServingIDs []uint64 `json:"serving_ids,omitempty"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -43,7 +45,15 @@ func (c *coordinator) getPeerState() peerState {
 		}
 	})
 	ready, preparing := c.contacts.listMembers(cycle)
-	return peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing}
+	state := peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing}
+	if status := c.node.GetStatus(); status.Leader == status.ID {
+		for _, voter := range status.Voters {
+			if voter.Reachable {
+				state.ServingIDs = append(state.ServingIDs, voter.ID)
+			}
+		}
+	}
+	return state
 }
 
 // queryPeers returns one response for each replica, including this one and a learner.

@@ -74,7 +74,8 @@ func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, 
 func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error {
 	var wait evaluationWait
 	for lastPoll := time.Now(); ; time.Sleep(evaluationPollInterval) {
-		readiness := c.collectReadiness(ctx)
+		peers := c.queryPeers(ctx)
+		readiness := mergeReadiness(peers)
 		if err := c.waitForBarrier(ctx); err != nil {
 			return err
 		}
@@ -91,6 +92,11 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error
 			}
 			awaited, requiredCount := run.ListAwaitedVoters()
 			wait.removeNonEvaluators(awaited, run.HasSkippedEvaluation)
+			if !hasAllContacts(peers) { // An awaited member may be evaluating, in contact with a replica that has not answered.
+				for member := range awaited {
+					readiness[member] = protocol.ReadinessPreparing
+				}
+			}
 			if isOver = wait.addPoll(interval, readiness, awaited, requiredCount); isOver {
 				command.RunResult = run.GetResult()
 			}

@@ -65,7 +65,14 @@ def test_member_that_misses_the_finished_task_gets_the_result(consortium, base_d
     check_equal_logits(model, load_export(consortium, base_directory, torch.float32))
 
 
-def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, base_directory):
+def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, base_directory, monkeypatch):
+    losses, report_evaluation = {}, AgentClient.report_evaluation
+
+    def record_accepted_report(client, task, loss, base_loss, is_public=False):
+        report_evaluation(client, task, loss, base_loss, is_public)
+        losses[task.version] = loss
+
+    monkeypatch.setattr(AgentClient, "report_evaluation", record_accepted_report)
     model = create_model(base_directory)
     member_directory = start_run(consortium, model, base_directory, rounds=1)
     optimizer = torch.optim.AdamW(model.parameters())
@@ -79,7 +86,7 @@ def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, ba
             for _ in current_round.iterate_steps():
                 privacy.run_step(current_round.learning_rate)
 
-    losses = {point["version"]: point["loss"] for point in consortium.get_run()["losses"]}
+    assert not consortium.get_run()["losses"], "the operator's curve has only held-out losses"
     probe_tokens = json.loads((consortium.directory / "initial/sparsemerge.json").read_text())["probe_tokens"]
     assert losses.keys() == {0, 1}
     assert losses[member.result_version] == pytest.approx(compute_public_loss(model, probe_tokens), rel=1e-4)

@@ -39,21 +39,27 @@ type Losses struct {
 type reports map[uint32]protocol.Evaluation
 
 // aggregateReports adds the typical base loss to the typical change. Members' data differ more than versions do, so the
-// paired change is far less sensitive to which members reported than the loss itself.
-func (l *Losses) aggregateReports(version uint32) protocol.LossPoint {
+// paired change is far less sensitive to which members reported than the loss itself. In a run without privacy, it omits the
+// losses on public text, and returns no point if there are no others.
+func (l *Losses) aggregateReports(version uint32) []protocol.LossPoint {
 	var baseLosses, changes []float64
 	for _, evaluation := range l.Reports[version] {
-		baseLosses = append(baseLosses, evaluation.BaseLoss)
-		changes = append(changes, evaluation.Loss-evaluation.BaseLoss)
+		if l.Votes == nil || !evaluation.IsPublic || l.Votes.Tally.IsPrivate {
+			baseLosses = append(baseLosses, evaluation.BaseLoss)
+			changes = append(changes, evaluation.Loss-evaluation.BaseLoss)
+		}
+	}
+	if len(changes) == 0 {
+		return nil
 	}
 	change, voterCount := l.computeCenter(changes), l.RosterCount
 	if l.Votes != nil {
 		voterCount = l.Votes.Voters.CountVoters(version)
 	}
-	return protocol.LossPoint{
+	return []protocol.LossPoint{{
 		Version: version, Loss: l.computeCenter(baseLosses) + change, Change: change,
 		ReportCount: len(changes), Representative: 2*len(changes) >= voterCount,
-	}
+	}}
 }
 
 // computeCenter returns the median of values, or their interquartile mean under revision 0.
@@ -74,7 +80,7 @@ func (l *Losses) computeCenter(values []float64) float64 {
 func (l *Losses) ListPoints() []protocol.LossPoint {
 	points := append([]protocol.LossPoint{}, l.Final...)
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
-		points = append(points, l.aggregateReports(version))
+		points = append(points, l.aggregateReports(version)...)
 	}
 	return points
 }
@@ -83,7 +89,7 @@ func (l *Losses) ListPoints() []protocol.LossPoint {
 func (l *Losses) finalizeVersions(limit uint32) {
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		if version < limit {
-			l.Final = append(l.Final, l.aggregateReports(version))
+			l.Final = append(l.Final, l.aggregateReports(version)...)
 			delete(l.Reports, version)
 		}
 	}

@@ -52,8 +52,15 @@ func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 			}
 		}
 		require.Equal(t, test.expectedBestVersion, *f.run.Losses.findBestVersion(), name)
+		status := f.run.getStatus(0)
+		for _, point := range status.Losses {
+			require.EqualValues(t, 5-test.publicCount, point.ReportCount, name)
+		}
+		require.Equal(t, test.publicCount < 5, len(status.Losses) == 31, name)
+		require.Equal(t, test.publicCount > 2, status.BestVersion == nil, name)
 		require.Equal(t, test.isPaused, f.run.Paused, name)
 		require.Equal(t, test.expectedVersion, f.finishRun(t).Version, name)
+		require.Equal(t, status.BestVersion, f.run.getStatus(0).BestVersion, name)
 	}
 }
 

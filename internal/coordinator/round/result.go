@@ -51,14 +51,36 @@ func (r *Run) selectFinalResult() (version uint32, isLastUnconfirmed bool) {
 	if tally.Damage != nil {
 		return r.selectFallbackVersion(tally), false
 	}
-	if tally.AcceptedVersion == nil || 2*len(tally.Baselines) <= len(r.Losses.Votes.Voters) {
+	if tally.AcceptedVersion == nil || !r.isEvaluatedByMostVoters(tally) {
 		return lastVersion, false
 	}
 	newestEqual := r.skipEmptyRounds(*tally.AcceptedVersion)
-	if newestEqual == lastVersion || lastVersion-newestEqual > max(reportWindow, newestEqual) {
+	if newestEqual == lastVersion || r.countTrainedVersions(newestEqual) > max(reportWindow, newestEqual) {
 		return lastVersion, false
 	}
 	return *tally.AcceptedVersion, true
+}
+
+// isEvaluatedByMostVoters omits the voters that joined after tally.AcceptedVersion and have had no time for a report.
+func (r *Run) isEvaluatedByMostVoters(tally regression.Tally) bool {
+	voterCount := 0
+	for member, firstVersion := range r.Losses.Votes.Voters {
+		if _, hasReported := tally.Baselines[member]; hasReported || firstVersion <= *tally.AcceptedVersion || r.HasSkippedEvaluation(member) {
+			voterCount++
+		}
+	}
+	return 2*len(tally.Baselines) > voterCount
+}
+
+// countTrainedVersions counts the versions after version, except the retained ones of empty rounds.
+func (r *Run) countTrainedVersions(version uint32) uint32 {
+	count := r.GetVersion() - version
+	for laterVersion, delta := range r.Retained.Deltas {
+		if laterVersion > version && delta.Digest.IsZero() {
+			count--
+		}
+	}
+	return count
 }
 
 // collectResultBaselines returns the members' baselines if manifest is that of the result, and they have accepted it.

@@ -6,7 +6,6 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/regression"
 )
 
 // Retained lists, by version, the blobs of a run that the retention settings still keep.
@@ -83,7 +82,10 @@ func (r *Run) archiveRun() {
 	}
 	if votes := r.Losses.Votes; votes != nil {
 		r.Losses.closeVersions(r.GetVersion() + 1)
-		r.Losses.Votes = &Votes{Tally: regression.Tally{BestVersion: votes.Tally.BestVersion}}
+		r.Losses.Votes = &Votes{}
+		if !votes.Tally.IsMostlyPublic() {
+			r.Losses.Votes.Tally.BestVersion = votes.Tally.BestVersion
+		}
 	} else if r.Losses.Trend.Revision > 0 {
 		r.Losses.Trend = r.Losses.getRecentTrend()
 	}

@@ -63,7 +63,7 @@ func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 	status.TrainedSeconds, status.Progress = r.TrainedTime.Seconds(), r.GetProgress()
 	result := r.GetResult()
 	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = findCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
-	if !status.Settings.Privacy.IsRequired() { // A private run's losses are of a short public text, which cannot rank versions.
+	if !status.Settings.Privacy.IsRequired() && r.Losses.hasHeldOutRanking() { // A short public text cannot rank versions.
 		status.BestVersion = r.Losses.findBestVersion()
 	}
 	if r.LastPublication != nil && r.LastPublication.SavedCount > 0 {

@@ -136,12 +136,13 @@ func (l *Losses) getRecentTally() regression.Tally {
 }
 
 // decideVote records a trainer's first report of an open version. A trainer that has started since the last publication
-// becomes a voter.
+// becomes a voter, unless the run has ended: its contacts are then no longer recorded.
 func (c *Evaluate) decideVote(s *State, run *Run) decision {
 	losses, report := &run.Losses, c.Evaluation
 	_, isVoter := losses.Votes.Voters[c.Member]
 	_, isReported := losses.Reports[report.Version][c.Member]
-	if isReported || report.Version < losses.Votes.FirstOpenVersion || (!isVoter && !run.isTrainer(s.GetMember(c.Member))) {
+	canJoin := run.Ending == "" && run.isTrainer(s.GetMember(c.Member))
+	if isReported || report.Version < losses.Votes.FirstOpenVersion || (!isVoter && !canJoin) {
 		return decision{}
 	}
 	return newEffect(func(auditor) {
@@ -154,4 +155,9 @@ func (c *Evaluate) decideVote(s *State, run *Run) decision {
 		report.IsPublic = report.IsPublic || run.Settings.Privacy.IsRequired()
 		losses.Reports[report.Version][c.Member] = report
 	})
+}
+
+// hasHeldOutRanking is false if losses on public text alone can choose the best version.
+func (l *Losses) hasHeldOutRanking() bool {
+	return l.Votes == nil || !l.getRecentTally().IsMostlyPublic()
 }

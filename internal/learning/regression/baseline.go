@@ -26,6 +26,8 @@ const (
 type Baseline struct {
 	// Change is the loss minus BaseLoss.
 	Change float64 `json:"change"`
+	// Excess is how far Change is above the lowest value that it has had.
+	Excess float64 `json:"excess,omitzero"`
 	// BaseLoss identifies the sample. It is 0, which matches every sample, if the baseline was converted from a Trend.
 	BaseLoss float64 `json:"base_loss,omitzero"`
 	// IsProvisional is true for a first report of a version that was not the best, and may therefore be damaged.
@@ -45,6 +47,25 @@ type Baseline struct {
 
 func (b Baseline) matchesSample(report protocol.Evaluation) bool {
 	return b.BaseLoss == 0 || math.Abs(report.BaseLoss-b.BaseLoss) <= sampleTolerance*b.BaseLoss
+}
+
+// moveToReport follows a report of the best version, and remembers a rise beyond drift and chance.
+func (b Baseline) moveToReport(report protocol.Evaluation, drift float64) Baseline {
+	b.Excess = max(0, b.Excess+getChange(report)-b.Change-max(drift, b.computeChanceRise(report)))
+	b.Change, b.IsProvisional, b.Deficit = getChange(report), false, 0
+	return b
+}
+
+// computeChanceRise is 0 unless Noise exceeds maximumTolerance. The conversions prevent fused multiplications.
+func (b Baseline) computeChanceRise(report protocol.Evaluation) float64 {
+	return float64(noiseMultiple * max(0, b.Noise-float64(maximumTolerance*report.BaseLoss)))
+}
+
+// computeRise includes the Excess that noise does not explain. Otherwise a different majority at each version could raise
+// every baseline without limit.
+func (b Baseline) computeRise(report protocol.Evaluation) float64 {
+	toleratedExcess := max(minimumTolerance*report.BaseLoss, b.Noise+b.computeChanceRise(report))
+	return getChange(report) - b.Change + max(0, b.Excess-toleratedExcess)
 }
 
 func (b Baseline) addReport(report protocol.Evaluation) Baseline {

@@ -98,6 +98,17 @@ func (t Tally) isImprovement(cast votes, version uint32, voters Voters, evaluato
 	return 2*cast.countMatches(func(entry vote) bool { return !entry.report.IsPublic && entry.isImproved() }) > heldOutCount
 }
 
+// IsMostlyPublic reports whether most baselines are of public text.
+func (t Tally) IsMostlyPublic() bool {
+	publicCount := 0
+	for _, baseline := range t.Baselines {
+		if baseline.IsPublic {
+			publicCount++
+		}
+	}
+	return 2*publicCount > len(t.Baselines)
+}
+
 // CountEvaluators returns the number of voters on version that have a baseline or are in reporters, or of all voters unless
 // those are a majority. Counting voters that never report would let a single rise discard a run. It would not keep damage
 // out of the result: members that are half of the evaluators and a minority of the voters can have any run deliver its last
@@ -135,16 +146,22 @@ func (t Tally) findBaseline(member, version uint32, report protocol.Evaluation) 
 	return started, true
 }
 
+// getDrift returns the vote.drift of report.
+func (t Tally) getDrift(report protocol.Evaluation) float64 {
+	if report.IsPublic && !t.IsPrivate {
+		return driftTolerance * report.BaseLoss
+	}
+	return 0
+}
+
 // castVotes omits the reports that have nothing to be compared with.
 func (t Tally) castVotes(version uint32, reports map[uint32]protocol.Evaluation, voters Voters) votes {
 	cast, suspects := make(votes, len(reports)), []uint32{}
 	for member, report := range reports {
 		baseline, isNew := t.findBaseline(member, version, report)
-		own := vote{report: report, rise: getChange(report) - baseline.Change, deficit: baseline.Deficit, noise: baseline.Noise}
+		own := vote{report: report, rise: baseline.computeRise(report), deficit: baseline.Deficit, noise: baseline.Noise}
 		againstBaseModel := vote{report: report, rise: getChange(report), noise: baseline.Noise}
-		if report.IsPublic && !t.IsPrivate {
-			own.drift, againstBaseModel.drift = driftTolerance*report.BaseLoss, driftTolerance*report.BaseLoss
-		}
+		own.drift, againstBaseModel.drift = t.getDrift(report), t.getDrift(report)
 		switch {
 		case !voters.IsVoter(member, version):
 		case version == 0:
@@ -160,22 +177,27 @@ func (t Tally) castVotes(version uint32, reports map[uint32]protocol.Evaluation,
 			cast[member], suspects = own, append(suspects, member)
 		}
 	}
-	if len(suspects) > 0 {
-		t.reviewSuspects(cast, suspects)
-	}
+	t.reviewProvisionalVotes(cast, suspects)
 	return cast
 }
 
-// reviewSuspects changes the votes of members whose loss falls from a provisional baseline, but is above the base model's.
-// That is either damage from before the baseline, or a sample that the adapter does not suit yet. The members that have
-// evaluated a best version tell which. Unless they agree, a suspect supports no side.
-func (t Tally) reviewSuspects(cast votes, suspects []uint32) {
+// reviewProvisionalVotes lets the members that have evaluated a best version judge what preceded a provisional baseline.
+// A deficit only estimates that, so it lapses once most of them accept the version. The loss of suspects falls, but is above
+// the base model's: either earlier damage, or a sample that the adapter does not suit yet. Unless the established members
+// agree, a suspect supports no side.
+func (t Tally) reviewProvisionalVotes(cast votes, suspects []uint32) {
 	established, establishedCount := votes{}, 0
 	for member, baseline := range t.Baselines {
 		if entry, hasVoted := cast[member]; !baseline.IsProvisional {
 			if establishedCount++; hasVoted {
 				established[member] = entry
 			}
+		}
+	}
+	if 2*established.countMatches(vote.isAccepted) > establishedCount {
+		for member, entry := range cast {
+			entry.deficit = 0
+			cast[member] = entry
 		}
 	}
 	isDamaged := 2*established.countMatches(vote.isWorse) > establishedCount
@@ -198,7 +220,7 @@ func (t Tally) updateBaselines(version uint32, reports map[uint32]protocol.Evalu
 	for member, report := range reports {
 		baseline, _ := t.findBaseline(member, version, report)
 		if t.BestVersion != nil && *t.BestVersion == version {
-			baseline.Change, baseline.IsProvisional, baseline.Deficit = getChange(report), false, 0
+			baseline = baseline.moveToReport(report, t.getDrift(report))
 		}
 		baselines[member] = baseline.addReport(report)
 	}
