@@ -30,9 +30,10 @@ With it, the original case gains 0.673, 0.672 and 0.673 at versions 75, 113 and 
 | 7 members whose sizes span 40 times, 60 rounds on 510 texts of 1,000 characters | 3.598 (3.709) | 3.616 (3.687) |
 | Clause classification, 8 such members, 40 rounds, 2.6 passes on average | 1.913 (1.833) | **2.042** (2.003) |
 
-Classification gains from several passes, and loses 4% of its improvement. The six CUAD workloads were not run again, and `labels` probably falls below DiLoCo.
+Classification gains from several passes, and loses 4% of its improvement. That [was later fixed](bug-classifier-learns-less.md). The five other CUAD workloads were not run again.
 The bounds follow the median member, so once most members repeat their data, the others are clipped more than before; that was not measured by itself.
 
 **Not explained.** The rises in the two [full-size runs](full-size-run.md) were not repeated, and shrinkage still [ends after 256 rounds](singular-value-shrinkage.md).
+Keeping it cost 0.026 on `long`, so `test_dominant_directions_are_damped_throughout_a_long_run` is expected to fail.
 
 **Tests.** `test_later_passes_together_count_less_than_the_first` and `test_round_number_omits_empty_rounds`.

@@ -126,6 +126,14 @@ def test_a_change_is_divided_by_the_passes_over_the_data(round_change, round_num
     assert change.rms == pytest.approx(expected_share * INITIAL_RATE / 2)
 
 
+@pytest.mark.parametrize(("epoch_count", "expected_divisor"), [(0.9, 1), (2, 2), (4, 4), (6, 16), (40, 1000)])
+def test_a_classifier_learns_from_its_first_passes(epoch_count, expected_divisor):
+    change = RandomWalk(0)
+    change.rms = INITIAL_RATE / 2
+    RateController(dataclasses.replace(PLANNED, round=200), "SEQ_CLS").finish_round(change, 1, epoch_count)
+    assert change.rms == pytest.approx(INITIAL_RATE / 2 / expected_divisor)
+
+
 def test_later_passes_together_count_less_than_the_first():
     shares = []
     for number in range(1, 1001):  # 50 passes of 20 rounds.
@@ -152,3 +160,9 @@ def test_round_number_omits_empty_rounds(round_count, remaining_count, expected_
 def test_only_the_early_changes_of_a_run_are_shrunk(round_number, is_expected):
     controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, ROUND_CHANGE, round=round_number))
     assert train_round(controller, 100, 1).is_shrunk == is_expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing damps oscillations after 256 rounds")
+def test_dominant_directions_are_damped_throughout_a_long_run():
+    controller = RateController(dataclasses.replace(PLANNED, round=1000))
+    assert train_round(controller, 100, 1).is_shrunk

@@ -15,6 +15,7 @@ from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
 import sparsemerge
 from sparsemerge.training import attention
+from sparsemerge.training.gradient_check import select_attention_kernel
 from sparsemerge.training.precision import check_precision
 
 # Accelerate's state is global, so a Trainer with mixed precision needs its own process.
@@ -138,3 +139,11 @@ def test_rounded_float32_products_that_change_the_predictions_are_refused(base_d
         assert torch.get_float32_matmul_precision() == "medium"
     finally:
         torch.set_float32_matmul_precision("highest")
+
+
+def test_gradient_check_admits_a_model_that_runs_only_under_autocast(base_directory, caplog):
+    model = create_model(base_directory)
+    head = model.get_output_embeddings()
+    head.weight = torch.nn.Parameter(head.weight.bfloat16(), requires_grad=False)
+    with select_attention_kernel(model, TOKENS.tolist()):
+        assert "gradients are not checked" in caplog.text

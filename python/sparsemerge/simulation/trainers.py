@@ -8,7 +8,7 @@ from sparsemerge.simulation.agents import SimulatedAgent
 from sparsemerge.simulation.clock import MemberClock, RelativeCosts, StepSchedule
 from sparsemerge.simulation.dataset import Examples
 from sparsemerge.simulation.local_training import MemberTensors, TrainingJob, TrainingResult
-from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.options import TASK_TYPES, SimulationOptions
 from sparsemerge.simulation.privacy import PrivateMember
 from sparsemerge.training.step_size import RateController, StepSizes
 
@@ -29,7 +29,7 @@ class SimulatedTrainer:
         self.step_count = 0
         self._tensors = tensors
         self._options = options
-        self._controller = RateController()
+        self._controller = RateController(task_type=TASK_TYPES[options.task])
         self._private_member = PrivateMember(options, train, agent)
         self._last_round = 0
 

@@ -7,6 +7,7 @@ from typing import Any
 import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
+from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.kernels import list_fused_factors
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.probes import select_measured_tokens
@@ -29,8 +30,12 @@ def select_attention_kernel(model: Any, probe_tokens: list[list[int]]) -> contex
     if not probe_tokens or list_fused_factors(model):  # LanguageModelTrainer.check_gradients covers a fused model.
         return contextlib.nullcontext()
     tokens = select_measured_tokens(torch.tensor(probe_tokens))
-    with sdpa_kernel(SDPBackend.MATH):
-        expected = _compute_gradients(model, tokens)
+    try:
+        with sdpa_kernel(SDPBackend.MATH):
+            expected = _compute_gradients(model, tokens)
+    except (RuntimeError, SparsemergeError) as error:  # It may run only under autocast, or just receive a version.
+        logger.warning("the attention's gradients are not checked, because a pass without autocast raises: %s", error)
+        return contextlib.nullcontext()
     pairs = zip(_compute_gradients(model, tokens), expected, strict=True)
     norms = torch.tensor([[(actual - reference).norm(), reference.norm()] for actual, reference in pairs])
     difference, size = norms.norm(dim=0).tolist()

@@ -98,7 +98,7 @@ class RoundLoop:
         self._change = ModelChange(model, layout, self._reference, torch.tensor(probe_tokens))
         self._monitor = ModelMonitor(model, layout)
         self._autocast_monitor = AutocastMonitor(model, probe_tokens)
-        self._controller = RateController()
+        self._controller = RateController(task_type=model.active_peft_config.task_type)
         self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
         self._unchanged_round_count = self._token_count = 0
         self._write_seconds = self._check_seconds = 0.0

@@ -26,6 +26,8 @@ SHRINKAGE_ROUND_COUNT = 256
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
 # All later passes together then count for a third of the first one. With a lower exponent, the loss rises.
 EPOCH_EXPONENT = 4
+# A classifier learns one label per example and gains from several passes, so the power counts this many as one.
+CLASSIFIER_EPOCH_COUNT = 3
 # A smaller change could vanish in the rounding of the weights, and an empty update does not count towards a round.
 MAXIMUM_EPOCH_DIVISOR = 1000
 # Stands for NaN or infinity.
@@ -83,6 +85,8 @@ class RateController:
     """One member's state between steps and rounds. It reads no clock, so all of a member's processes decide alike."""
 
     sizes: StepSizes = StepSizes()
+    # PEFT's name of the model's task.
+    task_type: str | None = None
     relative_rate: float = 1.0
     # The last measured divergence over the mean square of its change.
     sensitivity: float = 0.0
@@ -116,7 +120,9 @@ class RateController:
             if self.sizes.has_shrinkage:
                 change.shrink_singular_values()
             if (epoch_count := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
-                change.scale_values(1 / min(epoch_count**EPOCH_EXPONENT, MAXIMUM_EPOCH_DIVISOR))
+                useful_epoch_count = CLASSIFIER_EPOCH_COUNT if self.task_type == "SEQ_CLS" else 1
+                divisor = max(epoch_count, (epoch_count / useful_epoch_count) ** EPOCH_EXPONENT)
+                change.scale_values(1 / min(divisor, MAXIMUM_EPOCH_DIVISOR))
         self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
 
     def _limit_change(self, change: LocalChange, step_count: int, progress: float) -> float:
