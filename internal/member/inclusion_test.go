@@ -68,7 +68,7 @@ func TestPipelinedTrainerOnTheSlowestLinkIsSavedInAny10Rounds(t *testing.T) {
 	checkPipelinedInclusion(t, 5, 1, 20, 2, 50)
 }
 
-// BenchmarkInclusion takes about 10 minutes, and 20 GB of memory with 400 members.
+// BenchmarkInclusion takes about 12 minutes with 400 members. On few cores, their agents starve the coordinators.
 func BenchmarkInclusion(b *testing.B) {
 	checkPipelinedInclusion(b, *inclusionMemberCount, *inclusionMemberCount/10, 25, 0.2, 100)
 }
