@@ -27,7 +27,7 @@ from sparsemerge.training.probes import ModelChange
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.step_size import RateController, StepSizes
-from sparsemerge.training.validation import ModelMonitor
+from sparsemerge.training.validation import ModelMonitor, watch_running_statistics
 from sparsemerge.training.version_evaluation import VersionEvaluator
 
 if TYPE_CHECKING:
@@ -129,6 +129,7 @@ class RoundLoop:
             tqdm(desc="rounds", unit="round", initial=self.task.version, disable=True if get_rank() else None) as bar,
             self._count_tokens(),
             self._autocast_monitor.watch_passes(),
+            watch_running_statistics(self._model),
             self._pipeline,
         ):
             while self.task.state == "train":

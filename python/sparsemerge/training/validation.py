@@ -1,9 +1,11 @@
 """Refuses a model that would not train the run's adapter, or whose logits would differ from the export's."""
 
+import contextlib
+import functools
 import itertools
 import json
 import operator
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -103,11 +105,24 @@ def check_running_statistics(model: PeftModel) -> None:
     Outside the adapter, the export would lack them. Inside it, the run's gain could make a variance negative.
     """
     for name, module in model.named_modules():
-        is_updated = module.training and getattr(module, "track_running_stats", False)
-        if is_updated and "original_module" not in name:
-            raise SparsemergeError(
-                f"training updates {name}.running_mean, which a run cannot merge; call eval() on that module"
-            )
+        _check_statistics(name, module)
+
+
+@contextlib.contextmanager
+def watch_running_statistics(model: PeftModel) -> Iterator[None]:
+    """Refuses each forward pass that would update them, because a loop body can end in evaluation mode."""
+    with contextlib.ExitStack() as hooks:
+        for name, module in model.named_modules():
+            if hasattr(module, "track_running_stats"):
+                hooks.enter_context(module.register_forward_pre_hook(functools.partial(_check_statistics, name)))
+        yield
+
+
+def _check_statistics(name: str, module: torch.nn.Module, *_: object) -> None:
+    if module.training and getattr(module, "track_running_stats", False) and "original_module" not in name:
+        raise SparsemergeError(
+            f"training updates {name}.running_mean, which a run cannot merge; call eval() on that module"
+        )
 
 
 class ModelMonitor:
