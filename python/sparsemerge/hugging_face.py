@@ -116,7 +116,8 @@ def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, member_d
     for current_round in rounds:
         for _ in current_round.iterate_steps():
             yield current_round.learning_rate
-        current_round.epoch_count = record.epoch + 0.5  # The middle of the current pass, whose length can be unknown.
+        # The middle of the current pass, whose length can be unknown.
+        current_round.epoch_count = record.count_completed_epochs() + 0.5
         record.write_file(member_directory)
 
 

@@ -1,4 +1,4 @@
-"""Neither a file that keeps changing nor a blocked file server stalls the trainer."""
+"""A running trainer keeps its own files, notices their changes, and is not stalled by them."""
 
 import argparse
 import json
@@ -8,7 +8,9 @@ import pytest
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.corpus_monitor import monitor_corpus
+from sparsemerge.commands.scan import open_corpus
 from sparsemerge.documents.corpus import Corpus
+from sparsemerge.errors import ContractWithdrawnError
 
 
 @pytest.fixture
@@ -30,11 +32,11 @@ def test_hold_ends_although_a_file_changes_during_scans(arguments, monkeypatch, 
         return summary
 
     hold, directory = UpdateHold(arguments.directory), arguments.directory
-    with monitor_corpus(arguments, hold, adds_files=True):
+    with monitor_corpus(arguments, hold, None):
         (directory / "discard-residual").unlink()
     scan_files, texts = Corpus.scan_files, [f"record {index}" for index in range(change_count)]
     monkeypatch.setattr(Corpus, "scan_files", scan_and_append)
-    with monitor_corpus(arguments, hold, adds_files=True) as monitor:
+    with monitor_corpus(arguments, hold, None) as monitor:
         monitor.check_contracts()
         assert not (directory / "scan-pending").exists()
         assert monitor._corpus.count_contracts() == expected_count
@@ -52,7 +54,7 @@ def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
         return iter([False])
 
     def interrupt_trainer():
-        with monitor_corpus(arguments, UpdateHold(arguments.directory), adds_files=True):
+        with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
             is_blocked.wait()
             raise KeyboardInterrupt
 
@@ -62,3 +64,34 @@ def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
         interrupt_trainer()
     assert is_blocked.is_set()
     is_released.set()
+
+
+def list_texts(corpus):
+    return {corpus.get_record(key)["text"] for side in (False, True) for key in corpus.list_passages(side)}
+
+
+def test_data_link_with_a_new_target_withdraws_the_missing_contracts(arguments, tmp_path):
+    (export := tmp_path / "export").mkdir()
+    for name in ("lease", "new"):
+        (export / f"{name}.txt").write_text(name)
+    (link := tmp_path / "current").symlink_to(arguments.data)
+    arguments.data, hold = link, UpdateHold(arguments.directory)
+    with monitor_corpus(arguments, hold, None) as monitor:
+        (tmp_path / "next").symlink_to(export)
+        (tmp_path / "next").replace(link)
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+        assert list_texts(monitor._corpus) == {"lease"}
+
+
+def test_scan_of_another_command_does_not_change_the_files_of_a_run(arguments):
+    hold = UpdateHold(arguments.directory)
+    with monitor_corpus(arguments, hold, None) as monitor:
+        (arguments.directory / "discard-residual").unlink()
+    (arguments.data / "new.txt").write_text("new")
+    with open_corpus(argparse.Namespace(**vars(arguments) | {"scan_only": True, "exclude": ["lease.txt"]})):
+        pass
+    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+        assert list_texts(monitor._corpus) == {"lease", "record"}
+    assert not (arguments.directory / "discard-residual").exists()

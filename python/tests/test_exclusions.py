@@ -16,6 +16,7 @@ from sparsemerge.documents import fingerprints
 from sparsemerge.errors import SparsemergeError
 
 EXCLUSIONS_PATH = Path("member/exclusions.txt")
+FILE_KEYS = {}  # Of the last scan, by member directory.
 
 
 @pytest.fixture(autouse=True)
@@ -46,7 +47,9 @@ def create_link(path, target):
 
 def scan_texts(*patterns, data="data", directory="member", adds_files=True):
     arguments = argparse.Namespace(data=Path(data), directory=Path(directory), exclude=list(patterns), scan_only=False)
-    with open_corpus(arguments, adds_files) as corpus:
+    file_keys = None if adds_files else FILE_KEYS[Path(directory).resolve()]
+    with open_corpus(arguments, file_keys) as corpus:
+        FILE_KEYS[Path(directory).resolve()] = corpus.list_file_keys()
         return {corpus.get_record(key)["text"] for side in (False, True) for key in corpus.list_passages(side)}
 
 

@@ -10,7 +10,8 @@ from collections.abc import Iterator
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
-from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.corpus import Corpus, FileKeys
+from sparsemerge.documents.listing import resolve_data_directory
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
 
@@ -21,12 +22,17 @@ PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
 
 
 @contextlib.contextmanager
-def monitor_corpus(arguments: argparse.Namespace, hold: UpdateHold, adds_files: bool) -> Iterator["CorpusMonitor"]:
-    """Scans the contracts and records withdrawals. The corpus stays locked and monitored until the context ends."""
+def monitor_corpus(
+    arguments: argparse.Namespace, hold: UpdateHold, file_keys: FileKeys | None
+) -> Iterator["CorpusMonitor"]:
+    """Scans the contracts and records withdrawals. The corpus stays locked and monitored until the context ends.
+
+    `file_keys` are those of an earlier monitor of the same run, or None to read all files.
+    """
     hold.begin_scan()
     exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
     with (
-        open_corpus(arguments, adds_files=adds_files, waits=True) as corpus,
+        open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
         contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, hold)) as monitor,
     ):
         monitor.record_scan()
@@ -39,6 +45,9 @@ class CorpusMonitor:
 
     The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `hold` at a
     change. Only the trainer's thread scans, because it reads the corpus.
+
+    Attributes:
+        file_keys: The files that later scans may read. Other commands change the corpus between two monitors.
     """
 
     def __init__(self, arguments: argparse.Namespace, corpus: Corpus, exclusions: list[str], hold: UpdateHold) -> None:
@@ -46,6 +55,7 @@ class CorpusMonitor:
         self._corpus = corpus
         self._exclusions = exclusions
         self._hold = hold
+        self.file_keys = corpus.list_file_keys()
         self._thread: threading.Thread | None = None
         self._stop_request = threading.Event()
 
@@ -80,12 +90,13 @@ class CorpusMonitor:
         if any(self._corpus.iterate_file_checks()):
             self._scan_files()
             if self._corpus.drop_changed_files():
+                self.file_keys = self._corpus.list_file_keys()
                 report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
         return record_contracts(directory, self._corpus.list_digests())
 
     def end_scan(self) -> None:
-        """Follows record_scan. Ends the hold, unless a pattern was added during the scan, and starts the thread."""
-        if not self._has_new_pattern():
+        """Follows record_scan. Ends the hold, unless a pattern or the link of --data is new, and starts the thread."""
+        if not self._is_selection_changed():
             self._hold.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
@@ -102,15 +113,18 @@ class CorpusMonitor:
         # A deleted pattern applies until the next start, at which the agent detects a lost file.
         self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
         problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
-        scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, adds_files=False)
+        scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
+        self.file_keys = self._corpus.list_file_keys()
 
     def _find_change(self, corpus: Corpus) -> bool:
         for is_changed in corpus.iterate_file_checks():
             if is_changed or self._stop_request.is_set():
                 return is_changed
-        return self._has_new_pattern()
+        return self._is_selection_changed()
 
-    def _has_new_pattern(self) -> bool:
+    def _is_selection_changed(self) -> bool:
+        if resolve_data_directory(self._arguments.data) != self._corpus.data_directory:  # A link has another target.
+            return True
         return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
 
     def _wait_for_change(self) -> None:

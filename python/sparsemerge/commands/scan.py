@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import filelock
 
 from sparsemerge.documents.contracts import Contract, is_json_lines
-from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import check_exclusions, record_covered_files, select_files
@@ -70,7 +70,9 @@ def run_scan(arguments: argparse.Namespace) -> None:
 
 
 @contextlib.contextmanager
-def open_corpus(arguments: argparse.Namespace, adds_files: bool = True, waits: bool = False) -> Iterator[Corpus]:
+def open_corpus(
+    arguments: argparse.Namespace, file_keys: FileKeys | None = None, waits: bool = False
+) -> Iterator[Corpus]:
     """Locks and updates the corpus in the member directory. Raises SparsemergeError if it is empty.
 
     With `waits`, a corpus that another process has locked is awaited instead of refused.
@@ -86,7 +88,7 @@ def open_corpus(arguments: argparse.Namespace, adds_files: bool = True, waits: b
         lock = file_lock.acquire()
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
         exclusions = list_exclusions(arguments) if arguments.scan_only else store_exclusions(arguments)
-        scan_contracts(corpus, arguments.data, exclusions, directory / PROBLEMS_FILE_NAME, adds_files)
+        scan_contracts(corpus, arguments.data, exclusions, directory / PROBLEMS_FILE_NAME, file_keys)
         yield corpus
 
 
@@ -109,10 +111,14 @@ def list_exclusions(arguments: argparse.Namespace) -> list[str]:
 
 
 def scan_contracts(
-    corpus: Corpus, data_path: Path, exclusions: list[str], problems_path: Path | None, adds_files: bool = True
+    corpus: Corpus,
+    data_path: Path,
+    exclusions: list[str],
+    problems_path: Path | None,
+    file_keys: FileKeys | None = None,
 ) -> None:
     """Updates `corpus` and calls report_scan."""
-    corpus.scan_files(data_path, exclusions, adds_files)
+    corpus.scan_files(data_path, exclusions, file_keys)
     report_scan(corpus, data_path, problems_path)
 
 

@@ -136,6 +136,7 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
 
     # Only the main process has a selection and a monitor.
     selections: list[RunSelection] = []
+    monitors: list[CorpusMonitor] = []
     run_id = ""
 
     def train_in_run(member: Member) -> None:
@@ -143,9 +144,10 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
         with contextlib.ExitStack() as resources:
             member.announce_preparation()
             adds_files = not run_id or member.get_status().get("run_id", run_id) != run_id
-            monitors: list[CorpusMonitor] = []
+            file_keys = monitors[0].file_keys if monitors and not adds_files else None
+            monitors.clear()
             processes.run_on_main(
-                lambda: monitors.append(resources.enter_context(monitor_corpus(arguments, hold, adds_files)))
+                lambda: monitors.append(resources.enter_context(monitor_corpus(arguments, hold, file_keys)))
             )
             run = member.get_run()
             if not processes.run_on_main(lambda: selections[0].join_run(run)):

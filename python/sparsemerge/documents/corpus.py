@@ -26,7 +26,7 @@ from numpy.typing import NDArray
 
 from sparsemerge.documents.contracts import Contract, decode_record
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import select_files
+from sparsemerge.documents.listing import resolve_data_directory, select_files
 from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
@@ -100,6 +100,8 @@ PRAGMA temp_store = FILE; CREATE INDEX IF NOT EXISTS samples_by_key ON samples (
 PRAGMA temp_store = MEMORY;
 """
 
+FileKeys = NDArray[numpy.int64]  # Sorted.
+
 
 @dataclasses.dataclass(frozen=True)
 class CorpusSummary:
@@ -124,6 +126,7 @@ class Corpus:
 
     def __init__(self, database_path: Path) -> None:
         self._path, self.directory = database_path, database_path.parent
+        self.data_directory = ""  # The real path of the last scan's root.
         try:
             self._database = _open_database(database_path)
         except sqlite3.DatabaseError as error:
@@ -133,17 +136,25 @@ class Corpus:
         """Closes the database."""
         self._database.close()
 
-    def scan_files(self, root: Path, exclusions: Sequence[str] = (), adds_files: bool = True) -> CorpusSummary:
+    def scan_files(
+        self, root: Path, exclusions: Sequence[str] = (), file_keys: FileKeys | None = None
+    ) -> CorpusSummary:
         """Reads new and changed files, and forgets removed and excluded ones. An interrupted scan resumes.
 
-        Without `adds_files`, a file that has no contract in the corpus is reported instead of read.
+        With `file_keys`, a result of list_file_keys, all other files are reported instead of read.
         """
         with self._update_contracts():
             scan = self._query_number("SELECT max(scan) FROM files") + 1
+            self.data_directory = resolve_data_directory(root)
             items = select_files(root, exclusions, self.directory, is_review=False)
-            self._add_files(self._list_changed_files(items, scan, adds_files), scan)
+            self._add_files(self._list_changed_files(items, scan, file_keys), scan)
             self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
         return self.compute_summary()
+
+    def list_file_keys(self) -> FileKeys:
+        """Identifies the files with contracts by their paths below the root, which can be a link that changes."""
+        rows = self._database.execute("SELECT path FROM files WHERE contract_count")
+        return numpy.sort(numpy.fromiter((self._compute_file_key(path) for (path,) in rows), numpy.int64))
 
     def compute_summary(self) -> CorpusSummary:
         """Counts the contracts and problems of the last scan."""
@@ -261,11 +272,14 @@ class Corpus:
             for _, file_id, path, signature in rows:
                 yield file_id, _get_signature(path, resolve_directory) != signature
 
+    def _compute_file_key(self, path: bytes) -> int:
+        return _compute_key(ascii(path.removeprefix(os.fsencode(self.data_directory)).lstrip(b"/")), "path")
+
     def _query_number(self, query: str, *parameters: object) -> int:
         return self._database.execute(query, parameters).fetchone()[0] or 0
 
     def _list_changed_files(
-        self, items: Iterable[Path | Problem], scan: int, adds_files: bool
+        self, items: Iterable[Path | Problem], scan: int, file_keys: FileKeys | None
     ) -> Iterator[Path | Problem]:
         """Omits the files that need not be read again, and marks them as seen by `scan`."""
         query = """SELECT id, signature, contract_count,
@@ -278,11 +292,11 @@ class Corpus:
             row = self._database.execute(query, [os.fsencode(item)]).fetchone()
             file_id, signature, contract_count, is_unreadable = row or (None, None, 0, False)
             is_changed = signature != _get_signature(os.fsencode(item), resolve_directory)
-            may_be_read = adds_files or contract_count
+            may_be_read = file_keys is None or _has_key(file_keys, self._compute_file_key(os.fsencode(item)))
             # A file that could not be read is tried again, because the cause may have been temporary.
             if may_be_read and (is_changed or is_unreadable):
                 yield item
-            elif is_changed:
+            elif is_changed or (contract_count and not may_be_read):  # Another command may have read it.
                 yield Problem(str(item), "skipped", "it is new to the running trainer, and is read at the next start")
             else:
                 self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
@@ -433,6 +447,10 @@ def _get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os
     except OSError:
         return ""  # read_file reports the cause.
     return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns} {zlib.crc32(location)}"
+
+
+def _has_key(keys: FileKeys, key: int) -> bool:
+    return bool(keys.searchsorted(key, "right") > keys.searchsorted(key))
 
 
 def _compute_key(text: str, kind: str) -> int:

@@ -103,6 +103,11 @@ def select_files(
     return _report_progress(walker)
 
 
+def resolve_data_directory(root: Path) -> str:
+    """Returns the directory below which select_files gives its paths, except for a review."""
+    return os.path.realpath(root if root.is_dir() else root.parent)
+
+
 def record_covered_files(root: Path, patterns: Sequence[str], own_directory: Path) -> None:
     """Stores what those of `patterns` that no scan has matched cover now. select_files reports any errors."""
     if exclusions := [exclusion for exclusion in load_exclusions(own_directory, patterns) if not exclusion.roots]:

@@ -107,8 +107,8 @@ def train_on_corpus(
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
             run_on_main(functools.partial(checkpoint.record_round, member.get_status()))
-            record.passage_count = encoder.passage_count
-            current_round.epoch_count = record.passage_count * count_processes() / epoch_length
+            passage_count = encoder.passage_count - record.passage_count
+            current_round.epoch_count = record.add_passages(passage_count, epoch_length / count_processes())
             record.step_count += current_round.step_count
             record.training_seconds += current_round.training_seconds
             record.write_file(member.directory)

@@ -13,7 +13,13 @@ FORMAT_VERSION = 1
 
 @dataclasses.dataclass
 class RunRecord:
-    """`epoch` and `batch_index` are the position in a Trainer's data. The file may be lost, so it is not fsynced."""
+    """The file may be lost, so it is not fsynced.
+
+    Attributes:
+        epoch: With `batch_index`, the position in a Trainer's data. It continues in the next run.
+        start_epoch: With `start_batch_index`, that position at the run's start.
+        pass_count: Over the built-in trainer's corpus, which can change. Releases before 0.5.0 did not store it.
+    """
 
     run_id: str
     version: int = 0
@@ -22,6 +28,9 @@ class RunRecord:
     passage_count: float = 0
     epoch: int = 0
     batch_index: int = 0
+    start_epoch: int = 0
+    start_batch_index: int = 0
+    pass_count: float | None = None
     format_version: int = FORMAT_VERSION
 
     @classmethod
@@ -37,9 +46,23 @@ class RunRecord:
 
     @classmethod
     def resume_run(cls, directory: Path, run_id: str) -> "RunRecord":
-        """Returns the directory's record if it is of `run_id`, and otherwise a new one."""
-        record = cls.read_file(directory)
-        return record if record and record.run_id == run_id else cls(run_id)
+        """Returns the directory's record if it is of `run_id`, and otherwise a new one at the same position."""
+        record = cls.read_file(directory) or cls(run_id)
+        if record.run_id == run_id:
+            return record
+        epoch, batch_index = record.epoch, record.batch_index
+        return cls(run_id, epoch=epoch, batch_index=batch_index, start_epoch=epoch, start_batch_index=batch_index)
+
+    def count_completed_epochs(self) -> int:
+        """Returns the complete passes over a Trainer's data in this run."""
+        return self.epoch - self.start_epoch - (self.batch_index < self.start_batch_index)
+
+    def add_passages(self, passage_count: float, epoch_length: float) -> float:
+        """Counts a round's passages as a share of `epoch_length`, which is per process. Returns `pass_count`."""
+        earlier_count = self.passage_count / epoch_length if self.pass_count is None else self.pass_count
+        self.passage_count += passage_count
+        self.pass_count = earlier_count + passage_count / epoch_length
+        return self.pass_count
 
     def write_file(self, directory: Path) -> None:
         """Replaces the directory's record. Only the main process writes."""
