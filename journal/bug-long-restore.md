@@ -11,4 +11,6 @@ which deleted them after 10 s and fetched them again, with a goroutine for each.
 A backup stays with its replica; if that is lost, it takes a new state from another and keeps the blobs that it has.
 With 86,400 manifests of 750 bytes, and three coordinators on four cores of a busy machine, one restore took 75 s and one backup 46 s.
 
+The other part of a backup does not grow with the run. With 400 members, 40M parameters and four rounds it had 796 MB; the restore took 3.6 s on the same kind of machine, and exported the same adapter.
+
 **Test.** `TestStagedBlobsExpireOnlyAfterTheLastUpload`, and `TestLongHistoryIsRestoredAndBackedUp`, whose size `SPARSEMERGE_MANIFEST_COUNT` sets. It also kills replicas during backups; no test lets a payload expire meanwhile.

@@ -9,7 +9,7 @@
 **Fix.** Each confirmed command writes a file to `member-changes/` in the cluster directory. The restore command carries those that are newer than the backup,
 and the state machine applies them in the same entry, so no revoked key is valid in between. A repeated invitation has no token, because the original may have been used.
 
-**Cost.** A new stored format, version 1. A reinvited member needs another invitation. The order of a record and a backup comes from the operator's wall clock.
+**Cost.** A new stored format, version 1. A reinvited member needs another invitation. The cluster's [count of commands](bug-restore-trusts-operator-clocks.md) orders a record and a backup.
 A member's own `rotate-key` never passes through the operator's machine, so it has [a record of its own](bug-restore-undoes-key-rotation.md).
 
 **Test.** `TestChangesToMembersOutlastRestore`.

@@ -174,7 +174,7 @@ func newRunUpdateCommand() *cobra.Command {
 		if run, err = cluster.UpdateRun(ctx, run, settings); err != nil {
 			return err
 		}
-		if err := cluster.RecordRunSettings(run.ID, run.Settings); err != nil {
+		if err := cluster.ClearContinuation(); err != nil {
 			return err
 		}
 		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %s trained.\nThe run is %s.",
@@ -188,6 +188,9 @@ func newRunControlCommand(action protocol.RunAction, summary string) *cobra.Comm
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		run, err := cluster.ControlRun(ctx, action)
 		if err != nil {
+			return err
+		}
+		if err := cluster.ClearContinuation(); err != nil {
 			return err
 		}
 		return printMessage(command, run, "Run %q is %s at version %d.", run.Name, run.State, run.Version)

@@ -23,16 +23,18 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 	command.setContent(content)
 	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		attempt := command
-		var count uint64
+		var count, number uint64
 		err := c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteCommandCount), func(content []byte) error { return json.Unmarshal(content, &count) })
 		switch {
 		case err == nil:
 			attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, count)
+			number = count + 1
 		case !errors.Is(err, ErrUnknownRoute):
 			return err
 		case hasSettings:
 			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; upgrade the one at %s", address)
 		}
+		notifyCommandObserver(ctx, number)
 		return c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
 	})
 }

@@ -44,6 +44,8 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}
-	restore := &round.Restore{State: backup.State, MemberChanges: backup.MemberChanges, KeyRecords: backup.KeyRecords, RunSettings: backup.RunSettings}
+	restore := &round.Restore{
+		State: backup.State, MemberChanges: backup.MemberChanges, KeyRecords: backup.KeyRecords, RunSettings: backup.RunSettings, CommandCount: backup.CommandCount,
+	}
 	return c.executeOperatorCommand(call, &round.Command{Restore: restore}, blobs...)
 }

@@ -1,15 +1,23 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
 
-const viewTimeout = 30 * time.Second
+const (
+	viewTimeout = 30 * time.Second
+	// membershipCheckInterval is far below the time that a new coordinator needs to replace the old one.
+	membershipCheckInterval = 100 * time.Millisecond
+)
 
 // handleView returns the view once its tag differs from the client's. The state only moves forward from the barrier
 // at the start of the request, so the answer is linearizable whenever it is sent.
@@ -73,11 +81,26 @@ func (c *coordinator) readView(call *apiCall) (view protocol.View, descriptor *p
 		}
 		view, descriptor = state.BuildView(member, elapsed)
 	})
+	view.Coordinators = c.listCoordinators()
+	view.Tag += "." + digest.ComputeSHA256(fmt.Append(nil, slices.Sorted(slices.Values(view.Coordinators)))).String()[:8]
 	return view, descriptor, err
 }
 
+// newMembershipTask wakes the view requests when the coordinators change. A member whose only coordinator is replaced
+// can learn the new address only from the old one, before its removal.
+func (c *coordinator) newMembershipTask() task {
+	var previous []string
+	return task{name: "announce coordinators", getInterval: func() time.Duration { return membershipCheckInterval }, step: func(context.Context) error {
+		if current := c.listCoordinators(); !slices.Equal(current, previous) {
+			previous = current
+			c.machine.wakeWatchers()
+		}
+		return nil
+	}}
+}
+
 func (c *coordinator) completeView(view protocol.View, descriptor *protocol.Descriptor) (protocol.View, error) {
-	view.Coordinators, view.Caches = c.listCoordinators(), c.listCaches()
+	view.Caches = c.listCaches()
 	if descriptor == nil {
 		return view, nil
 	}

@@ -192,7 +192,7 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 	}
 	backup := protocol.Backup{State: state, Blobs: index.Blobs, KeyRecords: protocol.KeyRecords{}}
 	if err := o.addRecordedChanges(&backup, index.Time); err != nil {
-		return RestoreSummary{}, fmt.Errorf("a record of a change to members is unreadable, so nothing was restored: %w", err)
+		return RestoreSummary{}, fmt.Errorf("the state or a record of a change to members is unreadable, so nothing was restored: %w", err)
 	}
 	for _, address := range o.Cluster.ListCoordinators() {
 		records, err := o.Client.GetKeyRecords(ctx, address)
@@ -201,6 +201,10 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 				"start or repair it, and repeat the command: %w", address, err)
 		}
 		backup.KeyRecords.AddRecords(records)
+	}
+	// The next restore must continue above this count.
+	if err := writeRecord(o.newRecordPath(), memberRecord{Number: backup.CommandCount}); err != nil {
+		slog.Warn("the restore is not recorded in the cluster directory; after it, make a new backup and restore no earlier one", "error", err)
 	}
 	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: len(backup.MemberChanges)}
 	return summary, o.Client.RestoreBackup(ctx, backup, blobs[1:]...)

@@ -59,7 +59,9 @@ func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, selected pro
 		return nil, err
 	}
 	run := status.Runs[len(status.Runs)-1]
-	if hasEnded(run) || run.State == protocol.RunStopping || (selected != run.ID && selected != record.Previous) {
+	// The remedy for a paused or damaged run is another continuation.
+	needsRemedy := run.State == protocol.RunPaused || run.LossRegression != nil
+	if hasEnded(run) || run.State == protocol.RunStopping || needsRemedy || (selected != run.ID && selected != record.Previous) {
 		return nil, nil
 	}
 	return &run, nil

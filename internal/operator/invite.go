@@ -2,7 +2,7 @@ package operator
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -51,13 +51,13 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 			Name: invitee.Name, ContractCount: invitee.ContractCount, TokenDigest: digest.ComputeSHA256([]byte(token)), ExpiresAt: expiry, Reinvite: options.Reinvite,
 		}
 	}
-	if err := o.Client.InviteMembers(ctx, requests); err != nil {
-		return nil, err
-	}
-	if err := o.recordMemberChanges(changes...); err != nil && options.Reinvite {
-		return nil, fmt.Errorf("the old keys are invalid, but a restore would undo that; repeat the command once the cluster directory is writable: %w", err)
+	err := o.sendRecordedCommand(ctx, memberRecord{Changes: changes, AddsMembers: !options.Reinvite}, func(ctx context.Context) error {
+		return o.Client.InviteMembers(ctx, requests)
+	})
+	if errors.Is(err, errNotRecorded) && !options.Reinvite {
+		slog.Warn("the invitations are valid, but not recorded in the cluster directory", "error", err)
 	} else if err != nil {
-		slog.Warn("the invitations are not recorded in the cluster directory", "error", err)
+		return nil, err
 	}
 	return invitations, nil
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -19,17 +18,21 @@ func NormalizeName(name string) string {
 
 // ChangeMember applies change and returns the member's status afterwards.
 func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChange) (protocol.MemberStatus, error) {
-	if err := o.Client.ChangeMember(ctx, change); err != nil {
+	if err := o.SendMemberChange(ctx, change); err != nil {
 		return protocol.MemberStatus{}, err
-	}
-	if err := o.recordMemberChanges(change); err != nil {
-		return protocol.MemberStatus{}, fmt.Errorf("the change has taken effect, but a restore would undo it; repeat the command once the cluster directory is writable: %w", err)
 	}
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {
 		return protocol.MemberStatus{}, err
 	}
 	return findMember(status.Members, change.Name)
+}
+
+// SendMemberChange applies change, and records it for a restore.
+func (o *Operator) SendMemberChange(ctx context.Context, change protocol.MemberChange) error {
+	return o.sendRecordedCommand(ctx, memberRecord{Changes: []protocol.MemberChange{change}}, func(ctx context.Context) error {
+		return o.Client.ChangeMember(ctx, change)
+	})
 }
 
 func findMember(members []protocol.MemberStatus, name string) (protocol.MemberStatus, error) {

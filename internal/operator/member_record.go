@@ -1,87 +1,151 @@
 package operator
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
 )
 
 const (
-	// memberRecordDirectory, in the cluster directory, has one file for each confirmed command that changed members or settings.
+	// memberRecordDirectory, in the cluster directory, has one file for each command that may have changed members or settings.
 	// It outlives the coordinators' disks, so that a restore can repeat the commands that the backup lacks.
 	memberRecordDirectory     = "member-changes"
 	memberRecordFormatVersion = 1
+	// restoreCountStep exceeds the commands of any cluster, so the numbers after a restore exceed those of every earlier backup.
+	restoreCountStep = 1 << 32
 )
+
+// errNotRecorded accompanies a command that has taken effect.
+var errNotRecorded = errors.New("the change has taken effect, but a restore would undo it; repeat the command once the cluster directory is writable")
 
 type memberRecord struct {
 	FormatVersion int `json:"format_version"`
-	// Time is after the command's commit, so a backup that started later includes the command.
-	Time        time.Time                               `json:"time"`
+	// Number is at least the cluster's count of commands after this one, so a backup with that count has its outcome.
+	// Releases before 0.5.0 have no count, and Time orders their records.
+	Number uint64    `json:"number,omitzero"`
+	Time   time.Time `json:"time"`
+	// IsUnconfirmed is true if the command ended without the cluster's response.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitzero"`
+	// AddsMembers is true if Changes are first invitations, which replace no key.
+	AddsMembers bool                                    `json:"adds_members,omitzero"`
 	Changes     []protocol.MemberChange                 `json:"changes"`
 	RunSettings map[protocol.RunID]protocol.RunSettings `json:"run_settings,omitempty"`
 }
 
-func (o *Operator) recordMemberChanges(changes ...protocol.MemberChange) error {
-	return o.writeRecord(memberRecord{Changes: changes})
+// sendRecordedCommand writes record before each attempt of send, because a command can take effect without a response.
+func (o *Operator) sendRecordedCommand(ctx context.Context, record memberRecord, send func(context.Context) error) error {
+	path := o.newRecordPath()
+	record.IsUnconfirmed = true
+	err := send(client.WithCommandObserver(ctx, func(number uint64) {
+		record.Number = max(record.Number, number)
+		_ = writeRecord(path, record) // That must not delay a revocation. The last write reports the error.
+	}))
+	if err != nil {
+		if protocol.IsConclusive(err) {
+			_ = os.Remove(path) // A remaining record stays unconfirmed.
+		}
+		return err
+	}
+	record.IsUnconfirmed = false
+	if err := writeRecord(path, record); err != nil {
+		return fmt.Errorf("%w: %w", errNotRecorded, err)
+	}
+	return nil
 }
 
-func (o *Operator) writeRecord(record memberRecord) error {
+func (o *Operator) newRecordPath() string {
+	return filepath.Join(o.Directory, memberRecordDirectory, fmt.Sprintf("%s-%.8s.json", identity.GetWallTime().Format("20060102T150405Z"), rand.Text()))
+}
+
+func writeRecord(path string, record memberRecord) error {
 	record.FormatVersion, record.Time = memberRecordFormatVersion, identity.GetWallTime()
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	directory := filepath.Join(o.Directory, memberRecordDirectory)
-	if err := durable.MakeDirectory(directory); err != nil {
+	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%.8s.json", record.Time.Format("20060102T150405Z"), rand.Text())), content)
+	return durable.WriteFile(path, content)
 }
 
-// addRecordedChanges adds to backup the changes that were recorded from start on, oldest first.
-func (o *Operator) addRecordedChanges(backup *protocol.Backup, start time.Time) error {
+// readRecords returns the records, oldest first.
+func (o *Operator) readRecords() (records []memberRecord, _ error) {
 	directory := filepath.Join(o.Directory, memberRecordDirectory)
 	files, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
-	var records []memberRecord
 	for _, file := range files {
 		if isRecord, _ := filepath.Match("[0-9]*.json", file.Name()); !isRecord {
 			continue
 		}
 		record, err := durable.ReadIndexFile[memberRecord](filepath.Join(directory, file.Name()), "sparsemerge member", memberRecordFormatVersion)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if !record.Time.Before(start) {
-			records = append(records, record)
-		}
+		records = append(records, record)
 	}
-	slices.SortStableFunc(records, func(left, right memberRecord) int { return left.Time.Compare(right.Time) })
-	backup.RunSettings = map[protocol.RunID]protocol.RunSettings{}
-	for _, record := range records {
-		backup.MemberChanges = append(backup.MemberChanges, record.Changes...)
-		maps.Copy(backup.RunSettings, record.RunSettings)
-	}
-	return nil
+	slices.SortStableFunc(records, func(left, right memberRecord) int {
+		return cmp.Or(cmp.Compare(left.Number, right.Number), left.Time.Compare(right.Time))
+	})
+	return records, nil
 }
 
-// RecordRunSettings notes the confirmed settings of run, so that a restore does not lower a safeguard such as minimum_updates.
-func (o *Operator) RecordRunSettings(run protocol.RunID, settings protocol.RunSettings) error {
-	if err := o.writeRecord(memberRecord{RunSettings: map[protocol.RunID]protocol.RunSettings{run: settings}}); err != nil {
-		return fmt.Errorf("the settings have taken effect, but a restore would undo them; repeat the command once the cluster directory is writable: %w", err)
+// isInBackup reports whether state, which was copied at backupTime, has the outcome of the record's command.
+func (r memberRecord) isInBackup(state *round.State, backupTime time.Time) bool {
+	if r.Number == 0 || (r.Number == 1 && !state.HasFormat(round.ResultFormatVersion)) { // The count stays 0 until the upgrade.
+		return r.Time.Before(backupTime)
+	}
+	return r.Number <= state.CommandCount
+}
+
+// isRepeatable excludes an unconfirmed command that would end a restriction, or that the cluster may have refused.
+func (r memberRecord) isRepeatable() bool {
+	isReinstatement := func(change protocol.MemberChange) bool { return change.Action == protocol.ActionReinstate }
+	return !r.IsUnconfirmed || (!r.AddsMembers && r.RunSettings == nil && !slices.ContainsFunc(r.Changes, isReinstatement))
+}
+
+// addRecordedChanges adds to backup the changes that its state lacks, oldest first, and the count of commands to continue from.
+func (o *Operator) addRecordedChanges(backup *protocol.Backup, backupTime time.Time) error {
+	state, err := round.ParseState(backup.State)
+	if err != nil {
+		return err
+	}
+	records, err := o.readRecords()
+	if err != nil {
+		return err
+	}
+	backup.RunSettings, backup.CommandCount = map[protocol.RunID]protocol.RunSettings{}, state.CommandCount+restoreCountStep
+	for _, record := range records {
+		backup.CommandCount = max(backup.CommandCount, record.Number+restoreCountStep)
+		if record.isInBackup(state, backupTime) {
+			continue
+		}
+		if record.IsUnconfirmed {
+			slog.Warn("a command since the backup got no response; check its members or settings after the restore", "time", record.Time,
+				"changes", record.Changes, "runs", slices.Collect(maps.Keys(record.RunSettings)), "is_repeated", record.isRepeatable())
+		}
+		if record.isRepeatable() {
+			backup.MemberChanges = append(backup.MemberChanges, record.Changes...)
+			maps.Copy(backup.RunSettings, record.RunSettings)
+		}
 	}
 	return nil
 }

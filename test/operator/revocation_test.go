@@ -93,8 +93,9 @@ func TestRemovedAggregatorThatKeepsRunningMergesNothing(t *testing.T) {
 	require.Zero(t, trainRound().LastPublication.EntryCounts[removed.Address])
 	require.True(t, removed.IsRunning())
 
-	// A new aggregator may get the same name.
+	// A new aggregator may get the same name once the directory is deleted.
 	removed.KillProcess()
+	require.NoError(t, os.RemoveAll(removed.Directory))
 	added := runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress())
 	require.Equal(t, removed.Name, added.Name)
 	c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))

@@ -18,6 +18,8 @@ type Restore struct {
 	KeyRecords protocol.KeyRecords `json:"key_records,omitempty"`
 	// RunSettings replace those of the backup, from which `run continue` would otherwise start.
 	RunSettings map[protocol.RunID]protocol.RunSettings `json:"run_settings,omitempty"`
+	// CommandCount raises that of the backup, so that later commands do not reuse the numbers of lost ones.
+	CommandCount uint64 `json:"command_count,omitzero"`
 }
 
 func (c *Restore) computeDecision(s *State, command *Command) (decision, error) {
@@ -34,7 +36,9 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 			restored.upgradeFormat(s.FormatVersion)
 		}
 		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
-		*s = *restored
+		if *s = *restored; s.HasFormat(ResultFormatVersion) {
+			s.CommandCount = max(s.CommandCount, c.CommandCount)
+		}
 		for _, run := range s.Runs {
 			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
 				run.uncountSavedUpdates()

@@ -58,7 +58,7 @@ func (Receipt) getSigningContext() string { return "sparsemerge receipt\n" }
 
 // View is one member's linearizable view of the current run. Its fields other than Descriptor are protected by TLS only.
 type View struct {
-	// Tag changes when the run state, version, round state, revocations, the member's state or its hold changes.
+	// Tag changes when the run state, version, round state, coordinators, revocations, the member's state or its hold changes.
 	Tag          string   `json:"tag"`
 	Coordinators []string `json:"coordinators"`
 	// Caches are the aggregators that serve RouteCacheBlob. A change does not change Tag.

@@ -258,6 +258,8 @@ type Backup struct {
 	KeyRecords KeyRecords `json:"key_records,omitempty"`
 	// RunSettings, in a restore, has the latest settings of each run that the operator has updated since the backup.
 	RunSettings map[RunID]RunSettings `json:"run_settings,omitempty"`
+	// CommandCount, in a restore, is the least count of the restored state.
+	CommandCount uint64 `json:"command_count,omitzero"`
 }
 
 // AuditRecord is one entry of the audit log.

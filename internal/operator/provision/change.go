@@ -3,6 +3,7 @@ package provision
 import (
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -17,7 +18,12 @@ func AddAggregator(directory string, server config.Server) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
-	server.ID = getNextID(cluster.Aggregators)
+	// A removed aggregator may still run from its directory, and would load a new certificate there.
+	for server.ID = getNextID(cluster.Aggregators); ; server.ID++ {
+		if _, err := os.Stat(describeNode(directory, identity.RoleAggregator, server).Directory); err != nil {
+			break
+		}
+	}
 	cluster.Aggregators = append(cluster.Aggregators, server)
 	return describeNode(directory, identity.RoleAggregator, server), saveCluster(directory, cluster)
 }

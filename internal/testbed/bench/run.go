@@ -93,6 +93,7 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 	}
 	if err == nil && s.Cluster == nil {
 		err = s.Workload.ReleaseCluster(ctx)
+		s.isReleased = err == nil
 	}
 	if err != nil {
 		s.Workload.Checker.ReportViolation(history.Availability, "final checks: %v", err)

@@ -46,6 +46,8 @@ type Session struct {
 	options Options
 	agents  []*localcluster.Process
 	sampler *sampler
+	// isReleased is true once the run and the members on a given cluster have ended.
+	isReleased bool
 }
 
 // StartSession sets a benchmark up. The caller must call Close.
@@ -140,7 +142,7 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	}, process.StartProcess()
 }
 
-// Close ends every process that the session started and releases its disks.
+// Close ends every process that the session started and releases its disks. On a given cluster, it ends its run and members.
 func (s *Session) Close() (err error) {
 	if s.sampler != nil {
 		s.sampler.stop()
@@ -153,6 +155,10 @@ func (s *Session) Close() (err error) {
 	}
 	if s.Cluster != nil {
 		err = s.Cluster.Close()
+	} else if s.Workload != nil && !s.isReleased {
+		ctx, cancel := context.WithTimeout(context.Background(), finalCheckTimeout)
+		defer cancel()
+		err = s.Workload.ReleaseCluster(ctx)
 	}
 	if s.options.Injector != nil {
 		err = errors.Join(err, s.options.Injector.Close())

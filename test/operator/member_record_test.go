@@ -1,0 +1,115 @@
+package operator_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator"
+	"sparsemerge/internal/platform/identity"
+)
+
+func TestRestoreOrdersChangesWithoutClocks(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	runWithClockOffset := func(offset string, arguments ...string) {
+		command := c.newCommand(arguments...)
+		command.Env = append(command.Env, identity.ClockOffsetVariable+"="+offset)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	for _, name := range []string{"revoked", "suspended", "unchanged"} {
+		c.enrolMember(name, name, "--contracts", "100")
+	}
+	runWithClockOffset("10m", "cluster", "backup", "ahead")
+	runWithClockOffset("-10m", "cluster", "backup", "behind")
+	c.runCommand("member", "revoke", "revoked")
+	runWithClockOffset("20m", "member", "reinstate", "suspended")
+	c.runCommand("member", "suspend", "suspended")
+	expected := c.getMembersByName()
+	for _, backup := range []string{"ahead", "behind"} {
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", backup)
+		require.Equal(t, expected, c.getMembersByName(), backup)
+	}
+}
+
+// Neither later backup has the revocation, although each has counted more commands.
+func TestChangeAfterARestoreOutlastsTheRestoreOfALaterBackup(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.enrolMember("first", "first", "--contracts", "100")
+	c.writeAdapter("initial")
+	c.runCommand("cluster", "backup", "early")
+	laterBackups := []string{"before-restore", "after-restore"}
+	for _, backup := range laterBackups {
+		c.createRun("initial")
+		for _, action := range []string{"pause", "resume", "pause", "resume"} {
+			c.runCommand("run", action)
+		}
+		c.runCommand("cluster", "backup", backup)
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", "early")
+	}
+	c.runCommand("member", "revoke", "first")
+	for _, backup := range laterBackups {
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", backup)
+		require.Equal(t, protocol.MemberRevoked, c.getMembersByName()["first"].State, backup)
+	}
+}
+
+// interruptingTransport calls interrupt in place of returning the response to a command.
+type interruptingTransport struct {
+	http.RoundTripper
+	interrupt context.CancelFunc
+}
+
+func (i interruptingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := i.RoundTripper.RoundTrip(request)
+	if err != nil || request.Method != http.MethodPost || response.StatusCode != http.StatusOK {
+		return response, err
+	}
+	_ = response.Body.Close()
+	i.interrupt()
+	return nil, context.Canceled
+}
+
+func TestRestrictionWithoutAResponseOutlastsRestore(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	for _, name := range []string{"revoked", "reinvited", "reinstated", "refused"} {
+		c.enrolMember(name, name, "--contracts", "100")
+	}
+	c.runCommand("member", "suspend", "reinstated")
+	c.runCommand("cluster", "backup", "backup")
+	openInterrupted := func() (context.Context, *operator.Operator) {
+		cluster, err := operator.OpenDirectory(c.cluster.Directory)
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		cluster.CoordinatorHTTP.Transport = interruptingTransport{cluster.CoordinatorHTTP.Transport, cancel}
+		return ctx, cluster
+	}
+	for name, action := range map[string]protocol.MemberAction{"revoked": protocol.ActionRevoke, "reinstated": protocol.ActionReinstate} {
+		ctx, cluster := openInterrupted()
+		_, err := cluster.ChangeMember(ctx, protocol.MemberChange{Name: name, Action: action})
+		require.Error(t, err)
+	}
+	ctx, cluster := openInterrupted()
+	_, err := cluster.InviteMembers(ctx, []operator.Invitee{{Name: "reinvited"}}, operator.InvitationOptions{Lifetime: waitTimeout, Reinvite: true})
+	require.Error(t, err)
+	c.expectError(4, "already exists", "member", "invite", "refused", "--contracts", "100")
+
+	c.eraseCoordinators()
+	_, stderr := c.expectExit(0, "cluster", "restore", "backup")
+	require.Equal(t, 3, strings.Count(stderr, "got no response"))
+	members := c.getMembersByName()
+	require.Equal(t, protocol.MemberRevoked, members["revoked"].State)
+	require.Empty(t, members["reinvited"].PublicKey)
+	require.Equal(t, protocol.MemberSuspended, members["reinstated"].State)
+	require.Equal(t, protocol.MemberActive, members["refused"].State)
+}
