@@ -124,7 +124,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	}
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
-		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators,
+		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators, ProbeAggregator: c.probeAggregator,
 	})
 	return c, nil
 }

@@ -31,7 +31,7 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	addresses := cluster.ListCoordinators()
+	addresses := cluster.ListOperatorAddresses()
 	if voters := r.voters.Load(); voters != nil {
 		cluster.Coordinators = *voters
 		addresses = slices.Compact(slices.Sorted(slices.Values(append(addresses, cluster.ListCoordinators()...))))

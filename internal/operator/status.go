@@ -114,6 +114,11 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		isHealthy := func(status protocol.AggregatorStatus) bool {
 			return status.Address == server.Address && status.Healthy && status.SilenceSeconds <= maximumSilence.Seconds()
 		}
+		for _, status := range report.Aggregators {
+			if status.Address == server.Address && status.Problem != "" {
+				return fmt.Errorf("aggregator %d at %s: %s", server.ID, server.Address, status.Problem)
+			}
+		}
 		if !slices.ContainsFunc(report.Aggregators, isHealthy) {
 			return fmt.Errorf("no heartbeat from aggregator %d at %s", server.ID, server.Address)
 		}

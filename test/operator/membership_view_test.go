@@ -1,7 +1,9 @@
 package operator_test
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -29,6 +31,7 @@ func TestIdleMemberLearnsTheReplacementOfTheOnlyCoordinator(t *testing.T) {
 		require.NoError(collector, err)
 		require.Contains(collector, joined.Coordinators, added.Address)
 	})
+	require.NotContains(t, listWarnings(c.getReport()), "no majority")
 	c.finishReplacement(added, "coordinator-1")
 	c.writeAdapter("initial")
 	c.createRun("initial")
@@ -59,4 +62,24 @@ func TestUnconfirmedContinuationDoesNotAnswerALaterCommand(t *testing.T) {
 		previous, current = current, runJSON[protocol.RunStatus](c.shell, "run", "continue")
 		require.NotEqual(t, previous.ID, current.ID, name)
 	}
+}
+
+func TestAggregatorWithAWrongAddressIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	address, listen := c.reserveAddress(), c.reserveAddress()
+	added := runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", address, "--listen", listen)
+	process := c.startProcess(added.Name, "aggregator", "--directory", c.getPath(added.Directory))
+	c.waitUntil(func(collector *assert.CollectT) {
+		require.Contains(collector, listWarnings(c.getReport()), "its address is unreachable")
+	})
+	c.expectExit(3, "cluster", "wait", "--timeout", "2s")
+
+	process.KillProcess()
+	path := filepath.Join(added.Directory, "node.toml")
+	content, err := os.ReadFile(c.getPath(path))
+	require.NoError(t, err)
+	c.writeFile(path, strings.ReplaceAll(string(content), listen, address))
+	require.NoError(t, process.StartProcess())
+	c.runCommand("cluster", "wait")
 }

@@ -165,7 +165,7 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	}
 	if replica.LostBlobCount > 0 {
 		r.addWarning("replica_lost_blobs", SeverityWarning, "coordinator %d lacks %d blobs that no other coordinator has; its log names them. "+
-			"Copy them from the blobs directory of a backup, and restart it", replica.ID, replica.LostBlobCount)
+			"Copy each from the blobs directory of a backup to the subdirectory of data/blobs that has its first character, and restart it", replica.ID, replica.LostBlobCount)
 	}
 	r.checkCertificate(fmt.Sprintf("coordinator %d", replica.ID), replica.CertificateExpiry)
 }

@@ -136,6 +136,7 @@ func (m *merge) mergeShard(ctx context.Context, index int, newest *session) (sha
 		if ctx.Err() != nil || newest.address == localAddress {
 			return shardResult{}, err
 		}
+		m.pool.registry.requestProbe(newest.address)
 		address := localAddress
 		// If no aggregator has answered in all that time, another one is unlikely to.
 		if sessionCount+1 < maximumSessionCount && (m.fastestShard.Load() > 0 || !errors.Is(err, errSessionLate)) {

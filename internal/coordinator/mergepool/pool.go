@@ -52,7 +52,9 @@ type PoolConfig struct {
 	ReadPayload func(context.Context, digest.Digest) ([]byte, error)
 	// ListCoordinators returns the current coordinator addresses, for the aggregators. It may be nil.
 	ListCoordinators func() []string
-	Logger           *slog.Logger
+	// ProbeAggregator returns nil if the aggregator at address answers. Without it, a heartbeat suffices for health.
+	ProbeAggregator func(address string) error
+	Logger          *slog.Logger
 }
 
 // Pool merges jobs on the live aggregators, or in this process if there is none.
@@ -74,7 +76,7 @@ type Pool struct {
 
 // NewPool returns a pool that knows no aggregator yet.
 func NewPool(config PoolConfig) *Pool {
-	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}}}
+	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}, hasProbes: config.ProbeAggregator != nil}}
 }
 
 // NewHandler serves shard.HeartbeatPath. The caller admits only aggregators.
@@ -98,7 +100,9 @@ func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, "invalid heartbeat: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	p.registry.recordHeartbeat(message)
+	if p.registry.recordHeartbeat(message) {
+		go func() { p.registry.recordProbe(message, p.config.ProbeAggregator(message.Address)) }()
+	}
 	var reply shard.HeartbeatReply
 	if p.config.ListCoordinators != nil {
 		reply.Coordinators = p.config.ListCoordinators()

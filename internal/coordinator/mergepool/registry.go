@@ -23,6 +23,8 @@ const (
 type registry struct {
 	mutex   sync.Mutex
 	records map[string]aggregatorRecord
+	// hasProbes is false if a heartbeat suffices for health.
+	hasProbes bool
 }
 
 type aggregatorRecord struct {
@@ -30,6 +32,9 @@ type aggregatorRecord struct {
 	lastHeartbeat   time.Time
 	excludedUntil   time.Time
 	exclusionReason string
+	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
+	connectionProblem     string
+	needsProbe, isProbing bool
 }
 
 // getProblem returns why the aggregator is unusable, or "".
@@ -40,18 +45,46 @@ func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 	if silence := time.Since(r.lastHeartbeat); silence > timeout {
 		return fmt.Sprintf("no heartbeat for %s", silence.Round(time.Second))
 	}
-	return ""
+	return r.connectionProblem
 }
 
-func (r *registry) recordHeartbeat(message shard.Heartbeat) {
+// recordHeartbeat reports whether the caller must probe the aggregator and call recordProbe.
+func (r *registry) recordHeartbeat(message shard.Heartbeat) (isProbeDue bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.records[message.Address]
 	if record.instance != message.Instance {
-		record = aggregatorRecord{instance: message.Instance}
+		if record = (aggregatorRecord{instance: message.Instance, needsProbe: true}); r.hasProbes {
+			record.connectionProblem = "no connection to its address has succeeded yet"
+		}
 	}
-	record.lastHeartbeat = time.Now()
+	isProbeDue = r.hasProbes && record.needsProbe && !record.isProbing
+	record.lastHeartbeat, record.isProbing = time.Now(), record.isProbing || isProbeDue
 	r.records[message.Address] = record
+	return isProbeDue
+}
+
+func (r *registry) recordProbe(message shard.Heartbeat, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	record := r.records[message.Address]
+	if record.instance != message.Instance {
+		return
+	}
+	if record.needsProbe, record.isProbing, record.connectionProblem = err != nil, false, ""; err != nil {
+		record.connectionProblem = fmt.Sprintf("its heartbeats arrive, but its address is unreachable; check the address and the firewall: %v", err)
+	}
+	r.records[message.Address] = record
+}
+
+// requestProbe makes the next heartbeat from address start a probe. The aggregator stays in use until that fails.
+func (r *registry) requestProbe(address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if record, found := r.records[address]; found {
+		record.needsProbe = true
+		r.records[address] = record
+	}
 }
 
 func (r *registry) excludeAggregator(address, reason string) {

@@ -60,6 +60,12 @@ func (s *State) upgradeFormat(version int) {
 				run.Screening.State = screening.State{}
 			}
 		} else if run.Losses.Votes == nil {
+			// Up to 0.2.0, the trend did not record that the last version is clearly worse.
+			if s.HasFormat(ResultFormatVersion) && run.Losses.Trend.Revision == 0 && run.Losses.Result == nil {
+				if tally := run.convertTrend(); tally.Damage != nil {
+					run.Losses.Result = tally.BestVersion
+				}
+			}
 			s.upgradeTrend(&run.Losses)
 		}
 	}
