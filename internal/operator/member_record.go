@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
@@ -29,10 +28,18 @@ const (
 	memberRecordFormatVersion = 1
 	// restoreCountStep exceeds the commands of any cluster, so the numbers after a restore exceed those of every earlier backup.
 	restoreCountStep = 1 << 32
+	// countingStateFormat is the first format of the replicated state that counts commands.
+	countingStateFormat = 5
 )
 
 // errNotRecorded accompanies a command that has taken effect.
 var errNotRecorded = errors.New("the change has taken effect, but a restore would undo it; repeat the command once the cluster directory is writable")
+
+// stateHeader is the part of a backup's state that orders it among the commands.
+type stateHeader struct {
+	FormatVersion int    `json:"format_version"`
+	CommandCount  uint64 `json:"command_count"`
+}
 
 type memberRecord struct {
 	FormatVersion int `json:"format_version"`
@@ -109,8 +116,8 @@ func (o *Operator) readRecords() (records []memberRecord, _ error) {
 }
 
 // isInBackup reports whether state, which was copied at backupTime, has the outcome of the record's command.
-func (r memberRecord) isInBackup(state *round.State, backupTime time.Time) bool {
-	if r.Number == 0 || (r.Number == 1 && !state.HasFormat(round.ResultFormatVersion)) { // The count stays 0 until the upgrade.
+func (r memberRecord) isInBackup(state stateHeader, backupTime time.Time) bool {
+	if r.Number == 0 || (r.Number == 1 && state.FormatVersion < countingStateFormat) { // The count stays 0 until the upgrade.
 		return r.Time.Before(backupTime)
 	}
 	return r.Number <= state.CommandCount
@@ -124,8 +131,8 @@ func (r memberRecord) isRepeatable() bool {
 
 // addRecordedChanges adds to backup the changes that its state lacks, oldest first, and the count of commands to continue from.
 func (o *Operator) addRecordedChanges(backup *protocol.Backup, backupTime time.Time) error {
-	state, err := round.ParseState(backup.State)
-	if err != nil {
+	var state stateHeader
+	if err := json.Unmarshal(backup.State, &state); err != nil {
 		return err
 	}
 	records, err := o.readRecords()
