@@ -8,4 +8,9 @@
 
 **Fix.** Deficits do not apply to a version that most of the established members accept.
 
-**Test.** `TestNewcomersDoNotKeepTheVerdictOfAnOvershoot`.
+The tester also read two opposite faults in the code, and both reproduced on the state machine. A newcomer that gains more than the others had no deficit, and confirmed
+known damage; it now has the whole rise. A member whose sample changed twice in a row was compared with the base model alone; during known damage it must now reach the best version's median gain.
+
+**Limit.** A member that changes its sample once during damage, to one that gains more, still has no deficit.
+
+**Tests.** `TestNewcomersDoNotKeepTheVerdictOfAnOvershoot`, `TestNewcomersThatGainMoreDoNotConfirmKnownDamage` and `TestRepeatedSampleChangesDoNotClearKnownDamage`.

@@ -106,3 +106,35 @@ func TestEmptyRoundsDoNotConfirmAnUnevaluatedVersion(t *testing.T) {
 	}
 	require.Equal(t, protocol.RunResult{Version: 8, LastVersion: 109, IsLastUnconfirmed: true}, f.finishRun(t))
 }
+
+func TestNewcomersThatGainMoreDoNotConfirmKnownDamage(t *testing.T) {
+	f, getLoss := newLossFixture(FormatVersion, 6), computeLossWithDamage(11, 2.99)
+	f.trainVersions(12, getLoss)
+	f.publishVersion(false)
+	for range 7 {
+		f.addMember()
+	}
+	f.trainVersions(20, func(member, version uint32) float64 {
+		if member > 6 {
+			return 2.5
+		}
+		return getLoss(member, version)
+	})
+	require.EqualValues(t, 10, f.finishRun(t).Version)
+}
+
+// From version 13 on, each report has another sample.
+func TestRepeatedSampleChangesDoNotClearKnownDamage(t *testing.T) {
+	for change, expectedVersion := range map[float64]uint32{-0.01: 10, -0.2: 20} {
+		f := newLossFixture(FormatVersion, 3)
+		f.trainVersions(12, computeLossWithDamage(11, 2.99))
+		for f.run.GetVersion() < 20 {
+			f.publishVersion(false)
+			for member := range uint32(3) {
+				baseLoss := 3 + float64(f.run.GetVersion())/100
+				f.reportLoss(member+1, f.run.GetVersion(), baseLoss+change, baseLoss)
+			}
+		}
+		require.Equal(t, expectedVersion, f.finishRun(t).Version, "change %g", change)
+	}
+}

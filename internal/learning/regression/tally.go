@@ -141,7 +141,10 @@ func (t Tally) findBaseline(member, version uint32, report protocol.Evaluation) 
 		started.SampleChangeCount = baseline.SampleChangeCount + 1
 	}
 	if t.Damage != nil {
-		started.Deficit = max(0, min(t.Damage.Increase, started.Change-t.Damage.BestChange))
+		started.Deficit = t.Damage.Increase
+		if isFound { // All members may change their samples, and then no established one can end a deficit.
+			started.Deficit = max(0, min(t.Damage.Increase, started.Change-t.Damage.BestChange))
+		}
 	}
 	return started, true
 }
@@ -167,6 +170,9 @@ func (t Tally) castVotes(version uint32, reports map[uint32]protocol.Evaluation,
 		case version == 0:
 			cast[member] = own
 		case isNew && (t.BestVersion == nil || baseline.SampleChangeCount > 1): // No other comparison will become possible.
+			if t.Damage != nil {
+				againstBaseModel.deficit = max(0, -t.Damage.BestChange)
+			}
 			cast[member] = againstBaseModel
 		case isNew:
 		case !baseline.IsProvisional || !isAboveBaseModel(report) || own.drift > 0:
