@@ -3,10 +3,13 @@ package member
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -67,7 +70,7 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 	}
 	// The address file of a copied directory names the original's socket.
 	status, err := NewTrainerClient(directory).GetStatus(ctx)
-	if !errors.Is(err, ErrAgentNotRunning) && (err != nil || isSameFile(status.Directory, directory)) {
+	if !isAgentStopped(err) && (err != nil || isSameFile(status.Directory, directory)) {
 		return status, err
 	}
 	current, err := readState(directory)
@@ -78,6 +81,12 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 		return Status{}, err
 	}
 	return describeState(directory, loaded, current), nil
+}
+
+// isAgentStopped also covers an agent that stops during the request.
+func isAgentStopped(err error) bool {
+	causes := []error{ErrAgentNotRunning, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func describeState(directory string, loaded Config, current *state) Status {

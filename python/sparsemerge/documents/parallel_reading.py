@@ -9,8 +9,7 @@ import logging
 import multiprocessing
 import multiprocessing.connection
 import pickle
-import socket
-import struct
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -50,10 +49,7 @@ class _Reader:
 
     def __init__(self, read: Callable[[Path], Iterable[Any]]) -> None:
         requests, self.requests = multiprocessing.Pipe(duplex=False)
-        self.results, results = multiprocessing.Pipe()
-        # A reader that is suspended in the middle of its reply then counts as crashed.
-        with socket.fromfd(self.results.fileno(), socket.AF_UNIX, socket.SOCK_STREAM) as receiver:
-            receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", REPLY_TIMEOUT_SECONDS, 0))
+        self.results, results = multiprocessing.Pipe(duplex=False)
 
         def serve_requests() -> None:
             initialize_process()
@@ -63,6 +59,17 @@ class _Reader:
         with requests, results:
             self._process = multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True)
             self._process.start()
+
+    def receive_result(self) -> bytes:
+        """Kills a reader that is suspended in the middle of its reply. Raises EOFError or OSError if it has exited."""
+        timer = threading.Timer(REPLY_TIMEOUT_SECONDS, self._process.kill)
+        timer.daemon = True
+        timer.start()
+        try:
+            return self.results.recv_bytes()
+        finally:
+            timer.cancel()
+            timer.join()
 
     def kill_process(self) -> None:
         self._process.kill()
@@ -97,7 +104,7 @@ class _ReaderPool:
             job.elapsed_seconds += elapsed_seconds
             if reader.results in ready:
                 try:
-                    job.result = reader.results.recv_bytes()
+                    job.result = reader.receive_result()
                     self._idle_readers.append(reader)
                 except (EOFError, OSError):
                     reader.kill_process()
