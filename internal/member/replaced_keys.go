@@ -36,6 +36,9 @@ func repeatKeyRotation(ctx context.Context, directory string, joined Config, cur
 		return false, nil
 	}
 	for _, file := range files {
+		if filepath.Ext(file.Name()) != ".key" { // A killed retainKey leaves a temporary file.
+			continue
+		}
 		key, keyError := readKey(filepath.Join(directory, replacedKeyDirectoryName, file.Name()))
 		if keyError == nil {
 			keyError = sendKeyRotation(ctx, joined, key, currentKey)
