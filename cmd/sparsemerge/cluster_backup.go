@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,7 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy the members, runs, versions and audit log of a running cluster",
 		Long: "Write a consistent copy of the replicated state to a new DIRECTORY while rounds continue.\n" +
 			"If the open round has saved updates, the command first waits for its publication. If that does not come,\n" +
-			"it writes a backup without those updates, and exits with code 5.\n" +
+			"it writes a backup without those updates, and exits with code 5. It does the same for blobs that every coordinator has lost.\n" +
 			"The backup holds no private keys; keep the cluster directory too.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -28,9 +29,16 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		err = printMessage(command, summary, "Wrote a backup of %s to %s.", formatBytes(summary.ByteCount), arguments[0])
-		if err == nil && summary.UnpublishedUpdateCount > 0 {
-			return withExitCode(exitCheckFailed, fmt.Errorf("the backup can be restored, but lacks %d saved update(s), because their round was not published in time; "+
-				"see `sparsemerge status`, and make another backup", summary.UnpublishedUpdateCount))
+		var omissions []string
+		if summary.UnpublishedUpdateCount > 0 {
+			omissions = append(omissions, fmt.Sprintf("%d saved update(s) whose round was not published in time", summary.UnpublishedUpdateCount))
+		}
+		if len(summary.LostBlobs) > 0 {
+			omissions = append(omissions, fmt.Sprintf("%d blob(s) that every coordinator has lost", len(summary.LostBlobs)))
+		}
+		if err == nil && omissions != nil {
+			return withExitCode(exitCheckFailed, fmt.Errorf("the backup can be restored, but lacks %s; "+
+				"keep the earlier backups, see `sparsemerge status`, and make another backup", strings.Join(omissions, " and ")))
 		}
 		return err
 	})
@@ -54,6 +62,9 @@ func newRestoreCommand() *cobra.Command {
 		}
 		if summary.UnpublishedUpdateCount > 0 {
 			slog.Warn("the backup lacks updates that were saved before it", "update_count", summary.UnpublishedUpdateCount)
+		}
+		if len(summary.LostBlobs) > 0 {
+			slog.Warn("the backup lacks blobs that every coordinator had lost", "blobs", summary.LostBlobs)
 		}
 		return printMessage(command, summary, "Restored the backup of %s, and repeated the later changes to its members that this cluster directory has recorded (%d).\n"+
 			"Members that `sparsemerge member list` shows as invited need an invitation with --reinvite.\n"+

@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -30,12 +32,16 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
-	blobs, release, err := c.pinStagedBlobs(state.ListBlobs()...)
+	isLost := func(name digest.Digest) bool { return slices.Contains(backup.LostBlobs, name) }
+	blobs, release, err := c.pinStagedBlobs(slices.DeleteFunc(state.ListBlobs(), isLost)...)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	for _, run := range state.Runs {
+		if isLost(run.Manifests[0]) {
+			continue
+		}
 		content, err := c.node.ReadBlob(call.request.Context(), run.Manifests[0])
 		if err != nil {
 			return nil, err

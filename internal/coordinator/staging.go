@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
+	"sparsemerge/internal/replica/consensus"
 )
 
 const maximumBlobSize = 32 << 30
@@ -56,6 +58,8 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 		c.machine.readState(func(state *round.State) {
 			if !slices.Contains(state.ListBlobs(), name) {
 				err = protocol.NewRefusal(protocol.CodeGone, "blob %s is unknown or no longer retained", name)
+			} else if errors.Is(err, consensus.ErrNoCopy) {
+				err = protocol.NewRefusal(protocol.CodeNotFound, "every coordinator has lost blob %s; see `sparsemerge status`", name)
 			}
 		})
 	}

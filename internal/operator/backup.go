@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +56,8 @@ type BackupSummary struct {
 	ByteCount int64     `json:"byte_count"`
 	// UnpublishedUpdateCount is how many updates were saved before the backup, but may be in none of its versions.
 	UnpublishedUpdateCount int `json:"unpublished_update_count,omitzero"`
+	// LostBlobs are those that the backup lacks, because every coordinator had lost them.
+	LostBlobs []digest.Digest `json:"lost_blobs,omitempty"`
 }
 
 // RestoreSummary describes a restore.
@@ -128,20 +132,22 @@ func (o *Operator) waitForSavedUpdates(ctx context.Context, timeout time.Duratio
 // downloadBackup starts again with a newer state if the replica that keeps the blobs is lost.
 func (o *Operator) downloadBackup(ctx context.Context, directory string) (backup protocol.Backup, summary BackupSummary, err error) {
 	for range o.Client.GetCoordinators() {
-		summary.Time = identity.GetWallTime()
+		summary = BackupSummary{Time: identity.GetWallTime()}
 		var source *client.Client
 		if backup, source, err = o.Client.OpenBackup(ctx); err != nil {
 			break
 		}
-		if summary.ByteCount, err = downloadBlobs(ctx, source, directory, backup.Blobs); err == nil {
+		if err = downloadBlobs(ctx, source, directory, backup.Blobs, &summary); err == nil {
+			backup.Blobs = slices.DeleteFunc(backup.Blobs, func(name digest.Digest) bool { return slices.Contains(summary.LostBlobs, name) })
 			break
 		}
 	}
 	return backup, summary, err
 }
 
-// downloadBlobs returns the total size of the blobs. It keeps those of an earlier attempt.
-func downloadBlobs(ctx context.Context, source *client.Client, directory string, names []digest.Digest) (int64, error) {
+// downloadBlobs sets ByteCount and LostBlobs of summary. It keeps the blobs of an earlier attempt.
+func downloadBlobs(ctx context.Context, source *client.Client, directory string, names []digest.Digest, summary *BackupSummary) error {
+	var mutex sync.Mutex
 	var byteCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(downloadConcurrency)
@@ -152,6 +158,12 @@ func downloadBlobs(ctx context.Context, source *client.Client, directory string,
 				return nil
 			}
 			content, err := source.OpenBlob(ctx, name)
+			if protocol.GetCode(err) == protocol.CodeNotFound {
+				mutex.Lock()
+				defer mutex.Unlock()
+				summary.LostBlobs = append(summary.LostBlobs, name)
+				return nil
+			}
 			if err != nil {
 				return err
 			}
@@ -164,7 +176,8 @@ func downloadBlobs(ctx context.Context, source *client.Client, directory string,
 		})
 	}
 	err := group.Wait()
-	return byteCount.Load(), err
+	summary.ByteCount = byteCount.Load()
+	return err
 }
 
 // RestoreBackup verifies the backup in directory and loads it into an empty cluster, with the later changes to members.
@@ -190,7 +203,7 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 	if err != nil {
 		return RestoreSummary{}, err
 	}
-	backup := protocol.Backup{State: state, Blobs: index.Blobs, KeyRecords: protocol.KeyRecords{}}
+	backup := protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs, KeyRecords: protocol.KeyRecords{}}
 	if err := o.addRecordedChanges(&backup, index.Time); err != nil {
 		return RestoreSummary{}, fmt.Errorf("the state or a record of a change to members is unreadable, so nothing was restored: %w", err)
 	}

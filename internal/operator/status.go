@@ -67,9 +67,12 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 // and signs them if the directory has the authority's key.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	start := time.Now()
+	var lostBlobCount int
 	err := waitUntilSuccess(ctx, func() error {
 		elapsed := time.Since(start)
+		lostBlobCount = 0
 		for _, report := range o.probeReplicas(ctx) {
+			lostBlobCount = max(lostBlobCount, report.Replica.LostBlobCount)
 			if err := o.checkReplica(ctx, report, elapsed); err != nil {
 				return fmt.Errorf("coordinator %d at %s: %w", report.Replica.ID, report.Replica.Address, err)
 			}
@@ -78,6 +81,9 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if lostBlobCount > 0 { // No wait restores them, and a failure would block every restart and replacement.
+		slog.Warn("every coordinator has lost some blobs; see `sparsemerge status`", "lost_blob_count", lostBlobCount)
 	}
 	revocations, err := o.Client.GetRevocations(ctx)
 	if err == nil {

@@ -252,6 +252,8 @@ type ReplicaReplacement struct {
 type Backup struct {
 	State json.RawMessage `json:"state"`
 	Blobs []digest.Digest `json:"blobs"`
+	// LostBlobs, in a restore, are those of State that the backup lacks, and that are therefore not staged.
+	LostBlobs []digest.Digest `json:"lost_blobs,omitempty"`
 	// MemberChanges, in a restore, are those that the operator has made since the backup, oldest first.
 	MemberChanges []MemberChange `json:"member_changes,omitempty"`
 	// KeyRecords, in a restore, are the union of RouteKeyRecords over the replicas.
