@@ -28,7 +28,9 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 		switch {
 		case err == nil:
 			attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, count)
-			number = count + 1
+			if count > 0 {
+				number = count + 1
+			}
 		case !errors.Is(err, ErrUnknownRoute):
 			return err
 		case hasSettings:

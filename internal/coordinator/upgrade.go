@@ -6,6 +6,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 // upgradeState raises a state below requiredVersion to round.FormatVersion, or refuses with CodeConflict while a replica
@@ -27,7 +28,9 @@ func (c *coordinator) upgradeState(ctx context.Context, requiredVersion int) err
 	if err := checkPeerReleases(c.queryPeers(ctx), isEmpty); err != nil {
 		return err
 	}
-	if _, err := c.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}}, nil); err != nil {
+	// A cluster that is erased and used again must not repeat the numbers that the operator's directory has recorded.
+	upgrade := &round.Upgrade{CommandCount: uint64(identity.GetWallTime().UnixMicro())}
+	if _, err := c.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: upgrade}, nil); err != nil {
 		return err
 	}
 	return c.waitForBarrier(ctx)

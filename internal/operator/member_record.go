@@ -27,7 +27,8 @@ const (
 	memberRecordDirectory     = "member-changes"
 	memberRecordFormatVersion = 1
 	// restoreCountStep exceeds the commands of any cluster, so the numbers after a restore exceed those of every earlier backup.
-	restoreCountStep = 1 << 32
+	// It is about one second of the clock at which an erased cluster starts its count.
+	restoreCountStep = 1 << 20
 	// countingStateFormat is the first format of the replicated state that counts commands.
 	countingStateFormat = 5
 )
@@ -44,7 +45,7 @@ type stateHeader struct {
 type memberRecord struct {
 	FormatVersion int `json:"format_version"`
 	// Number is at least the cluster's count of commands after this one, so a backup with that count has its outcome.
-	// Releases before 0.5.0 have no count, and Time orders their records.
+	// It is 0 until every coordinator has release 0.5.0, and Time orders those records.
 	Number uint64    `json:"number,omitzero"`
 	Time   time.Time `json:"time"`
 	// IsUnconfirmed is true if the command ended without the cluster's response.
@@ -117,7 +118,7 @@ func (o *Operator) readRecords() (records []memberRecord, _ error) {
 
 // isInBackup reports whether state, which was copied at backupTime, has the outcome of the record's command.
 func (r memberRecord) isInBackup(state stateHeader, backupTime time.Time) bool {
-	if r.Number == 0 || (r.Number == 1 && state.FormatVersion < countingStateFormat) { // The count stays 0 until the upgrade.
+	if r.Number == 0 && state.FormatVersion < countingStateFormat {
 		return r.Time.Before(backupTime)
 	}
 	return r.Number <= state.CommandCount

@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/platform/identity"
 )
 
@@ -112,4 +114,59 @@ func TestRestrictionWithoutAResponseOutlastsRestore(t *testing.T) {
 	require.Empty(t, members["reinvited"].PublicKey)
 	require.Equal(t, protocol.MemberSuspended, members["reinstated"].State)
 	require.Equal(t, protocol.MemberActive, members["refused"].State)
+}
+
+func TestRestoreRepeatsNoCommandFromBeforeTheClusterWasErased(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	c.createRun("initial") // It raises the format of the state, so the later commands are counted.
+	c.enrolMember("trial", "first", "--contracts", "100")
+	for _, action := range []string{"suspend", "reinstate"} {
+		c.runCommand("member", action, "first")
+	}
+	c.eraseCoordinators()
+	c.createRun("initial")
+	c.enrolMember("first", "first", "--contracts", "100")
+	c.runCommand("member", "suspend", "first")
+	c.runCommand("cluster", "backup", "backup")
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State)
+}
+
+func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	previousBinary, cluster := buildRelease(t, "62ecff2"), clustertest.CreateCluster(t, 3, 0)
+	for _, node := range cluster.Coordinators {
+		node.Binary = previousBinary
+	}
+	clustertest.StartNodes(t, cluster)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	shell{t: t, directory: c.directory, binary: previousBinary}.enrolMember("first", "first", "--contracts", "100")
+	c.runCommand("cluster", "backup", "before")
+	for index, node := range cluster.Coordinators {
+		require.NoError(t, node.StopProcess())
+		node.Binary = clustertest.GetBinary(t)
+		require.NoError(t, node.StartProcess())
+		if c.runCommand("cluster", "wait"); index > 0 {
+			continue
+		}
+		// The upgraded coordinator gets the first command, and one of the earlier release the second.
+		for target, action := range []protocol.MemberAction{protocol.ActionReinstate, protocol.ActionSuspend} {
+			sender, err := operator.OpenDirectory(cluster.Directory)
+			require.NoError(t, err)
+			sender.Client.SetCoordinators([]string{cluster.Coordinators[target].Address})
+			require.NoError(t, sender.SendMemberChange(t.Context(), protocol.MemberChange{Name: "first", Action: action}))
+		}
+	}
+	c.writeAdapter("initial")
+	c.createRun("initial") // It completes the upgrade.
+	c.runCommand("cluster", "backup", "after")
+	for _, backup := range []string{"before", "after"} {
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", backup)
+		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State, backup)
+	}
 }

@@ -32,13 +32,19 @@ func (s *State) HasFormat(version int) bool {
 
 // Upgrade raises the state to the format version of its command. It is proposed once every replica supports that version.
 // An open round keeps its roster, weights and reservations.
-type Upgrade struct{}
+type Upgrade struct {
+	// CommandCount is the least count of the upgraded state.
+	CommandCount uint64 `json:"command_count,omitzero"`
+}
 
-func (*Upgrade) computeDecision(s *State, command *Command) (decision, error) {
+func (c *Upgrade) computeDecision(s *State, command *Command) (decision, error) {
 	if s.FormatVersion >= command.FormatVersion {
 		return decision{}, nil
 	}
-	return newEffect(func(auditor) { s.upgradeFormat(command.FormatVersion) }), nil
+	return newEffect(func(auditor) {
+		s.upgradeFormat(command.FormatVersion)
+		s.CommandCount = max(s.CommandCount, c.CommandCount)
+	}), nil
 }
 
 func (s *State) upgradeFormat(version int) {
