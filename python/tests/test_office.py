@@ -113,6 +113,16 @@ def test_list_fields_count_in_the_built_in_lists():
     assert extract_office_text(content).text.split()[::2] == ["1)", "1.1.", "1.2.", "2.", "c)", "I."]
 
 
+def test_list_field_names_its_list_in_any_letter_case():
+    begin, end = (f'<w:fldChar w:fldCharType="{kind}"/>' for kind in ("begin", "end"))
+    field = rf'<w:r>{begin}<w:instrText>LISTNUM "SEQ1" \l 1</w:instrText>{end}</w:r>'
+    level = '<w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="decimal"/><w:lvlText w:val="(%1)"/></w:lvl>'
+    numbering = f'<w:abstractNum w:abstractNumId="0"><w:name w:val="Seq1"/>{level}</w:abstractNum>'
+    numbering += '<w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>'
+    content = create_word_file(format_paragraph(field, " Rent") * 2, numbering=numbering)
+    assert extract_office_text(content).text.split()[::2] == ["(1)", "(2)"]
+
+
 def test_start_of_a_level_that_repeats_its_start_override_applies_once():
     level = '<w:lvl w:ilvl="1"><w:start w:val="3"/><w:numFmt w:val="decimal"/><w:lvlText w:val="%1.%2"/></w:lvl>'
     override = f'<w:lvlOverride w:ilvl="1"><w:startOverride w:val="3"/>{level}</w:lvlOverride>'

@@ -18,9 +18,9 @@ NUMBER_FIELD = re.compile(r'(?i)[\s_]*(?:AUTONUM|SEQ AutoNr)(LGL|OUT|)(?=.*\*\s*
 OUTLINE_LABELS = ["upperroman.", "upperalpha.", "decimal.", "alpha)", "(decimal)", *["(alpha)", "(roman)"] * 3]
 # The lists of LISTNUM fields that a document does not define. A field with another undefined name uses the first.
 BUILT_IN_LISTS = {
-    "NumberDefault": [label.format(name) for label in ("{})", "({})", "{}.") for name in ("decimal", "alpha", "roman")],
-    "OutlineDefault": OUTLINE_LABELS,
-    "LegalDefault": ["decimal."] * LEVEL_COUNT,
+    "numberdefault": [label.format(name) for label in ("{})", "({})", "{}.") for name in ("decimal", "alpha", "roman")],
+    "outlinedefault": OUTLINE_LABELS,
+    "legaldefault": ["decimal."] * LEVEL_COUNT,
 }
 # LibreOffice spells out this many consecutive numbers in one run.
 NUMBER_BATCH_SIZE = 200
@@ -51,7 +51,7 @@ class Numbering:
         for item in root.iter(f"{W}num"):
             list_id, definition = item.get(f"{W}numId"), definitions.get(get_value(item, "w:abstractNumId"), item)
             self._counters[list_id] = counters[definition]
-            self._named_lists.setdefault(get_value(definition, "w:name"), list_id)
+            self._named_lists.setdefault(get_value(definition, "w:name").lower(), list_id)
             definition = styles.get(get_value(definition, "w:numStyleLink"), definition)
             levels = (*definition.iter(f"{W}lvl"), *item.iter(f"{W}lvl"))
             self._levels[list_id] = {int(level.get(f"{W}ilvl", 0)): level for level in levels}
@@ -78,10 +78,11 @@ class Numbering:
             return self._count_automatic_field(match, min(int(properties.get("outlineLvl", LEVEL_COUNT)), LEVEL_COUNT))
         if not (match := LIST_FIELD.match(instruction)):
             return ""
-        list_id, switches = self._named_lists.get(match[1].strip(), ""), dict(FIELD_SWITCH.findall(instruction))
+        name = match[1].strip().lower()
+        list_id, switches = self._named_lists.get(name, ""), dict(FIELD_SWITCH.findall(instruction))
         depth = int(switches.get("l", self._field_depth + 1 if list_id else 1)) - 1
         if not list_id and depth in range(LEVEL_COUNT):
-            return self._count_built_in_item(match[1].strip(), depth, switches.get("s"))
+            return self._count_built_in_item(name, depth, switches.get("s"))
         if depth not in self._levels.get(list_id, {}):
             return ""
         if "s" in switches:
@@ -92,8 +93,8 @@ class Numbering:
         counters = self._built_in_counters[name]
         counters[:] = [*counters, *[1] * (depth - len(counters)), 0][: depth + 1]
         counters[depth] = int(start) if start else counters[depth] + 1
-        label = BUILT_IN_LISTS.get(name, BUILT_IN_LISTS["NumberDefault"])[depth]
-        prefix = "".join(f"{number}." for number in counters[:depth]) if name == "LegalDefault" else ""
+        label = BUILT_IN_LISTS.get(name, BUILT_IN_LISTS["numberdefault"])[depth]
+        prefix = "".join(f"{number}." for number in counters[:depth]) if name == "legaldefault" else ""
         return prefix + re.sub(r"\w+", lambda match: format_list_number(match[0], counters[depth]), label)
 
     def _count_automatic_field(self, match: re.Match[str], depth: int) -> str:
