@@ -161,6 +161,10 @@ def test_style_in_noscript_reveals_only_the_whole_page(sheet):
         "addEventListener('DOMContentLoaded', hideNote); function hideNote() { note.style.visibility = 'hidden' }",
         "window.onload = () => jQuery('.a').css('display', 'none')",
         "(function () { var item; item = note; function run() { item.hidden = !0 } run() })()",
+        "$('#note').hide(); if (isStaff) $('#note').show()",
+        "$('#note').hide(); isStaff && $('#note').show()",
+        "note.style.display = 'none'; note.style.display = isStaff ? 'block' : 'none'",
+        "function reveal() { $('#note').show() } $('#note').hide(); if (isStaff) reveal()",
     ],
 )
 def test_text_that_a_script_hides_is_skipped_and_reported(script):
@@ -174,6 +178,8 @@ def test_text_that_a_script_hides_is_skipped_and_reported(script):
         "button.addEventListener('click', () => { note.hidden = true })",
         "function collapse() { $('#note').hide() } button.onclick = collapse",
         "$('#note').hide(); $('#note').fadeIn()",
+        "$('#note').hide().delay(100).fadeIn(500)",
+        "note.style.display = 'none'; $(() => $('#note').css('display', 'block'))",
         "if (isEnglish) $('#note').show(); else $('#note').remove()",
         "// note.hidden = true\nlog('note.hidden = true')",
         "var note = createElement('div'); note.hidden = true; $('body').hide(); $('p:eq(').hide()",
@@ -193,6 +199,35 @@ def test_class_with_which_a_remote_library_hides_text_is_skipped_and_reported(he
     body = "<p class='note d-none'>secret<p class=hidden>secret<p class='hidden md:block'>kept<p class=hidden-xs>too"
     extraction = extract_html_text(head + body)
     assert (extraction.text.split(), list(extraction.omissions)) == (["kept", "too"], ["partly hidden"])
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "$('.tab').hide(); $('#terms').show()",
+        "$('.tab').hide(); $('.tab:first').show()",
+        "$('.tab').hide().first().show()",
+        "$('.tab').hide(); $('.tab')[0].style.display = 'block'",
+        "$('.tab').hide(); document.querySelector('.tab').style.display = ''",
+        "$('.tab').hide(); $('#terms').show(); $('.tab')[index].style.display = 'block'",
+    ],
+)
+def test_only_the_tab_that_a_script_shows_is_read(script):
+    markup = f"<p class=tab id=terms>kept<p class=tab>secret<script>{script}</script>"
+    assert extract_html_text(markup).text == "kept"
+
+
+def test_text_whose_hiding_class_a_script_removes_is_read():
+    head = "<link rel=stylesheet href=https://example.invalid/a.css>"
+    script = "window.onload = () => { terms.classList.remove('hidden'); if (isStaff) note.classList.remove('hidden') }"
+    markup = f"{head}<p id=terms class=hidden>kept<p id=note class=hidden>secret<script>{script}</script>"
+    assert extract_html_text(markup).text == "kept"
+
+
+def test_style_sheet_that_a_script_may_remove_still_hides_text():
+    script = "if (isStaff) document.getElementById('sheet').remove()"
+    markup = f"<style id=sheet>.note{{display:none}}</style><p class=note>secret<p>kept<script>{script}</script>"
+    assert extract_html_text(markup).text == "kept"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="text that a computed or remote rule hides is read")

@@ -1,7 +1,7 @@
 """Finds the elements that a page's scripts or remote style sheets may hide. No script runs, and nothing is loaded."""
 
 import re
-from typing import Any
+from typing import Any, NamedTuple
 
 import cssselect2
 import tree_sitter
@@ -22,11 +22,18 @@ HIDING_EFFECT = re.compile(
     r"|(hide|fadeOut|slideUp|remove|empty)\([\d,]*\)|css\(\{?(display[,:]none|visibility[,:]hidden)"
     rf"|setAttribute\(hidden,|(classList\.add|addClass)\(({HIDING_CLASS.pattern})\)"
 )
+SHOWING_STYLE = r"(display[=,:](block|inline|flex|grid|table|\)|$)|visibility[=,:]visible)"
 SHOWING_EFFECT = re.compile(
-    r"hidden=(false|!1)|style\.(display=|visibility=)|(innerHTML|innerText|textContent)=.|(show|fadeIn|slideDown)\("
+    rf"hidden=(false|!1)|(style\.|css\(\{{?){SHOWING_STYLE}|(show|fadeIn|slideDown)\(|removeAttribute\(hidden\)"
+    rf"|(classList\.remove|removeClass)\(({HIDING_CLASS.pattern})\)"
 )
+# These suffixes of a selector restrict it to its first element, as in jQuery, or to unknown ones.
+FIRST_SUFFIX, UNKNOWN_INDEX_SUFFIX = ":first", ":eq(?)"
 SELECTOR_FORMATS = {"getElementById": '[id="{}"]', "getElementsByClassName": ".{}"}
-SELECTOR_FORMATS |= dict.fromkeys(["querySelector", "querySelectorAll", "$", "jQuery"], "{}")
+SELECTOR_FORMATS |= {"querySelectorAll": "{}", "$": "{}", "jQuery": "{}", "querySelector": "{}" + FIRST_SUFFIX}
+# The suffixes that the methods in a chain of jQuery calls add.
+CHAINED_METHODS = {"hide": "", "delay": "", "first": FIRST_SUFFIX}
+CONDITIONAL_TYPES = ("if_statement", "switch_statement", "ternary_expression", "binary_expression", "catch_clause")
 # A function that follows this text runs without an action of the reader.
 LOAD_CALL = re.compile(
     r"(\$|jQuery|\.ready|\.forEach|\.each|setTimeout)\($|\((load|DOMContentLoaded),$|\.(load\(|onload=)$"
@@ -36,70 +43,89 @@ MAXIMUM_DEPTH, MAXIMUM_STATEMENT_BYTES = 200, 200
 JAVASCRIPT = tree_sitter.Language(tree_sitter_javascript.language())
 
 
+class _Effect(NamedTuple):
+    selector: str
+    is_hiding: bool
+    is_conditional: bool
+
+
 def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
     """Returns the elements below `body` that are probably not displayed once the page has loaded online."""
-    elements = []
+    effects: dict[HtmlElement, list[_Effect]] = {}
     links = root.xpath("//link[contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]/@href")
     if any(map(is_remote, links)) or any(map(REMOTE_IMPORT.search, root.xpath("//style/text()"))):
         for element in root.xpath("//body//*[@class]"):
             names = element.get("class").split()
             if any(map(HIDING_CLASS.fullmatch, names)) and not any(map(DESKTOP_CLASS.fullmatch, names)):
-                elements.append(element)
-    scanner, matcher = _ScriptScanner(), cssselect2.Matcher()
+                effects[element] = [_Effect("", is_hiding=True, is_conditional=False)]
+    scanner = _ScriptScanner()
     for source in root.xpath("//script[not(@src)]/text() | //body/@onload"):
         scanner.scan_script(source)
-    if not (selectors := scanner.hidden_selectors - scanner.shown_selectors):
-        return elements
-    for text in selectors:
-        try:
-            for selector in cssselect2.compile_selector_list(text):
-                matcher.add_selector(selector, None)
-        except cssselect2.SelectorError:
-            continue
-    wrappers = cssselect2.ElementWrapper.from_html_root(root).iter_subtree()
-    elements += [wrapper.etree_element for wrapper in wrappers if matcher.match(wrapper)]
-    return [element for element in elements if element.tag not in ("html", "body")]
+    wrappers = list(cssselect2.ElementWrapper.from_html_root(root).iter_subtree()) if scanner.effects else []
+    for effect in scanner.effects:
+        for element in _select_elements(wrappers, effect.selector):
+            effects.setdefault(element, []).append(effect)
+    # Without a style sheet, the text that it hides would be read.
+    return [item for item in effects if item.tag not in ("html", "body", "style", "link") and _is_hidden(effects[item])]
+
+
+def _select_elements(wrappers: list[Any], selector: str) -> list[HtmlElement]:
+    try:
+        parts = cssselect2.compile_selector_list(selector.replace(UNKNOWN_INDEX_SUFFIX, "").removesuffix(FIRST_SUFFIX))
+    except cssselect2.SelectorError:
+        return []
+    elements = [wrapper.etree_element for wrapper in wrappers if any(part.test(wrapper) for part in parts)]
+    return elements[:1] if selector.endswith(FIRST_SUFFIX) else elements
+
+
+def _is_hidden(effects: list[_Effect]) -> bool:
+    """An element that one branch hides and another shows, such as the text in one language, counts as displayed."""
+    has_showing_branch = any(effect.is_conditional and not effect.is_hiding for effect in effects)
+    decisive_effects = [effect for effect in effects if not (effect.is_conditional and has_showing_branch)]
+    return bool(decisive_effects) and decisive_effects[-1].is_hiding
 
 
 class _ScriptScanner:
-    """Collects the selectors of the elements that code which runs at the page's load hides, under any condition."""
+    """Collects what the code that runs at the page's load hides and shows, in order."""
 
     def __init__(self) -> None:
-        self.hidden_selectors: set[str] = set()
-        self.shown_selectors: set[str] = set()  # Those of a branch, which some readers see.
+        self.effects: list[_Effect] = []
         self._selectors: dict[str, str] = {}  # By variable.
         self._functions: dict[str, Any] = {}
 
     def scan_script(self, source: str) -> None:
         """Continues with the variables and functions of the earlier scripts."""
-        self._visit_node(tree_sitter.Parser(JAVASCRIPT).parse(source.encode(errors="replace")).root_node, 0)
+        self._visit_node(tree_sitter.Parser(JAVASCRIPT).parse(source.encode(errors="replace")).root_node, 0, False)
 
-    def _visit_node(self, node: Any, depth: int) -> None:
+    def _visit_node(self, node: Any, depth: int, is_conditional: bool) -> None:
         if depth > MAXIMUM_DEPTH:
             return
-        children = node.named_children
+        children, is_conditional = node.named_children, is_conditional or node.type in CONDITIONAL_TYPES
         self._functions |= {
             _get_text(child.child_by_field_name("name")): child
             for child in children
             if child.type == "function_declaration"
         }
-        self._apply_node(node)
+        self._apply_assignment(node)
         for child in children:
             is_name = child.type == "identifier" and _get_text(child) in self._functions
             if child.type not in FUNCTION_TYPES and not is_name:
-                self._visit_node(child, depth + 1)
+                self._visit_node(child, depth + 1, is_conditional)
             elif _is_called_at_load(child):
                 function = self._functions.pop(_get_text(child)) if is_name else child
                 parameter = function.child_by_field_name("parameter") or function.child_by_field_name("parameters")
                 if node.type == "arguments":  # The callback of forEach gets each element.
                     self._assign_variable(parameter, node.prev_named_sibling.child_by_field_name("object"))
-                self._visit_node(function.child_by_field_name("body"), depth + 1)
+                self._visit_node(function.child_by_field_name("body"), depth + 1, is_conditional)
+        self._record_effect(node, is_conditional)  # The children have the earlier calls of a chain.
 
-    def _apply_node(self, node: Any) -> None:
+    def _apply_assignment(self, node: Any) -> None:
         if node.type == "variable_declarator":
             self._assign_variable(node.child_by_field_name("name"), node.child_by_field_name("value"))
         elif node.type in ("for_in_statement", "assignment_expression") and (left := node.child_by_field_name("left")):
             self._assign_variable(left, node.child_by_field_name("right"))
+
+    def _record_effect(self, node: Any, is_conditional: bool) -> None:
         if node.type not in ("assignment_expression", "call_expression") or not node.named_children:
             return
         target = node.named_children[0]
@@ -107,11 +133,9 @@ class _ScriptScanner:
             if selector := self._find_selector(target := target.child_by_field_name("object")):
                 effect = _get_text(node, target.end_byte - node.start_byte).lstrip("?.")
                 if HIDING_EFFECT.match(effect):
-                    self.hidden_selectors.add(selector)
-                elif SHOWING_EFFECT.match(effect) and _is_conditional(node):
-                    self.shown_selectors.add(selector)
-                elif SHOWING_EFFECT.match(effect):
-                    self.hidden_selectors.discard(selector)
+                    self.effects.append(_Effect(selector, True, is_conditional))
+                elif SHOWING_EFFECT.match(effect) and UNKNOWN_INDEX_SUFFIX not in selector:
+                    self.effects.append(_Effect(selector, False, is_conditional))
 
     def _assign_variable(self, variable: Any, value: Any) -> None:
         if variable and variable.type in ("identifier", "formal_parameters"):
@@ -119,8 +143,21 @@ class _ScriptScanner:
 
     def _find_selector(self, node: Any) -> str:
         """Returns the CSS selector of the elements that the expression `node` denotes, or ""."""
-        while node and node.type == "subscript_expression":
+        suffix = ""
+        while node:
+            function = node.child_by_field_name("function")
+            method = function and function.child_by_field_name("property")
+            if node.type == "subscript_expression":
+                suffix = FIRST_SUFFIX if node.text.endswith(b"[0]") else UNKNOWN_INDEX_SUFFIX
+            elif method and _get_text(method) in CHAINED_METHODS:
+                suffix, node = CHAINED_METHODS[_get_text(method)] or suffix, function
+            else:
+                break
             node = node.child_by_field_name("object")
+        selector = self._find_base_selector(node)
+        return selector + suffix if selector and not selector.endswith(FIRST_SUFFIX) else selector
+
+    def _find_base_selector(self, node: Any) -> str:
         if node and node.type == "identifier":  # Each ID is also a global variable.
             return self._selectors.get(name := _get_text(node), f'[id="{name}"]')
         if not node or node.type != "call_expression" or not (arguments := node.child_by_field_name("arguments")):
@@ -145,9 +182,3 @@ def _is_called_at_load(node: Any) -> bool:
     owner = owner.parent if owner.type == "arguments" else owner
     end = node.start_byte - owner.start_byte
     return bool(LOAD_CALL.search(_get_text(owner, max(0, end - MAXIMUM_STATEMENT_BYTES), end)))
-
-
-def _is_conditional(node: Any) -> bool:
-    while (node := node.parent) and node.type not in ("if_statement", "switch_statement", "ternary_expression"):
-        pass
-    return bool(node)
