@@ -1,6 +1,7 @@
 """Copies, recycle bins, denied directories and lost lines do not end an exclusion."""
 
 import argparse
+import dataclasses
 import os
 import shutil
 import time
@@ -10,7 +11,7 @@ import pytest
 from test_exclusions import EXCLUSIONS_PATH, PUBLIC, create_link, scan_texts, write_files
 
 from sparsemerge.commands.scan import store_exclusions
-from sparsemerge.documents import fingerprints
+from sparsemerge.documents import fingerprints, listing
 from sparsemerge.errors import SparsemergeError
 
 DAY_NANOSECONDS = 86_400 * 10**9
@@ -51,6 +52,28 @@ def test_snapshot_does_not_disguise_a_move_as_a_copy():
     shutil.rmtree("data/Acme/2024")
     with pytest.raises(SparsemergeError, match=r"Closed/a.txt may be a file that --exclude 'Acme'"):
         scan_texts()
+
+
+@pytest.mark.parametrize(
+    ("pattern", "directory", "is_snapshot"),
+    [("Backup", "Backup/.snapshots/1", True), (".*", ".zfs/snapshot/daily", True), ("Mount", "Mount", False)],
+)
+def test_covered_snapshot_does_not_cover_the_current_files(pattern, directory, is_snapshot, monkeypatch):
+    """Like a second mount, a snapshot of Btrfs or ZFS has the same inodes and birth times on another device."""
+
+    def compute_fingerprints(path):
+        identity = fingerprints.compute_path_identity("inode of " + path.replace(f"data/{directory}", "data/Clients"))
+        values = {"identity": identity, "birth_time": 1, "device": int(f"data/{directory}" in path)}
+        return dataclasses.replace(fingerprints.compute_fingerprints(path), **values)
+
+    write_files("data/Clients/a.txt", "data/Clients/deleted.txt")
+    shutil.copytree("data/Clients", f"data/{directory}")
+    Path("data/Clients/deleted.txt").unlink()
+    monkeypatch.setattr(listing, "compute_fingerprints", compute_fingerprints)
+    expected_texts = PUBLIC | {"data/Clients/a.txt"} if is_snapshot else PUBLIC
+    assert scan_texts(pattern) == expected_texts
+    Path("data/Clients/deleted.txt").write_text("restored by a rollback, and edited")
+    assert scan_texts() == expected_texts
 
 
 @pytest.mark.parametrize(("copy_file", "name"), [(shutil.copy, "a.txt"), (shutil.copy2, "a - Copy.txt")])

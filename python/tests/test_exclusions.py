@@ -127,9 +127,9 @@ def save_by_rename(path, text):
 
 
 @pytest.mark.parametrize("route", ["move", "symbolic link", "hard link"])
-def test_covered_file_stays_excluded_when_a_save_replaces_its_inode(route):
+def test_covered_file_stays_excluded_when_a_save_replaces_its_inode(route, has_birth_times):
     write_files("data/Acme/a.txt")
-    if not fingerprints.compute_fingerprints("member").is_permanent and route == "move":
+    if not has_birth_times and route == "move":
         pytest.skip("without birth times, a move stops the scan")
     scan_texts("Acme")
     if route == "hard link":

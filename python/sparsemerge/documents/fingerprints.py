@@ -17,16 +17,18 @@ class Fingerprints:
     """Signed 64-bit hashes of the metadata of one file or directory.
 
     Attributes:
-        identity: Equal for all links to one inode.
+        identity: Equal for all links to one inode, and for its versions in the snapshots of a file system.
         traits: A move to another file system, or on one without birth times, preserves at least one. So does a copy.
         birth_time: In nanoseconds, or 0 if the file system does not report it.
         change_time: In nanoseconds. A move updates it.
+        device: Differs in each snapshot, and can change with each mount.
     """
 
     identity: int
     traits: tuple[int, ...]
     birth_time: int
     change_time: int
+    device: int
 
     @property
     def is_permanent(self) -> bool:
@@ -42,7 +44,7 @@ def compute_fingerprints(real_path: str) -> Fingerprints:
         traits = [(name, status.st_size), (status.st_size, status.st_mtime_ns // 1000)]
         traits += [] if birth_time else [(status.st_ino, name)]
     identity = _compute_hash((status.st_ino, birth_time or status.st_dev))
-    return Fingerprints(identity, tuple(map(_compute_hash, traits)), birth_time, status.st_ctime_ns)
+    return Fingerprints(identity, tuple(map(_compute_hash, traits)), birth_time, status.st_ctime_ns, status.st_dev)
 
 
 def compute_path_identity(real_path: str) -> int:

@@ -62,6 +62,7 @@ class _Entry:
 
     `matches` has the exclusions that match one of its paths, and `covers` also those of its parents and its identity.
     `is_retained` holds in a skipped directory, such as a recycle bin, and `is_denied` after a PermissionError.
+    `may_be_snapshot` holds on another device in a directory that is skipped, or would be without an exclusion.
     """
 
     path: Path
@@ -74,6 +75,7 @@ class _Entry:
     problem: Problem | None = None
     is_retained: bool = False
     is_denied: bool = False
+    may_be_snapshot: bool = False
 
 
 def list_files(root: Path) -> Iterator[Path | Problem]:
@@ -177,7 +179,8 @@ class _Walker:
         covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
         covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
         other_traits = array.array("q")  # Pairs of an identity and a trait.
-        other_identities = array.array("q")
+        other_identities = array.array("q")  # Pairs of an identity and a path identity.
+        snapshot_identities = {exclusion: set[int]() for exclusion in self._exclusions}
         start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
         suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
         suspect_traits = known_names | known_traits
@@ -193,10 +196,12 @@ class _Walker:
             # Each snapshot has new paths, and outlasts a move of its files.
             path_identities = [] if entry.is_retained else [compute_path_identity(entry.real_path)]
             if entry.covers:
-                self._add_covers([fingerprints.identity, *path_identities], entry.covers)
+                self._add_covers(path_identities, entry.covers)
+                self._add_covers([] if entry.may_be_snapshot else [fingerprints.identity], entry.covers)
                 (retained_traits if entry.is_retained else covered_traits).update(traits)
                 for exclusion in entry.covers:
-                    exclusion.identities.update([fingerprints.identity] if fingerprints.is_permanent else [])
+                    recorded = snapshot_identities[exclusion] if entry.may_be_snapshot else exclusion.identities
+                    recorded.update([fingerprints.identity] if fingerprints.is_permanent else [])
                     exclusion.identities.update(path_identities)
                     exclusion.traits.update(fingerprints.traits)
                     covered_names[exclusion].update([] if entry.is_retained else name_traits)
@@ -207,6 +212,14 @@ class _Walker:
                 if class_matches or not suspect_traits.keys().isdisjoint(traits) or self._get_copy_covers(entry):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
+        for identity, path_identity in zip(other_identities[::2], other_identities[1::2], strict=True):
+            for exclusion in self._covers.get(identity, ()):  # A later route has covered it.
+                exclusion.identities.add(path_identity)
+        for exclusion, recorded in snapshot_identities.items():
+            if recorded:  # A covered snapshot does not cover the current versions of its files and directories.
+                root_identities = (compute_fingerprints(step).identity for step in self._root_steps)
+                recorded.difference_update(other_identities, root_identities)
+                exclusion.identities |= recorded
         errors: dict[Exclusion, str] = {}
         for entry, fingerprints, traits, class_matches in suspects:
             if fingerprints.identity in self._covers:  # A later route has covered it.
@@ -304,6 +317,9 @@ class _Walker:
             if self._exclusions:
                 entry.matches = self._matcher.match_path(entry.route) if entry.route != location else set()
                 self._match_entry(entry, steps)
+                entry.may_be_snapshot = not is_link and (
+                    parent.may_be_snapshot or self._is_snapshot_root(entry, parent)
+                )
             if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
                 entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
                 entry.is_retained = not is_link
@@ -333,6 +349,12 @@ class _Walker:
             if _may_come_from_denied_directory(entry.real_path, entry.fingerprints, exclusion)
             and self._real_root in exclusion.roots
         )
+
+    def _is_snapshot_root(self, entry: _Entry, parent: _Entry) -> bool:
+        if not (entry.fingerprints and parent.fingerprints) or entry.fingerprints.device == parent.fingerprints.device:
+            return False
+        depth = len(Path(entry.route).relative_to(self._real_root).parts)
+        return any(_get_skip_reason(str(path)) for path in [entry.route, *Path(entry.route).parents][:depth])
 
     def _get_copy_covers(self, entry: _Entry) -> set[Exclusion]:
         if not (entry.fingerprints and entry.fingerprints.traits):
