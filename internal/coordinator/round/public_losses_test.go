@@ -17,6 +17,14 @@ func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 		return computeDrift(member, version)
 	}
 	computeFalseRise := func(_, version uint32) float64 { return 3 + float64(version) }
+	computeSlowDrift := func(_, version uint32) float64 { return 3 + float64(version)/100 }
+	computeDamage := computeLossWithDamage(21, 9)
+	computeDamageOrFalseRise := func(member, version uint32) float64 {
+		if member <= 2 {
+			return computeFalseRise(member, version)
+		}
+		return computeDamage(member, version)
+	}
 	// One of the three members with held-out losses keeps improving.
 	computeSlowRise := func(member, version uint32) float64 {
 		if member == 3 || version <= 10 {
@@ -35,7 +43,8 @@ func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 		"drift and a false minority": {3, computeDrift, computeFalseRise, 30, 30, false},
 		"damage":                     {3, computeDriftWithDamage, computeHealthyLoss, 20, 20, true},
 		"damage of held-out losses":  {2, computeHealthyLoss, computeLossWithDamage(21, 2.9), 20, 20, true},
-		"public minority":            {2, computeHealthyLoss, computeSlowRise, 10, 30, false},
+		"public minority":            {2, computeSlowDrift, computeSlowRise, 10, 30, false},
+		"false held-out majority":    {2, computeDamage, computeDamageOrFalseRise, 20, 20, true},
 	} {
 		f := newLossFixture(FormatVersion, 5)
 		for version := range uint32(31) {

@@ -83,9 +83,12 @@ func (t Tally) AddVersion(version uint32, reports map[uint32]protocol.Evaluation
 	return t
 }
 
-// isImprovement reports whether the loss of most evaluators did not rise. It omits those with losses on public text while the
-// others are most voters, because a moving best version would hide a slow rise of the held-out losses.
+// isImprovement reports whether the loss of most evaluators did not rise. Failing that, it omits those with losses on public
+// text while the others are most voters, because their drift would hide a slow rise of the held-out losses.
 func (t Tally) isImprovement(cast votes, version uint32, voters Voters, evaluatorCount int) bool {
+	if 2*cast.countMatches(func(entry vote) bool { return entry.rise+entry.deficit <= 0 }) > evaluatorCount {
+		return true
+	}
 	heldOutCount := evaluatorCount
 	for member := range voters {
 		if voters.IsVoter(member, version) && (t.Baselines[member].IsPublic || cast[member].report.IsPublic) {
