@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import peft
 import pytest
 import torch
 import transformers
@@ -16,6 +17,7 @@ from transformers.integrations.sdpa_attention import sdpa_attention_forward
 import sparsemerge
 from sparsemerge.training import attention
 from sparsemerge.training.gradient_check import select_attention_kernel
+from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import check_precision
 
 # Accelerate's state is global, so a Trainer with mixed precision needs its own process.
@@ -147,3 +149,45 @@ def test_gradient_check_admits_a_model_that_runs_only_under_autocast(base_direct
     head.weight = torch.nn.Parameter(head.weight.bfloat16(), requires_grad=False)
     with select_attention_kernel(model, TOKENS.tolist()):
         assert "gradients are not checked" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("is_quantized", "error", "is_kept"), [(True, 0.03, True), (True, 0.3, False), (False, 0.03, False)]
+)
+def test_gradient_check_allows_for_the_rounding_of_quantized_layers(
+    base_directory, monkeypatch, is_quantized, error, is_kept
+):
+    def compute_attention(*arguments, **options):  # The rounding of a model this small stays below 1%.
+        output = original_attention(*arguments, **options)
+        if torch.backends.cuda.flash_sdp_enabled():
+            output.register_hook(lambda gradient: (1 + error) * gradient)
+        return output
+
+    original_attention = torch.nn.functional.scaled_dot_product_attention
+    monkeypatch.setattr(torch.nn.functional, "scaled_dot_product_attention", compute_attention)
+    quantization = transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_compute_dtype=torch.bfloat16)
+    base_model = transformers.AutoModelForCausalLM.from_pretrained(
+        base_directory, dtype=torch.float32, quantization_config=quantization if is_quantized else None
+    )
+    model = peft.get_peft_model(base_model, peft.LoraConfig(target_modules=["c_attn"], task_type="CAUSAL_LM"))
+    keep_quantized_layers_differentiable(model)
+    with select_attention_kernel(model, TOKENS.tolist()):
+        assert torch.backends.cuda.flash_sdp_enabled() == is_kept
+
+
+@pytest.mark.skipif(not hasattr(torch.backends, "fp32_precision"), reason="this PyTorch has a single setting")
+@pytest.mark.parametrize(
+    ("setting", "enabled", "disabled"), [("fp32_precision", "tf32", "ieee"), ("cuda.matmul.allow_tf32", True, False)]
+)
+def test_caller_can_disable_tf32_after_the_precision_check(setting, enabled, disabled):
+    script = f"""
+import torch
+from sparsemerge.training.precision import check_precision
+
+torch.backends.{setting} = {enabled!r}
+check_precision(None, [], torch.bfloat16)
+assert torch.backends.cuda.matmul.fp32_precision == "tf32"
+torch.backends.{setting} = {disabled!r}
+assert torch.get_float32_matmul_precision() == "highest"
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

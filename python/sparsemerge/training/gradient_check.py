@@ -8,7 +8,9 @@ import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.fingerprints import list_quantized_modules
 from sparsemerge.training.kernels import list_fused_factors
+from sparsemerge.training.precision import use_exact_products
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.probes import select_measured_tokens
 
@@ -39,11 +41,18 @@ def select_attention_kernel(model: Any, probe_tokens: list[list[int]]) -> contex
     pairs = zip(_compute_gradients(model, tokens), expected, strict=True)
     norms = torch.tensor([[(actual - reference).norm(), reference.norm()] for actual, reference in pairs])
     difference, size = norms.norm(dim=0).tolist()
-    is_tolerated = check_gradient_error(difference / (size or 1), model.get_input_embeddings().weight.dtype)
+    is_tolerated = check_gradient_error(difference / (size or 1), _find_coarsest_dtype(model))
     return contextlib.nullcontext() if is_tolerated else sdpa_kernel(SDPBackend.MATH)
 
 
+def _find_coarsest_dtype(model: Any) -> torch.dtype:
+    """Counts a quantized layer as bfloat16, because it can round the activations of a float32 model."""
+    dtypes = {parameter.dtype for parameter in model.parameters()} & GRADIENT_TOLERANCES.keys()
+    return torch.bfloat16 if list_quantized_modules(model) else max(dtypes, key=GRADIENT_TOLERANCES.__getitem__)
+
+
 @torch.enable_grad()
+@use_exact_products()
 def _compute_gradients(model: Any, tokens: torch.Tensor) -> tuple[torch.Tensor, ...]:
     """Returns the gradients of a cross-entropy, which is a causal model's loss, and leaves each `grad` unchanged."""
     with disable_dropout(model), torch.autocast(model.device.type, enabled=False):

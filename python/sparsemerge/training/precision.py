@@ -46,7 +46,7 @@ def check_precision(model: Any, tokens: list[list[int]], autocast_dtype: torch.d
     """Refuses 16-bit or TF32 arithmetic that changes the predictions materially, if the model can run in float32."""
     dtype = autocast_dtype or model.dtype
     is_16_bit = dtype in (torch.float16, torch.bfloat16)
-    with _use_exact_products() as has_rounded_products:
+    with use_exact_products() as has_rounded_products:
         if not tokens or not (is_16_bit or has_rounded_products):
             return
     devices = {parameter.device for parameter in model.parameters()}
@@ -93,25 +93,33 @@ class AutocastMonitor:
 @torch.no_grad()
 def predict_in_float32(model: torch.nn.Module, tokens: torch.Tensor, device: torch.device) -> Predictions:
     """Returns the predictions of a model of any dtype, computed in float32 on `device`."""
-    with _convert_model(model, device, torch.float32), _use_exact_products():
+    with _convert_model(model, device, torch.float32), use_exact_products():
         return compute_predictions(model, tokens)
 
 
 @contextlib.contextmanager
-def _use_exact_products() -> Iterator[bool]:
+def use_exact_products() -> Iterator[bool]:
     """Keeps float32 products from rounding their inputs to TF32 or bfloat16, and yields whether they did."""
     with contextlib.ExitStack() as stack:
+        backends: list[Any] = [torch.backends.cuda, torch.backends.mkldnn]
+        for backend in backends if hasattr(torch.backends, "fp32_precision") else []:
+            stack.callback(_restore_precision, backend.matmul, backend.matmul.fp32_precision)
         try:
             if is_rounded := (precision := torch.get_float32_matmul_precision()) != "highest":
                 stack.callback(torch.set_float32_matmul_precision, precision)
                 torch.set_float32_matmul_precision("highest")
         except RuntimeError:  # The caller has set `fp32_precision`, which PyTorch forbids mixing with that interface.
             is_rounded = True
-            backends: list[Any] = [torch.backends.cuda, torch.backends.mkldnn]
             for backend in backends:
-                stack.callback(setattr, backend.matmul, "fp32_precision", backend.matmul.fp32_precision)
                 backend.matmul.fp32_precision = "ieee"
         yield is_rounded
+
+
+def _restore_precision(operation: Any, precision: str) -> None:
+    """Lets `operation` inherit `precision` if it can, so that the caller's global setting keeps its effect."""
+    operation.fp32_precision = "none"
+    if operation.fp32_precision != precision:
+        operation.fp32_precision = precision
 
 
 @torch.no_grad()
