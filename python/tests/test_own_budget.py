@@ -39,3 +39,28 @@ def test_task_with_an_impossible_schedule_cannot_exceed_the_budget(tmp_path, pro
     task = SimpleNamespace(round=2, progress=progress, remaining_rounds=remaining_rounds, privacy=None)
     with pytest.raises(SparsemergeError, match=f"round 2 has progress {progress} and remaining_rounds"):
         account.plan_round(task, 0.01, 5)
+
+
+def create_status(run_id, last_saved_round, state_loss_count):
+    fields = {"run_id": run_id, "last_saved_round": last_saved_round, "state_loss_count": state_loss_count}
+    return {"privacy": {"is_lost": False}, **fields}
+
+
+@pytest.mark.parametrize("state_loss_count", [0, 1])
+def test_late_delta_that_a_later_round_has_saved_is_no_rollback(tmp_path, state_loss_count):
+    run = Run("run", "", privacy={"epsilon": 8, "delta": 1e-7})
+    account = BudgetAccount(tmp_path, run)
+    task = SimpleNamespace(round=1, progress=0, remaining_rounds=9, privacy=run.privacy)
+    account.record_round(task, account.plan_round(task, 0.01, 5))
+    BudgetAccount(tmp_path, run).check_ledger(create_status("run", 3, state_loss_count))
+    assert not Ledger.read_file(tmp_path).is_incomplete
+
+
+def test_saved_round_reveals_the_rollback_of_a_ledger_without_state_marks(tmp_path):
+    shutil.copy(Path(__file__).parent / "testdata" / "privacy-ledger-0.2.0.json", tmp_path / FILE_NAME)
+    run_id, entry = Ledger.read_file(tmp_path).runs.popitem()
+    account = BudgetAccount(tmp_path, Run(run_id, "", privacy={"epsilon": 8, "delta": 1e-7}))
+    account.check_ledger(create_status(run_id, entry.last_round + 1, state_loss_count=0))
+    with pytest.raises(SparsemergeError, match=f"lacks round {entry.last_round + 1}"):
+        account.check_ledger(create_status(run_id, entry.last_round + 1, state_loss_count=1))
+    assert Ledger.read_file(tmp_path).is_incomplete

@@ -92,6 +92,10 @@ class Ledger:
         """Returns what all runs have spent at `order`."""
         return sum(entry.get_divergence(order) for entry in self.runs.values())
 
+    def has_state_marks(self) -> bool:
+        """Returns whether a round was charged after format version 1, so that the cluster counts every later delta."""
+        return any(entry.step_count and len(entry.divergences) > 1 for entry in self.runs.values())
+
     def compute_spent_epsilon(self) -> float:
         """Returns the epsilon of all releases so far, at the budget's delta and the best order that a budget uses."""
         if not any(entry.step_count for entry in self.runs.values()):

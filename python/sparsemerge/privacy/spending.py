@@ -70,6 +70,8 @@ class BudgetAccount:
         """Raises SparsemergeError if the agent's `status` shows a release that the ledger lacks."""
         if (status["privacy"] or {}).get("is_lost"):
             raise create_ledger_error(self._directory, "was lost or rolled back")
+        if self._ledger.has_state_marks() or not status["state_loss_count"]:
+            return  # is_lost covers every release. A late delta can be saved in a round that has no entry.
         saved_round = status["last_saved_round"]
         if self._run_budget and status.get("run_id") == self._run.run_id and saved_round > self._entry.last_round:
             self._ledger.is_incomplete = True  # The next run has no such evidence, so the ledger keeps it.
