@@ -7,7 +7,7 @@
 **Cause.** The agent sends a late delta in a later round, which has no task and therefore no ledger entry. The trainer took any saved round after the ledger's last one for a rollback.
 
 **Fix.** [State marks](state-marks.md) count the deltas themselves, so they decide. The saved round remains evidence only after a declared state loss, and only
-while the ledger has no round from a release with marks.
+while the ledger has no round since format version 1, whose first release had no marks.
 
 **Not chosen.** Sending no late delta in private runs. A slow member would spend its budget and never be saved.
 

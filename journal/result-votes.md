@@ -55,7 +55,7 @@ The plateau has 40 versions and that run's noise. False reports rise at every ve
 - If many members do not report and the others disagree, neither side has a majority. The result is then an early confirmed version, or the last one if that is too old. 0.4.0 followed most reports, which let a minority choose.
   No rule can be right here. Of five members, let two be silent, two report a gain and one report damage. If the one is false, the last version is right. If the two
   are false, it is damaged. Both are minorities, the honest members agree in both cases, and the coordinator sees the same reports. Exchanging the counts gives the second test.
-- The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget; see the [attempts](bug-public-loss-discards-ordinary-run.md).
+- The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget; see the [attempts](bug-public-loss-discards-ordinary-run.md) and the [partial fix](bug-private-gain-discarded.md).
 
 **Upgrade.** The references of 0.2.0 to 0.4.0 become baselines. 0.1.0 stored only aggregates, so a member's baseline is its newest report minus
 the aggregate's rise since the best version. Earlier runs keep their stored results.

@@ -21,6 +21,7 @@ from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.attention import correct_direct_attention, register_attention
+from sparsemerge.training.calibration_text import encode_packaged_text
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.gradient_check import select_attention_kernel
 from sparsemerge.training.layout import AdapterLayout
@@ -155,6 +156,9 @@ class Member:
         layout = check_model(model, tokenizer, objective, specification)
         settings = TrainerSettings.from_specification(specification)
         probe_tokens = settings.probe_tokens or create_probe_tokens(model, tokenizer, settings.sequence_length)
+        public_tokens = probe_tokens
+        if privacy and probe_tokens and tokenizer is not None:  # The probes are too short to rank close versions.
+            public_tokens = encode_packaged_text(model, tokenizer, settings.sequence_length).tolist()
         keep_quantized_layers_differentiable(model)
         register_attention()
         check_precision(model, settings.probe_tokens)
@@ -176,7 +180,7 @@ class Member:
                 check_private_tensors(layout)
                 hook = privacy.start_run(self._agent, self.directory, run, settings.sequence_length)
                 self._model_changes.enter_context(hook)
-            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluate, privacy)
+            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, public_tokens, evaluate, privacy)
             self.losses = rounds.losses
             yield from self._iterate_until_result(rounds, layout)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor

@@ -23,6 +23,7 @@ from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
 from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME, DISCARD_REQUEST_FILE_NAME, record_contracts
+from sparsemerge.training.calibration_text import encode_packaged_text
 from sparsemerge.training.step_size import RateController
 
 PRIVATE_RUN = {"privacy.epsilon": 8}
@@ -57,7 +58,9 @@ def train_privately(base_directory):
     return train_rounds
 
 
-def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, adapter_directory, contracts_directory):
+def test_command_spends_its_budget_across_a_crash_and_then_leaves(
+    consortium, base_directory, adapter_directory, contracts_directory
+):
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=15, **PRIVATE_RUN)
     trainer = consortium.start_trainer("firm", contracts_directory, "--epsilon=3")
@@ -67,7 +70,7 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(consortium, ad
     trainer = consortium.start_trainer("firm", contracts_directory, "--follow", "--precision=float32")
     wait_until(lambda: trainer.poll() is not None or "waiting for the next run" in consortium.read_log("firm"))
     model = peft.AutoPeftModelForCausalLM.from_pretrained(consortium.directory / "firm" / "adapter")
-    tokens = torch.tensor(json.loads((adapter_directory / "sparsemerge.json").read_text())["probe_tokens"])
+    tokens = encode_packaged_text(model, AutoTokenizer.from_pretrained(base_directory), sequence_length=32)
     losses = {point["version"]: point["loss"] for point in consortium.get_run()["losses"]}
     result_version = json.loads((consortium.directory / "firm" / "adapter" / "training.json").read_text())["version"]
     assert result_version == consortium.get_run()["result_version"]

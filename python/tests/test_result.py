@@ -70,7 +70,8 @@ def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, ba
 
     def record_accepted_report(client, task, loss, base_loss, is_public=False):
         report_evaluation(client, task, loss, base_loss, is_public)
-        losses[task.version] = loss
+        assert is_public
+        losses.setdefault(task.version, loss)  # The cluster keeps the first report.
 
     monkeypatch.setattr(AgentClient, "report_evaluation", record_accepted_report)
     model = create_model(base_directory)

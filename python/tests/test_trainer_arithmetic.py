@@ -165,7 +165,9 @@ def test_gradient_check_allows_for_the_rounding_of_quantized_layers(
 
     original_attention = torch.nn.functional.scaled_dot_product_attention
     monkeypatch.setattr(torch.nn.functional, "scaled_dot_product_attention", compute_attention)
-    quantization = transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_compute_dtype=torch.bfloat16)
+    quantization = transformers.BitsAndBytesConfig(
+        load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_compute_dtype=torch.bfloat16
+    )
     base_model = transformers.AutoModelForCausalLM.from_pretrained(
         base_directory, dtype=torch.float32, quantization_config=quantization if is_quantized else None
     )

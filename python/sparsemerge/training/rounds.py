@@ -84,6 +84,7 @@ class RoundLoop:
         model: PeftModel,
         layout: AdapterLayout,
         probe_tokens: list[list[int]],
+        public_tokens: list[list[int]],
         evaluate: Callable[[], float] | None,
         privacy: "PrivateTraining | None" = None,
     ) -> None:
@@ -99,7 +100,7 @@ class RoundLoop:
         self._monitor = ModelMonitor(model, layout)
         self._autocast_monitor = AutocastMonitor(model, probe_tokens)
         self._controller = RateController(task_type=model.active_peft_config.task_type)
-        self._evaluator = VersionEvaluator(agent, task, model, probe_tokens, evaluate, is_private=bool(privacy))
+        self._evaluator = VersionEvaluator(agent, task, model, public_tokens, evaluate, is_private=bool(privacy))
         self._unchanged_round_count = self._token_count = 0
         self._write_seconds = self._check_seconds = 0.0
         self.start_from_task(task)

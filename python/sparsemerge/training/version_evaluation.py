@@ -32,7 +32,7 @@ def choose_stride(version: int, evaluation_seconds: float, round_seconds: float)
 
 
 class VersionEvaluator:
-    """Evaluates the versions of the run of `first_task`. A private member reports only losses on `probe_tokens`.
+    """Evaluates the versions of the run of `first_task`. A private member reports only losses on `public_tokens`.
 
     Attributes:
         losses: The held-out loss of each version that was evaluated.
@@ -43,7 +43,7 @@ class VersionEvaluator:
         agent: SharedAgent,
         first_task: Task,
         model: PeftModel,
-        probe_tokens: list[list[int]],
+        public_tokens: list[list[int]],
         evaluate: Callable[[], float] | None,
         is_private: bool,
     ) -> None:
@@ -54,7 +54,7 @@ class VersionEvaluator:
         self._evaluate = evaluate
         self._is_private = is_private
         has_public_loss = is_private and model.active_peft_config.task_type == "CAUSAL_LM"
-        self._public_tokens = probe_tokens if has_public_loss else []
+        self._public_tokens = public_tokens if has_public_loss else []
         self._base_losses: tuple[float, float] | None = None
         self._evaluation_seconds = 0.0
 
