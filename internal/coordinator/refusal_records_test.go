@@ -2,11 +2,13 @@ package coordinator_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
@@ -35,11 +37,25 @@ func TestEveryRefusalIsCommittedBeforeItsResponse(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 1, func(*protocol.RunSettings) {})
 	forged := f.signUpdate(f.createMember().key, f.createHeader(f.members[0], 1), 10, 1)
-	for refusalCount := range uint64(14) {
+	const totalCount = 14
+	for refusalCount := range uint64(totalCount) {
 		_, _, err := f.members[0].SubmitUpdate(f.getContext(), f.run, forged)
 		require.Equal(t, protocol.CodeBadSignature, protocol.GetCode(err))
 		status, err := f.cluster.Operator.Client.GetStatus(f.getContext())
 		require.NoError(t, err)
 		require.Greater(t, status.Refusals[protocol.CodeBadSignature], refusalCount)
 	}
+	recordCount := 0
+	require.NoError(t, f.cluster.Operator.Client.ReadAudit(f.getContext(), 0, func(record protocol.AuditRecord) error {
+		if record.Event == protocol.EventRefused {
+			recordCount++
+		}
+		return nil
+	}))
+	require.GreaterOrEqual(t, recordCount, 8)
+	var err error
+	if recordCount < totalCount {
+		err = fmt.Errorf("%d of %d refusals have a record", recordCount, totalCount)
+	}
+	knownbug.ExpectFailure(t, "Refusals beyond eight per member and round are only counted", err)
 }
