@@ -64,3 +64,35 @@ func TestHoldStopsEveryTransferAndDiscardsOnlyAfterAnAbandonedScan(t *testing.T)
 		})
 	}
 }
+
+func TestKeyRotationSendsTheOutboxOnlyIfTheAgentWould(t *testing.T) {
+	t.Parallel()
+	for name, restrictMember := range map[string]func(*testMember){
+		"unrestricted":   func(*testMember) {},
+		"abandoned scan": func(m *testMember) { m.writeMemberFile("scan-pending", "") },
+		"old copy":       func(m *testMember) { require.NoError(m.t, m.storeForeignMark(0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, proxy := startCluster(t), startProxy(t)
+			m := cluster.joinMember("firm", proxy.URL)
+			m.trainer.Mode = member.ModeLockstep
+			cluster.createRun(nil)
+			m.startAgent()
+			task := m.waitForTask()
+			proxy.dropConnections()
+			m.writeDelta(task, 0)
+			m.submitDeltaOffline(task)
+			m.waitForStatus("the outbox has the update", func(status member.Status) bool { return status.OutboxRound == task.Round })
+			m.agent.KillProcess()
+			proxy.isDisconnected.Store(false)
+			restrictMember(m)
+
+			_, err := member.RotateKey(t.Context(), m.directory)
+			require.NoError(t, err)
+			view, err := m.connectClient().GetView(t.Context(), "")
+			require.NoError(t, err)
+			require.Equal(t, name == "unrestricted", view.Member.LastSavedRound == task.Round)
+		})
+	}
+}

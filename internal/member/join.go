@@ -167,13 +167,21 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 // outcome from the cluster, and returns an update that was not saved to the residual.
 func submitOutbox(ctx context.Context, cluster *client.Client, directory string, key ed25519.PrivateKey) {
 	current, err := readState(directory)
-	if err != nil || current.Run.getOutbox() == nil || isOutboxWithheld(directory, current) {
+	if err != nil || current.Run.getOutbox() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
+	stopped := &agent{directory: directory} // Its holds and restrictions need nothing else.
+	stopped.state.Store(current)
+	ctx, cancelGuard := stopped.guardTransfer(ctx)
+	defer cancelGuard(nil)
+	if stopped.isSendingBlocked() {
+		return
+	}
 	view, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
-	if mark := view.Member.StateMark; current.PrivacySequence > 0 && mark != nil && !mark.IsSameState(current.getMark()) {
+	mark := view.Member.StateMark
+	if current.listMissingMarks(mark) != nil || (current.PrivacySequence > 0 && mark != nil && !mark.IsSameState(current.getMark())) {
 		return // See uploadOutbox.
 	}
 	if outbox := current.Run.getDueUpdate(view.View, key); err == nil && outbox != nil {
