@@ -121,6 +121,7 @@ func disownPrivacyMarks(ctx context.Context, cluster *client.Client, directory s
 		ownSequence = max(ownSequence, min(privacy.Sequence, next.PrivacySequence))
 	}
 	next.AdoptedPrivacyCount, next.ForeignPrivacyCount = 0, next.PrivacySequence-ownSequence
+	next.ForeignRun, next.ForeignSavedRound = view.Run, view.Member.LastSavedRound
 	return writeState(directory, current, &next, nil)
 }
 

@@ -28,6 +28,9 @@ type state struct {
 	// ForeignPrivacyCount is the part that the member has attributed to a thief, and that its ledger therefore lacks.
 	AdoptedPrivacyCount uint64 `json:"adopted_privacy_count,omitempty"`
 	ForeignPrivacyCount uint64 `json:"foreign_privacy_count,omitempty"`
+	// ForeignSavedRound is the last round of ForeignRun that may have saved an update of that thief.
+	ForeignRun        protocol.RunID `json:"foreign_run,omitzero"`
+	ForeignSavedRound uint32         `json:"foreign_saved_round,omitzero"`
 	// ExclusionCount exceeds Exclusions.AddedCount if a rollback lost patterns.
 	ExclusionCount uint64           `json:"exclusion_count,omitempty"`
 	Exclusions     exclusionHistory `json:"exclusions,omitzero"`

@@ -30,6 +30,8 @@ type Status struct {
 	// OutboxRound is the round of the update whose outcome is unknown, or 0.
 	OutboxRound    uint32 `json:"outbox_round"`
 	LastSavedRound uint32 `json:"last_saved_round"`
+	// ForeignSavedRound is the last saved round that the privacy ledger may lack, because the member has attributed it to a thief.
+	ForeignSavedRound uint32 `json:"foreign_saved_round,omitzero"`
 	// IsDeltaUnsent is true if the last delta is in the residual, but in neither the outbox nor a saved update.
 	IsDeltaUnsent bool `json:"is_delta_unsent"`
 	// SavedCount and MissedCount count the run's rounds in which this member had a delta or an update.
@@ -96,6 +98,9 @@ func describeState(directory string, loaded Config, current *state) Status {
 		LastSavedRound: run.LastSavedRound, SavedCount: run.SavedCount, MissedCount: run.MissedCount, StateLossCount: run.StateLossCount,
 		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived, Privacy: readPrivacyStatus(directory, current),
 		IsDeltaUnsent: run.isDeltaUnsent(),
+	}
+	if current.ForeignRun == run.ID {
+		status.ForeignSavedRound = current.ForeignSavedRound
 	}
 	if run.Version != nil {
 		status.Version = run.Version.Number

@@ -150,6 +150,17 @@ def test_steps_without_privacy_are_refused(
     assert consortium.get_run()["version"] == 2
 
 
+def test_member_trains_after_the_update_of_a_thief_was_saved(consortium, adapter_directory, train_privately):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=9, **PRIVATE_RUN)
+    train_privately(directory, stop_round=2)
+    train_privately(shutil.copytree(directory, directory.with_name("thief")), stop_round=3)
+    (invitee,) = consortium.run_command("member", "invite", "firm", "--reinvite")
+    consortium.run_command("member", "join", invitee["invitation"], "--directory=firm", "--ledger-is-complete")
+    train_privately(directory, stop_round=4)
+    assert consortium.get_run()["version"] == 3
+
+
 def test_hugging_face_trainer_refuses_a_private_run(consortium, adapter_directory, base_directory, tmp_path):
     directory = consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)

@@ -73,7 +73,8 @@ class BudgetAccount:
         if self._ledger.has_state_marks() or not status["state_loss_count"]:
             return  # is_lost covers every release. A late delta can be saved in a round that has no entry.
         saved_round = status["last_saved_round"]
-        if self._run_budget and status.get("run_id") == self._run.run_id and saved_round > self._entry.last_round:
+        accounted_round = max(self._entry.last_round, status.get("foreign_saved_round", 0))
+        if self._run_budget and status.get("run_id") == self._run.run_id and saved_round > accounted_round:
             self._ledger.is_incomplete = True  # The next run has no such evidence, so the ledger keeps it.
             self._ledger.write_file(self._directory)
             raise create_ledger_error(self._directory, f"was lost or rolled back (it lacks round {saved_round})")
