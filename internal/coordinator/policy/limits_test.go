@@ -123,3 +123,31 @@ func TestAnHonestMinorityWithSmallResidualsIsSavedWhileTheOthersPause(t *testing
 	s.deviations = map[uint32]float64{1: 1e-6, 2: 1e-6, 3: 1e-6, 4: 1e-6}
 	require.LessOrEqual(t, s.countEmptyRounds(), 4)
 }
+
+// Members 1 to 3 are hostile. The round needs member 7, which is limited, uploads last and has no reservation.
+func TestEarlyEmptyUpdatesDoNotKeepALaterMemberLimited(t *testing.T) {
+	for _, magnitude := range []float32{0, typicalDeviation} {
+		s := newSimulatedRun(t, 1, 7)
+		s.setSenders(4, 5, 6, 7)
+		for member := range uint32(3) {
+			s.falseReports[member+1] = round.Statistics{Magnitude: magnitude, Norm: 1}
+		}
+		s.limitWeights(0, 7)
+		s.openRound()
+		for range 3 {
+			require.Equal(t, 1, s.countEmptyRounds(), "magnitude %g", magnitude)
+		}
+	}
+}
+
+func TestASilentMemberDelaysAnEmptyRoundOnlyUntilTheExpiry(t *testing.T) {
+	s := newSimulatedRun(t, 1, 7)
+	current := s.openRound()
+	for _, member := range s.listRoster()[:6] {
+		s.state.ApplyCommand(&round.Command{Save: s.buildSave(member)})
+	}
+	s.commitTick(current.Reservations.Until)
+	require.False(t, current.Closed)
+	s.commitTick(current.Reservations.Until + 1)
+	require.True(t, current.Closed)
+}

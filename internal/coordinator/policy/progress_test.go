@@ -66,7 +66,7 @@ func (s *simulatedRun) buildSave(member uint32) *round.Save {
 	return save
 }
 
-// runRound lets the hostile members upload first, and reports whether the round saved an update.
+// runRound lets the hostile members upload first, commits a tick after each update, and reports whether the round saved an update.
 func (s *simulatedRun) runRound() bool {
 	current := s.run.Round
 	var hostile, honest []*round.Save
@@ -80,9 +80,12 @@ func (s *simulatedRun) runRound() bool {
 			honest = append(honest, s.buildSave(member))
 		}
 	}
-	for range 2 { // The second attempt follows the expiry of the reservations.
+	for attempt := range 2 { // The second attempt follows the expiry of the reservations, which releases all held updates at once.
 		for _, save := range slices.Concat(hostile, honest) {
 			s.state.ApplyCommand(&round.Command{Save: save})
+			if attempt == 0 {
+				s.commitTick(current.Elapsed + 1)
+			}
 		}
 		s.commitTick(current.GetDeadline() - 1)
 	}

@@ -39,6 +39,18 @@ func (r *Run) isMinimumUnreachable() bool {
 	return len(r.Round.Pending) >= r.Round.Descriptor.QuorumCount && missingCount > 0
 }
 
+// hasOutstandingUpdate reports whether the update of a live member may still become pending. The next plan is corrected
+// from the pending updates, so a minority that uploads first must not close the round before the others' have arrived.
+func (r *Run) hasOutstandingUpdate() bool {
+	reservations := r.Round.Reservations
+	for member := range r.Round.Roster {
+		if _, isPending := r.Round.Pending[member]; !isPending && !r.Participants[member].IsAbsent {
+			return r.Round.Elapsed < reservations.Until || len(reservations.Awaited) > 0
+		}
+	}
+	return false
+}
+
 // savePendingUpdates saves every pending update that has or finds a slot, and holds the others.
 func (r *Run) savePendingUpdates() {
 	for _, member := range slices.Sorted(maps.Keys(r.Round.Pending)) {
