@@ -1,14 +1,17 @@
-# A trainer whose step exceeded a blocking round was never saved
+# A trainer whose step exceeds a blocking round is never saved (open)
 
 **Found by** a developer of pipelined rounds, who narrowed the definition of a live member instead.
 
 **How it showed.** With real agents and `overlap = false`, each delta of the slower of two trainers arrived after its round, and none caused an update.
 
-**Cause.** The agent took an update from the residual alone only in pipelined rounds.
+**Cause.** The agent takes an update from the residual alone only in pipelined rounds.
 
-**Fix.** It also does so in a blocking round, after two missed rounds, if the residual holds an unsent delta. Without that last condition, a private run could use
-up its rounds while nobody trains.
+**Failed attempt.** It also did so in a blocking round, after two missed rounds, if the residual held an unsent delta. That saved the trainer, and was undone
+after independent models had tested it:
 
-**Cost.** None was measured. Such a trainer is saved at most once per step, so a step of more than about eight rounds still misses the inclusion bound.
+- With `local_steps` and `quorum_percent = 30`, punctual members miss two rounds in a row, and their residuals filled rounds without training. Each of 12 real agents accepted 5 deltas in
+  10 rounds, against 10 with 0.4.0. Waiting for a missed reservation and for the round's planned end corrected only this.
+- In a private run, such a round has no entry in the privacy ledger. The trainer took that for a rollback, and never trained again.
+- Under load, `TestAgentKilledAtEveryDurableStepConservesMass` failed. Its check assumes that the outbox stays empty without a delta.
 
-**Test.** `TestTrainerWhoseStepExceedsABlockingRoundIsSaved`.
+**Test.** `TestTrainerWhoseStepExceedsABlockingRoundIsSaved` is expected to fail.

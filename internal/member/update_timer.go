@@ -16,7 +16,7 @@ const maximumUpdateLag = schedule.MaximumVersionLag + 1
 // nothing new take only their reserved slots, which are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	run := &current.Run
-	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) ||
+	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) ||
 		!a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() || run.isSuspensionDiscardDue(view) {
 		return false
 	}
@@ -29,9 +29,6 @@ func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 		if hasLostTask || a.describeTask(view, current, mode) != nil {
 			return false
 		}
-	}
-	if !schedule.IsPipelined(view.Round) { // The trainer's steps end after their rounds, so no delta would ever cause an update.
-		return mode != ModeLockstep && run.isDeltaUnsent() && missedCount >= blockingMissLimit
 	}
 	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
 }

@@ -40,3 +40,21 @@ func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
 		require.Equal(t, test.isExpected, a.isUpdateUseful(current, view), name)
 	}
 }
+
+// The trainer takes a saved round that its privacy ledger lacks for a rollback of that ledger.
+func TestPrivateRoundGetsNoUpdateWithoutADelta(t *testing.T) {
+	for epsilon, isExpected := range map[float64]bool{0: true, 8: false} {
+		view := &timedView{View: client.View{
+			View:  protocol.View{Version: 5, RoundOpen: true, RunState: protocol.RunRunning},
+			Round: &protocol.Descriptor{Round: 6, Overlap: true},
+		}}
+		view.Member.Weight, view.Round.Privacy.Epsilon = 1, epsilon
+		held := &heldVersion{Number: 5}
+		current := &state{Run: runState{Version: held, Residual: new(storedResidual), AcceptedSequence: 1}}
+		a := new(agent)
+		a.state.Store(current)
+		a.verifiedVersion.Store(held)
+		a.trainer.recordRequest(true)
+		require.Equal(t, isExpected, a.isUpdateUseful(current, view), "epsilon %g", epsilon)
+	}
+}

@@ -88,5 +88,5 @@ func TestASilentMemberDelaysALateQuorumByAtMostATenth(t *testing.T) {
 	if longest := slices.Max(shares); longest > 1.1*quorumShare {
 		err = fmt.Errorf("the quorum arrived at %g times the planned length, and a round lasted %.2f times", quorumShare, longest)
 	}
-	knownbug.ExpectFailure(t, "While the quorum is late, a silent member triples that lateness in every third round", err)
+	knownbug.ExpectFailure(t, "While the quorum is late, a silent member doubles that lateness in every third round", err)
 }
