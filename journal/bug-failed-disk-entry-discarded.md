@@ -8,7 +8,7 @@ the commit index. The four others recovered without the command. 0.4.0 waited.
 **Cause.** The [fix for failed disks](bug-failed-disk-blocks-recovery.md) treated that voter as dead beyond its commit index, although its log was readable.
 
 **Fix.** Without a leader, such a voter sends its log to its peers once a second. A peer appends the entries that extend its own log, after it has fetched their blobs.
-It replaces nothing and acknowledges nothing, so no invariant of Raft changes. The recovery now gives up only entries whose blobs the voter cannot read, which a dead voter could not supply either.
+It replaces nothing and acknowledges nothing, and it [commits all but the last change of the voters](bug-copied-log-elected-by-replaced-voter.md). The recovery now gives up only entries whose blobs the voter cannot read, which a dead voter could not supply either.
 
 **Failed attempts.** Trusting only confirmed logs is safe, but brings back the wait for a failed disk. The first version took a write that had failed for 10 s for a hung disk, and still lost the entry.
 

@@ -91,3 +91,24 @@ func TestLeaderOfEarlierFormationStopsNoCurrentReplica(t *testing.T) {
 	formerLeader.simulator.runFor(3 * time.Second)
 	require.Nil(t, catchViolation(func() { s.requireCommit(t, s.getReplica(formerLeader.id%3+1)) }))
 }
+
+// Raft assumes that a replica knows all but the last configuration change in its log to be committed.
+func TestCopiedLogWinsNoElectionAmongReplacedVoters(t *testing.T) {
+	s := newSimulator(1, 3)
+	failed, followers := s.startCluster(t)
+	lagging, retired, added := followers[0], followers[1], s.addReplica()
+	require.NoError(t, s.replaceVoterAndWait(t, failed, retired.id, added.id))
+	s.isDropped = func(message Message) bool { return message.To == lagging.id && message.GetLane() == LaneLog }
+	added.startProcess()
+	require.True(t, s.runUntil(scenarioTimeout, func() bool { return len(failed.core.GetStatus().RetiredIDs) > 0 }))
+
+	s.setIsolation(added.id, true)
+	s.isDropped = func(message Message) bool {
+		return (message.From == failed.id || message.To == failed.id) && message.LogOffer == nil
+	}
+	failed.isDiskFull = true
+	require.False(t, s.runUntil(scenarioTimeout, lagging.core.IsLeader), "one of three voters is not a majority")
+	require.Equal(t, failed.core.config.Disk.getPosition(), lagging.core.config.Disk.getPosition(), s.describeReplicas())
+	s.setIsolation(added.id, false)
+	s.requireCommit(t, lagging)
+}

@@ -91,8 +91,21 @@ func (c *Core) isOfferMissing(name digest.Digest) bool {
 	return c.holding.offer != nil && c.holding.offer.isMissing(name)
 }
 
+// computeImpliedCommitIndex returns the index of the second last configuration change once entries are appended, or 0.
+// A leader proposes a change only after the previous one is committed. Raft relies on a follower knowing that,
+// because it would otherwise campaign with a current log among obsolete voters.
+func (c *Core) computeImpliedCommitIndex(entries []*raftpb.Entry) (commitIndex uint64) {
+	lastChangeIndex := c.applied.getLastChangeIndex()
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			commitIndex, lastChangeIndex = lastChangeIndex, entry.GetIndex()
+		}
+	}
+	return commitIndex
+}
+
 // releaseHeldOffer appends the offered entries. It replaces no entry and acknowledges nothing to a leader, and the
-// result is a prefix of the sender's log, so every invariant of Raft still holds.
+// result is a prefix of the sender's log, so Raft's log matching and leader completeness still hold.
 func (c *Core) releaseHeldOffer() {
 	held := c.holding.offer
 	if held == nil || c.leader == raft.None && !c.isSatisfied(&held.hold) {
@@ -106,6 +119,7 @@ func (c *Core) releaseHeldOffer() {
 	c.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(c.config.ID), Term: new(c.term),
 		LogTerm: new(held.Previous.Term), Index: new(held.Previous.Index), Entries: held.Entries,
+		Commit: new(c.computeImpliedCommitIndex(held.Entries)),
 	})
 	_ = c.node.ForgetLeader() // never fails
 	c.drainReady()            // pins the entries' blobs before the hold ends
