@@ -17,10 +17,11 @@ from tiny_models import create_model
 from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
-from sparsemerge.agent.client import AgentClient, ObsoleteTaskError
+from sparsemerge.agent.client import AgentClient, ObsoleteTaskError, Run
 from sparsemerge.agent.update_hold import PENDING_SCAN_FILE_NAME
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
+from sparsemerge.privacy.spending import BudgetAccount
 from sparsemerge.privacy.step_size import STABLE_STEP_SIZE
 from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME, DISCARD_REQUEST_FILE_NAME, record_contracts
 from sparsemerge.training.calibration_text import encode_packaged_text
@@ -277,6 +278,26 @@ def test_empty_rounds_spend_nothing(consortium, adapter_directory, train_private
     (entry,) = Ledger.read_file(directory).runs.values()
     assert entry.step_count == consortium.get_run()["trained_round_count"] == 2
     assert entry.last_round > 4
+
+
+@pytest.mark.parametrize(
+    ("outbox_round", "saved_round", "is_skipped"),
+    [(3, 0, True), (0, 3, True), (0, 0, False)],
+    ids=["sent", "saved", "discarded"],
+)
+def test_round_for_which_the_agent_has_resent_the_residual_spends_nothing(
+    tmp_path, outbox_round, saved_round, is_skipped
+):
+    run = Run("run", "", privacy={"epsilon": 8, "delta": 1e-7})
+    task = types.SimpleNamespace(round=1, progress=0, remaining_rounds=2, privacy=run.privacy)
+    account = BudgetAccount(tmp_path, run)
+    account.record_round(task, account.plan_round(task, 0.01, 1))
+    status = {"privacy": None, "state_loss_count": 0, "is_delta_unsent": False}
+    status |= {"outbox_round": outbox_round, "last_saved_round": saved_round}
+    privacy = sparsemerge.PrivateTraining(torch.optim.SGD([torch.zeros(1, requires_grad=True)]), [], lambda _: None)
+    privacy.start_run(types.SimpleNamespace(get_status=lambda: status), tmp_path, run, sequence_length=32)
+    task.round = 3
+    assert privacy.skip_repeated_round(task) == is_skipped
 
 
 def test_withdrawn_contract_discards_the_residual_and_the_outbox(

@@ -107,7 +107,9 @@ class PrivateTraining:
 
         def record_zero_delta() -> bool:
             self._account.check_ledger(status)
-            if is_repeated := status["is_delta_unsent"] and self._account.is_round_repeated(task):
+            # The agent may have taken an update from the residual since it issued the task.
+            is_resent = max(status["outbox_round"], status["last_saved_round"]) >= task.round
+            if is_repeated := (status["is_delta_unsent"] or is_resent) and self._account.is_round_repeated(task):
                 self._account.record_delta(task)
             return is_repeated
 
