@@ -65,6 +65,8 @@ type agent struct {
 	holdProbeMutex sync.Mutex
 	// discardCount counts the discards of this process.
 	discardCount atomic.Int64
+	// pendingEvaluationCount counts the losses that are being sent to the cluster.
+	pendingEvaluationCount atomic.Int64
 
 	// finishedTask is the last task of a finished run that this process has issued.
 	finishedTask atomic.Pointer[Task]

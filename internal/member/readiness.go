@@ -162,6 +162,10 @@ func (a *agent) getReadiness() protocol.Readiness {
 	if view != nil && view.RunState == protocol.RunRunning && a.needsLongerRounds.Load() {
 		return protocol.ReadinessReady
 	}
+	// A report of an idle member would let the result become final without its loss.
+	if view != nil && view.RunState == protocol.RunFinished && a.pendingEvaluationCount.Load() > 0 {
+		return protocol.ReadinessPreparing
+	}
 	// The result, and so the next run, waits for a preparing trainer. One that is past the finished task does not evaluate.
 	if view != nil && view.RunState == protocol.RunFinished && a.trainer.isPastTask(a.finishedTask.Load()) {
 		return protocol.ReadinessIdle

@@ -160,3 +160,23 @@ func TestLaggingCoordinatorDoesNotRefuseTheResultOfAFinishedRun(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestMemberIsNotIdleBeforeItsLastEvaluationIsDelivered(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Rounds = 1 })
+	m.startAgent()
+	m.trainRounds(1)
+	require.Equal(t, member.TaskFinished, m.waitForTask().State)
+	proxy.dropConnections()
+	request := member.EvaluationRequest{Run: cluster.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
+	require.NoError(t, m.trainer.SubmitEvaluation(t.Context(), request))
+	// Unlike a valid request for the result, this one returns without the cluster.
+	var refusal protocol.Refusal
+	require.NoError(t, m.getJSON("/v1/result?run_id=invalid", &refusal))
+	require.Equal(t, protocol.CodeMalformed, refusal.Code)
+	require.Equal(t, protocol.ReadinessPreparing, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).Readiness)
+	proxy.isDisconnected.Store(false)
+	m.waitForStatus("the trainer is idle", func(status member.Status) bool { return status.Readiness == protocol.ReadinessIdle })
+}

@@ -260,8 +260,10 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
 	}
 	done := make(chan struct{})
+	a.pendingEvaluationCount.Add(1)
 	go func() {
 		defer close(done)
+		defer a.pendingEvaluationCount.Add(-1)
 		defer endGuard(nil)
 		reportContext, cancel := context.WithTimeout(guardedContext, evaluationTimeout)
 		defer cancel()
