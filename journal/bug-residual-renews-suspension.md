@@ -19,7 +19,8 @@ its weight for five rounds, because its first updates after the discard did not 
 
 **Still open.** A member that is only limited keeps its residual, which can cause one suspension. Above the suspension limit, every update suspends, and an honest one
 cancels little evidence: see `TestMemberIsNotSuspendedAgainAfterALongAttack`. With real agents, a member that repeated inflated
-deltas for about four rounds regained its weight at version 50. `TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees` therefore keeps its decay of 0.1.
+deltas for about four rounds regained its weight at version 50. `TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees` uses the default settings with repeated spikes, which leave little residual.
+Its case with a constant dense delta keeps a decay of 0.1: with the default, that member caused no evidence in 30 rounds.
 
 **Tests.** `TestSuspendedMemberDiscardsItsResidualAndIsNotSuspendedAgain` in `test/operator`, and `TestMemberIsNotSuspendedAgainAfterItsLastBadDelta`.
 The simulated attacks run with and without the discard.

@@ -12,10 +12,27 @@ import (
 
 func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testing.T) {
 	t.Parallel()
+	t.Run("spikes, default settings", func(t *testing.T) {
+		t.Parallel()
+		spikes := make([]float32, parameterCount)
+		for index := 0; index < parameterCount; index += 200 {
+			spikes[index] = 4e-3
+		}
+		checkWeightLimit(t, spikes)
+	})
+	// With the default decay, error feedback selects other entries of a constant dense delta in each round.
+	t.Run("dense delta, almost no residual", func(t *testing.T) {
+		t.Parallel()
+		checkWeightLimit(t, generateValues(2, parameterCount), "learning.decay=0.1")
+	})
+}
+
+// checkWeightLimit lets one of 8 members submit repeatedDelta until it is limited, and then deltas that agree with the others'.
+func checkWeightLimit(t *testing.T, repeatedDelta []float32, assignments ...string) {
 	c := startConsortium(t, 0)
 	firms := c.inviteFirms(8)
 	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100", "learning.decay=0.1") // A limit without a suspension discards no residual.
+	c.createRun("initial", append([]string{"screening=true", "rounds=100"}, assignments...)...)
 	getWeightRatio := func() float64 {
 		members := c.getReport().Members
 		return float64(members[0].Weight) / float64(members[1].Weight)
@@ -27,7 +44,7 @@ func TestScreeningLimitsTheWeightOfRepeatedUpdatesUntilItsMemberAgrees(t *testin
 		c.completeScreenedRound(firms, func(index int, task *member.Task) {
 			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
 			if index == 0 {
-				values = generateValues(2, parameterCount)
+				values = repeatedDelta
 			}
 			c.submitValues(firms[index], task, values)
 		})
