@@ -2,10 +2,14 @@ package operator_test
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +17,7 @@ import (
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestRestoreOrdersChangesWithoutClocks(t *testing.T) {
@@ -146,6 +151,8 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
 	shell{t: t, directory: c.directory, binary: previousBinary}.enrolMember("first", "first", "--contracts", "100")
 	c.runCommand("cluster", "backup", "before")
+	replacedKey := c.getMembersByName()["first"].PublicKey
+	c.runCommand("member", "rotate-key", "--directory", "first")
 	for index, node := range cluster.Coordinators {
 		require.NoError(t, node.StopProcess())
 		node.Binary = clustertest.GetBinary(t)
@@ -164,9 +171,49 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	c.writeAdapter("initial")
 	c.createRun("initial") // It completes the upgrade.
 	c.runCommand("cluster", "backup", "after")
-	for _, backup := range []string{"before", "after"} {
+	for _, backup := range []string{"after", "before"} {
 		c.eraseCoordinators()
 		c.runCommand("cluster", "restore", backup)
 		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State, backup)
 	}
+	var err error
+	if replacedKey.Equal(c.getMembersByName()["first"].PublicKey) {
+		err = fmt.Errorf("key %x is valid again", replacedKey)
+	}
+	knownbug.ExpectFailure(t, "Restoring a backup of 0.4.0 or earlier undoes the key rotations between it and the upgrade", err)
+}
+
+// lossyTransport loses the response to the first successful command.
+type lossyTransport struct {
+	http.RoundTripper
+	hasLostResponse atomic.Bool
+}
+
+func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := l.RoundTripper.RoundTrip(request)
+	if err != nil || request.Method != http.MethodPost || response.StatusCode != http.StatusOK || l.hasLostResponse.Swap(true) {
+		return response, err
+	}
+	_ = response.Body.Close()
+	return nil, io.ErrUnexpectedEOF
+}
+
+func TestRetriedInvitationIsNotRepeatedOverALaterBackup(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	c.createRun("initial") // It raises the format of the state, so the later commands are counted.
+	sender, err := operator.OpenDirectory(c.cluster.Directory)
+	require.NoError(t, err)
+	transport := &lossyTransport{RoundTripper: sender.CoordinatorHTTP.Transport}
+	sender.CoordinatorHTTP.Transport = transport
+	invitations, err := sender.InviteMembers(t.Context(), []operator.Invitee{{Name: "first", ContractCount: 100}}, operator.InvitationOptions{Lifetime: time.Hour})
+	require.NoError(t, err)
+	require.True(t, transport.hasLostResponse.Load())
+	c.runCommand("member", "join", invitations[0].Text, "--directory", "first")
+	c.runCommand("cluster", "backup", "backup")
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	require.Equal(t, protocol.MemberActive, c.getMembersByName()["first"].State)
 }

@@ -134,6 +134,9 @@ func (c *Command) IsSupported() bool {
 
 func (s *State) decideCommand(command *Command) decision {
 	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
+		if command.Number == s.CommandCount+1 && s.HasFormat(ResultFormatVersion) {
+			return newEffect(func(auditor) {}) // The operator records this Number, so a later backup must have counted it.
+		}
 		return decision{}
 	}
 	if command.Number != 0 && command.Number != s.CommandCount+1 {
