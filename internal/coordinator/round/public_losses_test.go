@@ -6,7 +6,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
+
+// trainWithPublicLosses publishes 30 versions. The last publicCount of 5 members report losses on public text.
+func trainWithPublicLosses(publicCount uint32, getPublicLoss, getHeldOutLoss func(member, version uint32) float64) *lossFixture {
+	f := newLossFixture(FormatVersion, 5)
+	for version := range uint32(31) {
+		if version > 0 {
+			f.publishVersion(false)
+		}
+		for member := uint32(1); member <= 5; member++ {
+			getLoss, isPublic := getHeldOutLoss, member > 5-publicCount
+			if isPublic {
+				getLoss = getPublicLoss
+			}
+			report := protocol.Evaluation{Version: version, Loss: getLoss(member, version), BaseLoss: 3, IsPublic: isPublic}
+			f.state.ApplyCommand(&Command{Evaluate: &Evaluate{Member: member, Evaluation: report}})
+		}
+	}
+	return f
+}
 
 func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 	computeDrift := func(_, version uint32) float64 { return 3 + float64(version)/20 }
@@ -46,20 +66,7 @@ func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 		"public minority":            {2, computeSlowDrift, computeSlowRise, 10, 30, false},
 		"false held-out majority":    {2, computeDamage, computeDamageOrFalseRise, 20, 20, true},
 	} {
-		f := newLossFixture(FormatVersion, 5)
-		for version := range uint32(31) {
-			if version > 0 {
-				f.publishVersion(false)
-			}
-			for member := uint32(1); member <= 5; member++ {
-				getLoss, isPublic := test.getHeldOutLoss, member > 5-test.publicCount
-				if isPublic {
-					getLoss = test.getPublicLoss
-				}
-				report := protocol.Evaluation{Version: version, Loss: getLoss(member, version), BaseLoss: 3, IsPublic: isPublic}
-				f.state.ApplyCommand(&Command{Evaluate: &Evaluate{Member: member, Evaluation: report}})
-			}
-		}
+		f := trainWithPublicLosses(test.publicCount, test.getPublicLoss, test.getHeldOutLoss)
 		require.Equal(t, test.expectedBestVersion, *f.run.Losses.findBestVersion(), name)
 		status := f.run.getStatus(0)
 		for _, point := range status.Losses {
@@ -71,6 +78,27 @@ func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 		require.Equal(t, test.expectedVersion, f.finishRun(t).Version, name)
 		require.Equal(t, status.BestVersion, f.run.getStatus(0).BestVersion, name)
 	}
+}
+
+const ownBudgetIssue = "Members with their own budget notice only sudden, severe damage"
+
+func TestMembersWithPublicLossesRejectGradualDamage(t *testing.T) {
+	computeLoss := func(member, version uint32) float64 {
+		return computeHealthyLoss(member, version) + float64(max(version, 20)-20)/2
+	}
+	f := trainWithPublicLosses(3, computeLoss, computeLoss)
+	knownbug.ExpectFailure(t, ownBudgetIssue, checkResult(f.finishRun(t), 20))
+}
+
+func TestMinorityCannotHoldTheBestVersionWhilePublicLossesDrift(t *testing.T) {
+	computeLoss := func(member, version uint32) float64 {
+		if member != 3 && version <= 20 {
+			return 3 + float64(version)/100
+		}
+		return computeLossWithDamage(21, 9)(member, version)
+	}
+	f := trainWithPublicLosses(2, computeLoss, computeLoss)
+	knownbug.ExpectFailure(t, ownBudgetIssue, checkResult(f.finishRun(t), 20))
 }
 
 func TestPrivateRunDoesNotDeliverAVersionBelowTheBaseModel(t *testing.T) {
