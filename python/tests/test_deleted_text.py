@@ -226,3 +226,10 @@ def test_shading_pattern_is_black_by_default(pattern):
 def test_hidden_drawing_and_transparent_text_are_skipped(run):
     extraction = extract_office_text(create_word_file(format_paragraph(run, "Rent")))
     assert (extraction.text, list(extraction.omissions)) == ("Rent", ["partly hidden"])
+
+
+def test_results_of_fields_in_the_instruction_of_another_field_are_skipped():
+    inner_field = FIELD_BEGIN, "<w:r><w:instrText>REF A</w:instrText></w:r>", FIELD_SEPARATOR, "secret", FIELD_END
+    instruction = "<w:r><w:instrText>IF </w:instrText></w:r>", *inner_field, *inner_field
+    paragraph = format_paragraph("Pay ", FIELD_BEGIN, *instruction, FIELD_SEPARATOR, "Acme", FIELD_END, " now")
+    assert read_words(create_word_file(paragraph)) == ["Pay", "Acme", "now"]

@@ -158,3 +158,17 @@ def test_restored_file_does_not_lift_a_line_that_was_edited_back():
         scan_texts()
     EXCLUSIONS_PATH.write_text(f"lifted: {current_content}")
     assert scan_texts() == PUBLIC | {"data/Acme/a.txt"}
+
+
+def test_start_on_an_unmounted_share_keeps_the_names_of_covered_files():
+    write_files("data/Acme/a.txt")
+    scan_texts("Acme")
+    Path("data").rename("share")
+    Path("data").mkdir()
+    with pytest.raises(SparsemergeError, match="no contracts"):
+        scan_texts()
+    Path("share/Sales/a.txt").write_text("revised")
+    Path("share/Acme/a.txt").unlink()
+    Path("share").replace("data")
+    with pytest.raises(SparsemergeError, match=r"Sales/a.txt may be a file that --exclude 'Acme'"):
+        scan_texts()

@@ -253,7 +253,7 @@ class _Walker:
                 exclusion.other_identities.update(other_identities)
             elif not exclusion.denial_time:
                 exclusion.other_identities.clear()
-            if exclusion in errors:
+            if exclusion in errors or not other_traits:  # Without a file to read, the share may be unmounted.
                 exclusion.name_traits |= covered_names[exclusion] - shared_traits
             elif self._real_root in exclusion.roots:  # Names are common, so only those of the last scan are kept.
                 exclusion.name_traits = covered_names[exclusion] - shared_traits

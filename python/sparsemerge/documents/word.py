@@ -72,6 +72,7 @@ class WordReader:
         self._note_references: set[tuple[str, str]] = set()
         # The instruction of each open field whose displayed result has not begun.
         self._instructions: list[str] = []
+        self._result_depths: list[int] = []  # The number of enclosing instructions of each open field result.
         self._selected_entry = ""
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
@@ -163,9 +164,13 @@ class WordReader:
                 states = [item.get(f"{W}val", "1") for name in ("checked", "default") for item in box.iter(W + name)]
                 self._selected_entry = "☐" if [*states, "0"][0] in FALSE_VALUES else "☒"
             return ""
+        if kind == "end" and self._result_depths[-1:] == [len(self._instructions)]:
+            self._result_depths.pop()
+            return ""
         if not self._instructions or not kind:
             return self._numbering.count_field(element.get(f"{W}instr", ""), properties)
         instruction, entry, self._selected_entry = self._instructions.pop(), self._selected_entry, ""
+        self._result_depths += [len(self._instructions)] if kind == "separate" else []
         return entry or (self._numbering.count_field(instruction, properties) if ENDS_EMPTY_FIELD(element) else "")
 
     def _read_paragraph(self, paragraph: etree._Element, properties: Properties) -> str:
@@ -174,7 +179,7 @@ class WordReader:
         label = "" if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
         text, self._pending_text = self._pending_text, ""
         text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
-        self._instructions = []  # Some writers omit the end of a field.
+        self._instructions, self._result_depths = [], []  # Some writers omit the end of a field.
         if (is_deleted or IS_DROP_CAP(paragraph)) and next(paragraph.itersiblings(f"{W}p"), None) is not None:
             text, self._pending_text = "", text
         return f"\n{label} {text.strip()}\n" if text.strip() or (label.strip("-") and IS_NUMBER_CELL(paragraph)) else ""
