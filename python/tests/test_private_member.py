@@ -72,7 +72,9 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(
     wait_until(lambda: trainer.poll() is not None or "waiting for the next run" in consortium.read_log("firm"))
     model = peft.AutoPeftModelForCausalLM.from_pretrained(consortium.directory / "firm" / "adapter")
     tokens = encode_packaged_text(model, AutoTokenizer.from_pretrained(base_directory), sequence_length=32)
-    losses = {point["version"]: point["loss"] for point in consortium.get_run()["losses"]}
+    points = consortium.get_run()["losses"]
+    base_loss = points[-1]["loss"] - points[-1]["change"]  # That of version 0, whose report the crash can prevent.
+    losses = {0: base_loss} | {point["version"]: point["loss"] for point in points}
     result_version = json.loads((consortium.directory / "firm" / "adapter" / "training.json").read_text())["version"]
     assert result_version == consortium.get_run()["result_version"]
     assert losses[result_version] == pytest.approx(model(tokens, labels=tokens).loss.item(), 1e-4)
