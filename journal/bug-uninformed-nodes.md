@@ -25,7 +25,7 @@ A model that wrote neither argument checked both by reasoning, and compared thei
 
 **The revoked majority: the argument holds** for a node that nobody has informed since the revocation. The revoked coordinators keep their keys,
 so they can reproduce a history without a revocation, in which a majority must serve. It does not cover a node that is installed later,
-because the operator then informs it through its directory.
+because the operator can inform it through its directory. New coordinators were informed; [new aggregators were not](bug-new-aggregator-lacks-revocations.md).
 
 **The reboot: the argument holds for a crash or power loss,** if an old disk beside one unreachable coordinator must lose nothing.
 

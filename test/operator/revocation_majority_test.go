@@ -100,3 +100,14 @@ func TestClusterWaitSignsRevocationOfReplacedCoordinator(t *testing.T) {
 		})
 	}
 }
+
+// An aggregator stores nothing, so revoked coordinators could otherwise grant it its first lease.
+func TestNewAggregatorStartsWithTheRevocations(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.runCommand("cluster", "revoke", "coordinator-1")
+	c.runCommand("cluster", "add-aggregator", "--address", c.reserveAddress())
+	credentials, err := identity.LoadCredentials(c.getPath("cluster", "aggregator-1"))
+	require.NoError(t, err)
+	require.Contains(t, credentials.GetRevocations(), "coordinator-1")
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-// AddAggregator gives server the next id, adds it to the cluster file and writes its directory.
+// AddAggregator gives server the next id, adds it to the cluster file and writes its directory, with the operator's revocations.
 func AddAggregator(directory string, server config.Server) (Node, error) {
 	cluster, err := LoadCluster(directory)
 	if err != nil {
@@ -25,7 +26,15 @@ func AddAggregator(directory string, server config.Server) (Node, error) {
 		}
 	}
 	cluster.Aggregators = append(cluster.Aggregators, server)
-	return describeNode(directory, identity.RoleAggregator, server), saveCluster(directory, cluster)
+	revocations, err := identity.ReadRevocations(filepath.Join(directory, OperatorDirectory))
+	if err == nil {
+		err = saveCluster(directory, cluster)
+	}
+	if err != nil {
+		return Node{}, err
+	}
+	node := describeNode(directory, identity.RoleAggregator, server)
+	return node, identity.StoreRevocations(node.Directory, revocations)
 }
 
 // RemoveAggregator removes an aggregator from the cluster file once revoke has succeeded. Its directory stays.
