@@ -1,7 +1,9 @@
 package identity
 
 import (
+	"crypto/tls"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"testing"
 	"time"
@@ -82,4 +84,14 @@ func TestRefusedServerCannotUndoItsRevocationWithoutSignature(t *testing.T) {
 			require.Equal(t, protocol.Revocations{f.revoked.Name: PermanentCutoff}, f.uninformed.GetRevocations())
 		})
 	}
+}
+
+func TestSilentRefusedServerDoesNotHoldRequest(t *testing.T) {
+	f := newRevocationFixture(t)
+	require.NoError(t, f.sendRequest(f.validURL))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	server.Listener = tls.NewListener(server.Listener, f.revoked.GetServerTLS())
+	server.Start()
+	t.Cleanup(server.Close)
+	require.ErrorIs(t, f.sendRequest("https://"+server.Listener.Addr().String()), ErrRevoked) // not the client's timeout
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
@@ -27,6 +28,8 @@ const (
 
 	// inquiryInterval separates two requests for the signed revocations of one refused server.
 	inquiryInterval = time.Second
+	// inquiryTimeout bounds the delay that a silent refused server adds to the refused request.
+	inquiryTimeout = 3 * time.Second
 )
 
 // SignedRevocations holds revocations of coordinators with the authority's signature, by name. Two coordinators that
@@ -191,7 +194,9 @@ func (t *signedRevocationTransport) inquireAtRefusedServer(refused *http.Request
 		return
 	}
 	t.inquiryTimes.Store(address, time.Now())
-	request, err := http.NewRequestWithContext(refused.Context(), http.MethodGet, "https://"+address+protocol.RouteHealth.FormatPath(), nil)
+	ctx, cancel := context.WithTimeout(refused.Context(), inquiryTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+protocol.RouteHealth.FormatPath(), nil)
 	if err != nil {
 		return
 	}
