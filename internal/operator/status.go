@@ -113,6 +113,8 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		return fmt.Errorf("still recovering, awaited peers %v", replica.AwaitedPeers)
 	case replica.MissingBlobCount > 0:
 		return fmt.Errorf("still fetching %d missing blobs", replica.MissingBlobCount)
+	case len(replica.FailingSources) > 0:
+		return fmt.Errorf("blob transfers from coordinators %v fail", replica.FailingSources)
 	case replica.Leader == 0:
 		return errors.New("no leader is known")
 	}

@@ -26,7 +26,10 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-const testTimeout = 60 * time.Second
+const (
+	testTimeout   = 60 * time.Second
+	bulkWriteSize = 8 << 10
+)
 
 // listMachine is a list of distinct blob digests, of which it retains the last retainedCount.
 type listMachine struct {
@@ -73,6 +76,8 @@ type testReplica struct {
 	// isolation is write-locked while the replica's connections carry no bytes in either direction.
 	isolation     sync.RWMutex
 	receivedBytes atomic.Int64
+	// beforeBulkWrite, unless nil, precedes each write of at least bulkWriteSize bytes, which only blobs cause.
+	beforeBulkWrite atomic.Pointer[func() error]
 }
 
 // testCluster runs replicas in one process on loopback TLS sockets.
@@ -297,5 +302,10 @@ func (c observedConnection) Read(buffer []byte) (int, error) {
 func (c observedConnection) Write(buffer []byte) (int, error) {
 	c.replica.isolation.RLock()
 	c.replica.isolation.RUnlock() //nolint:staticcheck // only waits for the isolation to end
+	if hook := c.replica.beforeBulkWrite.Load(); hook != nil && len(buffer) >= bulkWriteSize {
+		if err := (*hook)(); err != nil {
+			return 0, errors.Join(err, c.Close())
+		}
+	}
 	return c.Conn.Write(buffer)
 }

@@ -155,6 +155,7 @@ func (n *Node) loadDisk() (err error) {
 	n.core, err = consensus.NewCore(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Join: config.Join,
 		Disk: state.Disk, Marker: state.Marker, IsTruncated: state.IsTruncated, Blobs: n.store,
+		IsFailingSource:    func(peer uint64) bool { return n.transport.IsFailingSource(peer) },
 		SnapshotEntryCount: config.SnapshotEntryCount, SnapshotBlobBytes: defaultSnapshotBlobBytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 	})
@@ -190,6 +191,9 @@ func (n *Node) GetStatus() Status {
 	for index, voter := range status.Voters {
 		voter.Reachable = voter.ID == status.ID || n.transport.IsReachable(voter.ID)
 		voters[index] = voter
+		if voter.Reachable && n.transport.IsFailingSource(voter.ID) {
+			status.FailingSources = append(status.FailingSources, voter.ID)
+		}
 	}
 	status.Voters = voters
 	if status.Recovering && !n.HasLease() { // The reachable peers' answers are refused only for lack of the others.

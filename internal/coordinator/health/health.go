@@ -159,6 +159,11 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 		r.addWarning("replica_lagging", SeverityWarning, "coordinator %d is %d log entries behind; check its disk and network",
 			replica.ID, commitIndex-replica.AppliedIndex)
 	}
+	if len(replica.FailingSources) > 0 {
+		r.addWarning("replica_transfers_failing", SeverityWarning,
+			"blob transfers from coordinators %v to coordinator %d fail although their messages arrive; check the MTU, firewalls and proxies between them",
+			replica.FailingSources, replica.ID)
+	}
 	if replica.MissingBlobCount > 0 {
 		r.addWarning("replica_missing_blobs", SeverityWarning, "coordinator %d is fetching %d missing or damaged blobs from its peers; stop no other coordinator",
 			replica.ID, replica.MissingBlobCount)

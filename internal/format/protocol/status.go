@@ -217,6 +217,8 @@ type ReplicaStatus struct {
 	// MissingBlobCount counts the blobs that the replica is fetching again, and LostBlobCount those that no replica has.
 	MissingBlobCount int `json:"missing_blob_count,omitempty"`
 	LostBlobCount    int `json:"lost_blob_count,omitempty"`
+	// FailingSources are the replicas whose messages arrive, but whose blobs do not.
+	FailingSources []uint64 `json:"failing_sources,omitempty"`
 	// DiskError is the current failure of the replica's disk.
 	DiskError         string    `json:"disk_error,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`

@@ -54,6 +54,8 @@ type Config struct {
 	// IsTruncated reports that the log has lost records before its last write.
 	IsTruncated bool
 	Blobs       BlobStore
+	// IsFailingSource reports whether blob transfers from peer have recently failed while its messages arrived.
+	IsFailingSource func(peer uint64) bool
 	// A snapshot is taken once the entries since the last one reach either limit.
 	SnapshotEntryCount uint64
 	SnapshotBlobBytes  int64

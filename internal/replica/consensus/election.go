@@ -60,13 +60,18 @@ func (c *Core) isSilent(peer uint64) bool {
 
 // isIsolated reports whether a majority of the voters has been silent for an election timeout.
 func (c *Core) isIsolated() bool {
-	voters, contactCount := c.applied.membership.Voters, 0
+	return !c.hasMajority(func(id uint64) bool { return !c.isSilent(id) })
+}
+
+// hasMajority reports whether this replica and the selected peers are a majority of the voters, or none are known.
+func (c *Core) hasMajority(isSelected func(peer uint64) bool) bool {
+	voters, selectedCount := c.applied.membership.Voters, 0
 	for _, id := range voters {
-		if id == c.config.ID || !c.isSilent(id) {
-			contactCount++
+		if id == c.config.ID || isSelected(id) {
+			selectedCount++
 		}
 	}
-	return len(voters) > 0 && contactCount <= len(voters)/2
+	return len(voters) == 0 || selectedCount > len(voters)/2
 }
 
 func (c *Core) tickElection() {
@@ -81,13 +86,14 @@ func (c *Core) tickElection() {
 	if c.role == raft.StateLeader {
 		c.node.Tick()
 		c.checkLeaderDisk()
+		c.checkLeaderBlobLinks()
 		return
 	}
 	if election.silentTicks++; election.silentTicks >= electionTicks {
 		_ = c.node.ForgetLeader() // never fails
 	}
 	isPersistingVote := c.role == raft.StateCandidate && c.storage.current != nil
-	isYielding := c.getDiskError() != nil && c.tickCount%4 != 0 // lets a healthy replica campaign first
+	isYielding := (c.getDiskError() != nil || !c.isIsolated() && !c.hasBlobQuorum()) && c.tickCount%4 != 0 // lets a healthy replica campaign first
 	if c.recovery != nil || c.storage.failure != nil || isPersistingVote || isYielding {
 		return
 	}
@@ -155,9 +161,14 @@ func (c *Core) ReportLostBlob(name digest.Digest, err error) {
 	if c.role == raft.StateLeader && slices.Contains(listEntryBlobs(c.config.Disk.listEntriesAfter(c.node.BasicStatus().GetCommit())), name) {
 		c.config.Logger.Error("stepping down because the blob of an uncommitted entry is lost", "error", err)
 		c.election.blobFailure, c.election.blobFailureTick = err, c.tickCount
-		c.advanceTerm(c.term + 1)
-		c.election.countdown = electionTicks
+		c.stepDown()
 	}
+}
+
+// stepDown ends the leadership. The caller must have a reason to yield in tickElection, so that another replica wins.
+func (c *Core) stepDown() {
+	c.advanceTerm(c.term + 1)
+	c.election.countdown = electionTicks
 }
 
 // advanceTerm makes this replica a follower without a leader in term.

@@ -36,6 +36,10 @@ type Health struct {
 	Isolated bool
 	// ReceiverIsSilent reports that the replica has not heard the receiver for an election timeout.
 	ReceiverIsSilent bool
+	// ReceiverIsFailingSource reports that blob transfers from the receiver to the replica fail.
+	ReceiverIsFailingSource bool
+	// LacksBlobQuorum reports that the replica exchanges blobs with no majority, so that it should not lead.
+	LacksBlobQuorum bool
 	// WriteLatency is the greater of the median and the last of the recent log writes.
 	WriteLatency time.Duration
 	// WriteAge is how long the oldest log write or blob operation in progress has taken so far.
@@ -112,13 +116,13 @@ func (c *Core) broadcastHealth() {
 	health := Health{
 		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(),
 		WriteAge: max(c.getWriteAge(), c.getBlobOperationAge()), HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(),
-		HasLostBlobs: c.repairs.lostCount > 0,
+		HasLostBlobs: c.repairs.lostCount > 0, LacksBlobQuorum: !c.hasBlobQuorum(),
 	}
 	if latencies := c.storage.latencies; len(latencies) > 0 {
 		health.WriteLatency = max(slices.Sorted(slices.Values(latencies))[len(latencies)/2], latencies[len(latencies)-1])
 	}
 	for _, id := range c.listPeers() {
-		health.ReceiverIsSilent = c.isSilent(id)
+		health.ReceiverIsSilent, health.ReceiverIsFailingSource = c.isSilent(id), c.config.IsFailingSource(id)
 		c.sendMessage(id, Message{Health: new(health)})
 	}
 }
@@ -177,7 +181,7 @@ func (c *Core) checkLeaderDisk() {
 func (c *Core) selectSuccessor() (successor uint64) {
 	var bestMatch uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if health := c.election.health[id]; health.Eligible && !health.ReceiverIsSilent && slices.Contains(c.applied.membership.Voters, id) &&
+		if health := c.election.health[id]; health.Eligible && !health.ReceiverIsSilent && !health.LacksBlobQuorum && slices.Contains(c.applied.membership.Voters, id) &&
 			c.tickCount-c.election.contactTicks[id] <= 2*healthTicks && progress.Match > bestMatch {
 			successor, bestMatch = id, progress.Match
 		}

@@ -168,6 +168,9 @@ func (c *Core) tickRequests() {
 	if c.storage.failure != nil {
 		c.rejectHeldProposals(c.storage.failure.Error(), func(*heldProposal) bool { return true })
 	}
+	c.rejectHeldProposals("its blobs do not reach the leader", func(held *heldProposal) bool {
+		return c.tickCount-held.startTick >= electionTicks && c.config.IsFailingSource(held.proposal.Origin)
+	})
 	if c.tickCount%electionTicks == 0 {
 		c.failRequests("the proposal timed out", func(pending *request) bool { return c.tickCount >= pending.deadlineTick })
 	}

@@ -168,6 +168,7 @@ func (r *simulatedReplica) startProcess() {
 	}
 	core, err := NewCore(Config{
 		ID: r.id, Peers: peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
+		IsFailingSource:    func(peer uint64) bool { return s.now < s.failureEndTimes[link{peer, r.id}] },
 		SnapshotEntryCount: simulatedSnapshotEntryCount, SnapshotBlobBytes: 1 << 30,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 	})
@@ -348,6 +349,8 @@ func (r *simulatedReplica) fetchBlob(name digest.Digest) {
 		switch {
 		case source.core == nil || s.blockedLinks[link{source.id, r.id}] || s.blockedLinks[link{r.id, source.id}] || source.isBlobVolumeHung && source != r:
 			cause = errors.New("no reachable replica has the blob")
+		case s.blockedBlobLinks[link{source.id, r.id}]:
+			cause, s.failureEndTimes[link{source.id, r.id}] = errors.New("the transfer failed"), s.now+15*time.Second
 		case source.HasBlob(name) || source.bufferedBlobs[name]:
 			r.scheduleWhileRunning(2*s.latency, func() { r.storeBlob(name, func(err error) { core.CompleteFetch(name, err) }) })
 			return

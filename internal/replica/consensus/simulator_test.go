@@ -59,6 +59,9 @@ type simulator struct {
 	blockedLinks  map[link]bool
 	linkDelays    map[link]time.Duration
 	laneDeadlines map[laneKey]time.Duration
+	// blockedBlobLinks carry only messages. failureEndTimes holds when their receiver forgets its last failed fetch.
+	blockedBlobLinks map[link]bool
+	failureEndTimes  map[link]time.Duration
 	// isDropped, unless nil, selects messages to lose.
 	isDropped func(Message) bool
 
@@ -77,6 +80,7 @@ func newSimulator(seed uint64, voterCount int) *simulator {
 		random: rand.New(rand.NewPCG(seed, uint64(voterCount))), latency: time.Millisecond, isHistoryChecked: true,
 		peers: map[uint64]string{}, leaders: map[uint64]uint64{},
 		blockedLinks: map[link]bool{}, linkDelays: map[link]time.Duration{}, laneDeadlines: map[laneKey]time.Duration{},
+		blockedBlobLinks: map[link]bool{}, failureEndTimes: map[link]time.Duration{},
 	}
 	for range voterCount {
 		replica := s.addReplica()
@@ -216,7 +220,7 @@ func (s *simulator) submitCommand(origin *simulatedReplica, onResult func(error)
 			if route := (link{origin.id, receiver.id}); receiver == origin {
 				origin.bufferedBlobs[name] = true
 				origin.storeBlob(name, func(error) { delete(origin.bufferedBlobs, name) })
-			} else if !s.blockedLinks[route] && s.random.IntN(10) > 0 {
+			} else if !s.blockedLinks[route] && !s.blockedBlobLinks[route] && s.random.IntN(10) > 0 {
 				receiver.scheduleWhileRunning(s.drawLinkDelay(route), func() { receiver.storeBlob(name, func(error) {}) })
 			}
 		}

@@ -34,6 +34,8 @@ type Status struct {
 	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
 	// DiskError is the current failure of the local disk.
 	DiskError string `json:"disk_error,omitempty"`
+	// FailingSources are the members from which blob transfers fail. The driver sets it.
+	FailingSources []uint64 `json:"failing_sources,omitempty"`
 	// MissingBlobCount counts the blobs that the log refers to and that are being fetched again.
 	// LostBlobCount counts those that no member has.
 	MissingBlobCount int `json:"missing_blob_count,omitempty"`

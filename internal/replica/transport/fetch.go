@@ -9,6 +9,8 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"slices"
 	"strconv"
@@ -33,6 +35,7 @@ const (
 var (
 	errInFlight  = errors.New("the blob is already on its way")
 	errNotOnPeer = errors.New("the peer lacks the blob")
+	errRefused   = errors.New("refused the request")
 )
 
 // FetchBlob makes a blob durable on the local disk. The error wraps blob.ErrWriteFailed if the disk refused
@@ -58,15 +61,22 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 	var delay time.Duration // before the pass
 	cause := errors.New("no peer is reachable")
 	isLacking := map[uint64]bool{t.config.ID: true}
+	linkFailureCounts := map[uint64]int{}
 	for range fetchPassCount {
 		if t.waitForBlob(t.lifetime, fetch.Digest, delay) {
 			return nil
 		}
 		for _, source := range t.listSources(fetch) {
+			session := source.getSession()
 			if cause = t.fetchFromPeer(source, fetch.Digest); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
 				return cause
 			}
 			isLacking[source.id] = errors.Is(cause, errNotOnPeer)
+			if session.Err() == nil && !errors.Is(cause, errRefused) {
+				if linkFailureCounts[source.id]++; linkFailureCounts[source.id] == fetchPassCount {
+					t.markFailingSource(source, cause)
+				}
+			}
 		}
 		delay = fetchRetryInterval
 	}
@@ -95,13 +105,17 @@ func (t *Transport) waitForPush(fetch consensus.Fetch) {
 	}
 }
 
-// listSources puts the origin first, because only it knows whether a push is on its way.
+// listSources puts the origin first, because only it knows whether a push is on its way. Failing sources come last.
 func (t *Transport) listSources(fetch consensus.Fetch) []*peer {
 	preferred := []uint64{fetch.Source, fetch.Origin}
 	sources := t.listReachablePeers()
-	slices.SortFunc(sources, func(left, right *peer) int {
-		return cmp.Compare(slices.Index(preferred, right.id), slices.Index(preferred, left.id))
-	})
+	ranks := map[*peer]int{}
+	for _, source := range sources {
+		if !source.inflow.isFailing() {
+			ranks[source] = 2 + slices.Index(preferred, source.id)
+		}
+	}
+	slices.SortFunc(sources, func(left, right *peer) int { return cmp.Compare(ranks[right], ranks[left]) })
 	return sources
 }
 
@@ -132,20 +146,24 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, name dig
 	}
 	ctx, watchdog, stop := startWatchdog(session, transferStallTimeout)
 	defer stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { source.inflow.recordProgress(); return nil },
+	})
+	finishWait := source.inflow.startWait()
 	response, err := t.callPeer(ctx, source, http.MethodGet, blobsPath+"/"+name.String(), url.Values{}, nil)
-	if err != nil {
+	if finishWait(); err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusAccepted {
 		return errInFlight
 	}
-	release := t.claimBlob(name, nil)
+	release := t.claimBlobFromPeer(source, name)
 	if release == nil {
 		return errInFlight
 	}
 	defer release()
-	return t.storeBlob(name, watchdog.observeReader(response.Body))
+	return t.storeBlob(name, watchdog.observeReader(inflowReader{response.Body, &source.inflow}))
 }
 
 // serveBlob replies 202 instead of sending a blob that is in the requester's push queue.
@@ -162,7 +180,9 @@ func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request,
 		t.sendContent(writer, bytes.NewReader(content), int64(len(content)))
 		return nil
 	}
+	stopHeartbeats := startHeartbeats(writer)
 	file, err := t.config.Store.OpenFile(name)
+	stopHeartbeats()
 	if errors.Is(err, blob.ErrCorrupt) {
 		t.workers.Go(func() {
 			t.config.Logger.Warn("repairing a corrupt blob", "error", errors.Join(err, t.FetchBlob(t.lifetime, consensus.Fetch{Digest: name})))

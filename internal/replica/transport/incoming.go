@@ -80,6 +80,14 @@ func (t *Transport) claimBlob(name digest.Digest, content []byte) (release func(
 	return release
 }
 
+// claimBlobFromPeer is claimBlob, but gives a failing source no exclusive claim, which would block a working one.
+func (t *Transport) claimBlobFromPeer(source *peer, name digest.Digest) (release func()) {
+	if source.inflow.isFailing() {
+		return t.config.Store.PinBlobs(name)
+	}
+	return t.claimBlob(name, nil)
+}
+
 // waitForBlob returns once the blob is present, or timeout has passed and it has no writer.
 func (t *Transport) waitForBlob(ctx context.Context, name digest.Digest, timeout time.Duration) (isPresent bool) {
 	joined, leave := t.joinIncomingBlob(name)

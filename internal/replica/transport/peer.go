@@ -34,6 +34,7 @@ type peer struct {
 	pushes   *pushQueue
 	// incomingPushCount is the number of the peer's push requests that are being served.
 	incomingPushCount atomic.Int32
+	inflow            inflow
 
 	mutex sync.Mutex
 	// session lasts while the peer is reachable. Blob transfers run under it.
@@ -97,6 +98,9 @@ func (t *Transport) runMonitor(target *peer) {
 		target.mutex.Unlock()
 		if silentIntervalCount >= unreachableIntervalCount {
 			t.markUnreachable(target, context.DeadlineExceeded)
+		}
+		if target.inflow.advanceInterval() {
+			t.abortStalledTransfers(target)
 		}
 		if silentIntervalCount >= expiryIntervalCount {
 			t.forgetFormerMember(target)

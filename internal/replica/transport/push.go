@@ -115,10 +115,11 @@ func (t *Transport) DistributeBlob(ctx context.Context, name digest.Digest, cont
 	go func() {
 		defer t.workers.Done()
 		defer t.localWriteBytes.Release(weight)
-		if release == nil {
+		if release != nil {
+			defer release()
+		} else if t.waitForBlob(t.lifetime, name, 0) { // The other writer may be a transfer that fails.
 			return
 		}
-		defer release()
 		if err := t.storeBlob(name, bytes.NewReader(content)); err != nil {
 			t.config.Logger.Error("storing a blob failed", "error", err)
 		}
@@ -169,7 +170,7 @@ func (t *Transport) servePush(writer http.ResponseWriter, request *http.Request,
 	session := sender.getSession()
 	defer interruptOnCancel(session, writer)()
 	controller := http.NewResponseController(writer)
-	body := progressReader{reader: request.Body, extendDeadline: func() error { return extendDeadline(session, controller.SetReadDeadline) }}
+	body := progressReader{reader: inflowReader{request.Body, &sender.inflow}, extendDeadline: func() error { return extendDeadline(session, controller.SetReadDeadline) }}
 	var commits errgroup.Group
 	commits.SetLimit(pushBatchBlobCount)
 	for {
@@ -179,7 +180,7 @@ func (t *Transport) servePush(writer http.ResponseWriter, request *http.Request,
 			return commits.Wait()
 		}
 		if err == nil {
-			err = t.receivePushedBlob(header.Digest, io.LimitReader(body, header.Size), &commits)
+			err = t.receivePushedBlob(sender, header.Digest, io.LimitReader(body, header.Size), &commits)
 		}
 		if err != nil {
 			return errors.Join(err, commits.Wait())
@@ -187,8 +188,8 @@ func (t *Transport) servePush(writer http.ResponseWriter, request *http.Request,
 	}
 }
 
-func (t *Transport) receivePushedBlob(name digest.Digest, content io.Reader, commits *errgroup.Group) error {
-	release := t.claimBlob(name, nil)
+func (t *Transport) receivePushedBlob(sender *peer, name digest.Digest, content io.Reader, commits *errgroup.Group) error {
+	release := t.claimBlobFromPeer(sender, name)
 	if release == nil {
 		_, err := io.Copy(io.Discard, content)
 		return err

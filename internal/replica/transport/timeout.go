@@ -5,12 +5,17 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
+
+	"sparsemerge/internal/platform/wait"
 )
 
 // transferStallTimeout ends a transfer that makes no progress although the peer is reachable. It is long,
 // because the peer may be verifying a checkpoint or waiting for its disk.
 const transferStallTimeout = 30 * time.Second
+
+const heartbeatInterval = time.Second
 
 var errStalled = errors.New("the connection made no progress")
 
@@ -67,6 +72,24 @@ func interruptOnCancel(ctx context.Context, writer http.ResponseWriter) (stop fu
 		if !cancel() {
 			<-interrupted
 		}
+	}
+}
+
+// startHeartbeats sends "102 Processing" until stop is called, so that the requester does not take the wait for this
+// replica's disk for a failure of the link.
+func startHeartbeats(writer http.ResponseWriter) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for wait.SleepForDuration(ctx, heartbeatInterval) {
+			if extendDeadline(ctx, http.NewResponseController(writer).SetWriteDeadline) == nil {
+				writer.WriteHeader(http.StatusProcessing)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		sender.Wait()
 	}
 }
 

@@ -178,7 +178,7 @@ func (t *Transport) callPeer(ctx context.Context, target *peer, method, path str
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // the status is the error; the text only explains it
-		err := fmt.Errorf("replica %d replied %s: %q", target.id, response.Status, text)
+		err := fmt.Errorf("replica %d %w with %s: %q", target.id, errRefused, response.Status, text)
 		if response.StatusCode == http.StatusNotFound {
 			err = fmt.Errorf("%w: %w", errNotOnPeer, err)
 		}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/digest"
+)
+
+const bulkBlobSize = 256 << 10
+
+func TestLeaderWhoseBlobsDoNotArriveIsReplaced(t *testing.T) {
+	for name, failWrite := range map[string]func(ctx context.Context) error{
+		"reset": func(context.Context) error { return errors.New("connection reset") },
+		"stall": func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startTestCluster(t, 3)
+			leader, followers := cluster.findRoles()
+			cluster.replicas[leader].beforeBulkWrite.Store(new(func() error { return failWrite(t.Context()) }))
+			submitted := newRandomBlob(bulkBlobSize)
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			for range 2 { // first as the leader, then as a follower
+				_, err := cluster.getNode(leader).SubmitCommand(ctx, submitted.Digest[:], submitted)
+				require.ErrorIs(t, err, ErrUnavailable)
+			}
+			require.NoError(t, cluster.submitBlob(followers[0], submitted))
+			cluster.requireReplicated(followers[1], []digest.Digest{submitted.Digest})
+		})
+	}
+}
+
+// The transfer lasts longer than the stall timeout of 5 s, but never pauses for that long.
+func TestSlowBlobLinksDoNotCountAsFailing(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	for _, replica := range cluster.replicas {
+		replica.beforeBulkWrite.Store(new(func() error { time.Sleep(500 * time.Millisecond); return nil }))
+	}
+	require.NoError(t, cluster.submitBlob(leader, newRandomBlob(bulkBlobSize)))
+	for _, id := range followers {
+		require.Empty(t, cluster.getNode(id).GetStatus().FailingSources)
+	}
+}
+
+func TestSourceThatWaitsForItsDiskDoesNotCountAsFailing(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	source, requester := cluster.getNode(1), cluster.getNode(2)
+	stored := newRandomBlob(1000)
+	defer source.GetStore().PinBlobs(stored.Digest)()
+	_, err := source.GetStore().PutBlob(stored.Content)
+	require.NoError(t, err)
+	path := cluster.getBlobPath(1, stored.Digest)
+	require.NoError(t, errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600))) // Opening it blocks until it has a writer.
+	t.Cleanup(func() {
+		writer, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(os.Remove(path), writer.Close()))
+	})
+	cluster.waitForStatus(1, func(status Status) bool { // A disk error takes 10 s, twice the stall timeout.
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, _ = requester.ReadBlob(ctx, stored.Digest) // The fetch continues after the timeout.
+		return status.DiskError != ""
+	})
+	require.Empty(t, requester.GetStatus().FailingSources)
+}
