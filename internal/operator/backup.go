@@ -215,10 +215,11 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 		}
 		backup.KeyRecords.AddRecords(records)
 	}
-	// The next restore must continue above this count.
-	if err := writeRecord(o.newRecordPath(), memberRecord{Number: backup.CommandCount}); err != nil {
-		slog.Warn("the restore is not recorded in the cluster directory; after it, make a new backup and restore no earlier one", "error", err)
-	}
+	ctx = client.WithCommandObserver(ctx, func(number uint64) { // The next restore must continue above this one's count.
+		if err := writeRecord(o.newRecordPath(), memberRecord{Number: max(backup.CommandCount, number)}); err != nil {
+			slog.Warn("the restore is not recorded in the cluster directory; after it, make a new backup and restore no earlier one", "error", err)
+		}
+	})
 	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: len(backup.MemberChanges)}
 	return summary, o.Client.RestoreBackup(ctx, backup, blobs[1:]...)
 }

@@ -183,6 +183,31 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	knownbug.ExpectFailure(t, "Restoring a backup of 0.4.0 or earlier undoes the key rotations between it and the upgrade", err)
 }
 
+// The backup of 0.4.0 has count 0, and no record shows the count at which the upgraded cluster has started.
+func TestChangeAfterRestoringAnEarlierReleaseOutlastsTheNextRestore(t *testing.T) {
+	t.Parallel()
+	previousBinary, cluster := buildRelease(t, "62ecff2"), clustertest.CreateCluster(t, 1, 0)
+	node := cluster.Coordinators[0]
+	node.Binary = previousBinary
+	clustertest.StartNodes(t, cluster)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	shell{t: t, directory: c.directory, binary: previousBinary}.enrolMember("first", "first", "--contracts", "100")
+	c.runCommand("cluster", "backup", "before")
+	require.NoError(t, node.StopProcess())
+	node.Binary = clustertest.GetBinary(t)
+	clustertest.StartNodes(t, cluster)
+	c.writeAdapter("initial")
+	c.createRun("initial") // It completes the upgrade.
+	c.runCommand("cluster", "backup", "after")
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "before")
+	c.runCommand("member", "revoke", "first")
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "after")
+	require.Equal(t, protocol.MemberRevoked, c.getMembersByName()["first"].State)
+}
+
 // lossyTransport loses the response to the first successful command.
 type lossyTransport struct {
 	http.RoundTripper

@@ -36,8 +36,9 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 			restored.upgradeFormat(s.FormatVersion)
 		}
 		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
+		emptyCount := s.CommandCount // It started at the clock, so it exceeds the count of every earlier cluster.
 		if *s = *restored; s.HasFormat(ResultFormatVersion) {
-			s.CommandCount = max(s.CommandCount, c.CommandCount)
+			s.CommandCount = max(s.CommandCount, c.CommandCount, emptyCount)
 		}
 		for _, run := range s.Runs {
 			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
@@ -98,5 +99,6 @@ func (s *State) repeatMemberChange(change protocol.MemberChange, command *Comman
 	}
 	if outcome, err := repeated.computeDecision(s, command); err == nil && outcome.effect != nil {
 		outcome.effect(log)
+		s.removeInactiveVoters()
 	}
 }

@@ -324,3 +324,24 @@ func TestAlmostHalfOfTheMembersCannotPauseANoisyPlateau(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Almost half of the members can pause a run whose loss no longer falls", err)
 }
+
+func TestRestoreRemovesTheVotesOfMembersThatWereRevokedSinceTheBackup(t *testing.T) {
+	f := newLossFixture(FormatVersion, 5)
+	f.trainVersions(4, func(member, version uint32) float64 {
+		if member <= 3 {
+			return computeLossWithDamage(4, 9)(member, version)
+		}
+		return computeHealthyLoss(member, version)
+	})
+	require.EqualValues(t, 3, f.run.GetResult().Version)
+	snapshot, err := f.state.EncodeSnapshot()
+	require.NoError(t, err)
+	restore := &Restore{State: snapshot}
+	for _, member := range f.state.Members[:3] {
+		restore.MemberChanges = append(restore.MemberChanges, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke})
+	}
+	restored := NewState()
+	restored.FormatVersion = FormatVersion
+	require.Nil(t, restored.ApplyCommand(&Command{Restore: restore}).Refusal)
+	require.EqualValues(t, 4, restored.GetLastRun().GetResult().Version)
+}
