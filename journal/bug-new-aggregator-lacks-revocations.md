@@ -6,6 +6,6 @@
 
 **Cause.** Only the directories of the operator and the coordinators received `revocations.json`.
 
-**Fix.** `add-aggregator` copies the operator's. An aggregator still learns later revocations only from the coordinators, and forgets those when it restarts.
+**Fix.** `add-aggregator` copies those of the cluster directory, including the coordinators' files of 0.4.0. An aggregator still learns later revocations only from the coordinators, and forgets those when it restarts.
 
-**Test.** `TestNewAggregatorStartsWithTheRevocations` fails without the fix.
+**Test.** `TestNewAggregatorStartsWithTheRevocations` and `TestNewAggregatorGetsTheRevocationsOfAnEarlierRelease` fail without the fix.

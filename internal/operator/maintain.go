@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,6 +66,12 @@ func ExpandCommand(arguments []string, node provision.Node) []string {
 
 // ReplaceCoordinator replaces voter oldID with server, in the cluster and in the cluster directory.
 func (o *Operator) ReplaceCoordinator(ctx context.Context, oldID uint64, server config.Server) (provision.Node, error) {
+	revocations, err := provision.ReadRevocations(o.Directory, o.Cluster)
+	if err != nil {
+		return provision.Node{}, err
+	}
+	committed, _ := o.fetchRevocations(ctx)
+	revocations, _ = revocations.ComputeUnion(committed)
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {
 		return provision.Node{}, err
@@ -75,7 +80,7 @@ func (o *Operator) ReplaceCoordinator(ctx context.Context, oldID uint64, server 
 	for _, replica := range status.Replicas {
 		members[replica.ID] = replica.Address
 	}
-	return provision.ReplaceCoordinator(o.Directory, oldID, server, members, o.Credentials.GetRevocations(), func(newID uint64) error {
+	return provision.ReplaceCoordinator(o.Directory, oldID, server, members, revocations, func(newID uint64) error {
 		return o.Client.ReplaceReplica(ctx, protocol.ReplicaReplacement{OldID: oldID, NewID: newID, Address: server.Address})
 	})
 }
@@ -118,26 +123,19 @@ func (o *Operator) addRevocations(ctx context.Context, revocations protocol.Revo
 	if err := o.Client.AddRevocations(ctx, revocations); err != nil {
 		return err
 	}
-	o.Credentials.AddRevocations(revocations) // The response has supplied the earlier ones.
-	return o.storeRevocations(o.Credentials.GetRevocations())
-}
-
-func (o *Operator) storeRevocations(revocations protocol.Revocations) error {
-	for _, directory := range listRevocationDirectories(o.Directory, o.Cluster) {
-		if err := identity.StoreRevocations(directory, revocations); err != nil {
-			return err
-		}
+	o.Credentials.AddRevocations(revocations)
+	if err := provision.StoreRevocations(o.Directory, o.Cluster, revocations); err != nil {
+		return err
 	}
-	return nil
-}
-
-// listRevocationDirectories returns the operator's directory and those from which coordinators are installed again.
-func listRevocationDirectories(directory string, cluster config.Cluster) []string {
-	directories := []string{filepath.Join(directory, provision.OperatorDirectory)}
-	for _, node := range provision.ListNodes(directory, cluster)[:len(cluster.Coordinators)] {
-		directories = append(directories, node.Directory)
+	committed, isKnown := o.fetchRevocations(ctx)
+	if !isKnown {
+		return nil
 	}
-	return directories
+	err := provision.StoreRevocations(o.Directory, o.Cluster, committed)
+	if _, isMissing := committed.ComputeUnion(revocations); err == nil && isMissing {
+		return errors.New("a revoked coordinator has acknowledged the request; repeat the command")
+	}
+	return err
 }
 
 // IsFormerCoordinator reports whether name is that of a coordinator which the cluster file no longer lists.

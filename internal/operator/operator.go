@@ -2,9 +2,7 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"path/filepath"
 
@@ -41,14 +39,11 @@ func OpenDirectory(directory string) (*Operator, error) {
 		return nil, fmt.Errorf("the certificate in %q has role %q, expected %q",
 			filepath.Join(directory, provision.OperatorDirectory), credentials.Role, identity.RoleOperator)
 	}
-	// Releases up to 0.4.0 stored the revocations only in the coordinators' directories, which another user may own.
-	for _, stored := range listRevocationDirectories(directory, cluster) {
-		revocations, err := identity.ReadRevocations(stored)
-		if err != nil && !errors.Is(err, fs.ErrPermission) {
-			return nil, err
-		}
-		credentials.AddRevocations(revocations)
+	revocations, err := provision.ReadRevocations(directory, cluster)
+	if err != nil {
+		return nil, err
 	}
+	credentials.AddRevocations(revocations)
 	transport := client.TransportOptions{UseEnvironmentProxy: true}
 	httpClient := credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), transport))
 	return &Operator{

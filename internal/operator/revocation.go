@@ -21,6 +21,20 @@ func (o *Operator) signRevocations(revocations protocol.Revocations) error {
 	return o.Credentials.AddSignedRevocations(signed)
 }
 
+// fetchRevocations returns the committed revocations, but only after a majority of the coordinators has answered. One of those
+// then has reported every revoked coordinator, which could otherwise supply false revocations for permanent storage.
+func (o *Operator) fetchRevocations(ctx context.Context) (_ protocol.Revocations, isKnown bool) {
+	answers := slices.DeleteFunc(o.probeReplicas(ctx), func(report protocol.ReplicaReport) bool { return report.Replica.Error != "" })
+	if 2*len(answers) <= len(o.Cluster.Coordinators) {
+		return nil, false
+	}
+	revocations, err := o.Client.GetRevocations(ctx)
+	if err != nil {
+		return nil, false
+	}
+	return revocations, true
+}
+
 // listOtherMembers returns the addresses of the voters and the learner, except name.
 func (o *Operator) listOtherMembers(ctx context.Context, name string) (addresses []string, err error) {
 	if len(o.Cluster.Coordinators) == 1 && o.ListNodes()[0].Name == name {

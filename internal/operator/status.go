@@ -12,6 +12,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/wait"
 )
@@ -87,7 +88,7 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	}
 	revocations, err := o.Client.GetRevocations(ctx)
 	if err == nil {
-		err = o.storeRevocations(revocations)
+		err = provision.StoreRevocations(o.Directory, o.Cluster, revocations)
 	}
 	if err != nil && !errors.Is(err, client.ErrUnknownRoute) { // 0.1.0 has no revocations
 		slog.Warn("the revocations are not stored in the cluster directory", "error", err)

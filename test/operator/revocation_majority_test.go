@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
 )
 
@@ -110,4 +112,62 @@ func TestNewAggregatorStartsWithTheRevocations(t *testing.T) {
 	credentials, err := identity.LoadCredentials(c.getPath("cluster", "aggregator-1"))
 	require.NoError(t, err)
 	require.Contains(t, credentials.GetRevocations(), "coordinator-1")
+}
+
+// Releases up to 0.4.0 stored the revocations only in the coordinators' directories.
+func TestNewAggregatorGetsTheRevocationsOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.runCommand("cluster", "revoke", "monitor")
+	require.NoError(t, os.Remove(c.getPath("cluster", "operator", identity.RevocationFile)))
+	c.runCommand("cluster", "add-aggregator", "--address", c.reserveAddress())
+	revocations, err := identity.ReadRevocations(c.getPath("cluster", "aggregator-1"))
+	require.NoError(t, err)
+	require.Contains(t, revocations, "monitor")
+}
+
+// A mock with a revoked certificate acknowledges every request, and the operator's copy of the directory lacks that revocation.
+func TestUninformedOperatorStoresNoFalseRevocation(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 5, 0)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	subject := cluster.Coordinators[0]
+	revoked := c.copyCredentials(subject.Name)
+	openCopy := func() *operator.Operator {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(c.getPath("cluster"))))
+		uninformed, err := operator.OpenDirectory(directory)
+		require.NoError(t, err)
+		uninformed.Client.SetCoordinators([]string{subject.Address}) // It stays the first to be asked.
+		uninformed.Client.SetCoordinators(uninformed.Cluster.ListOperatorAddresses())
+		return uninformed
+	}
+	c.runCommand("cluster", "add-aggregator", "--address", c.reserveAddress())
+	require.NoError(t, cluster.StopNodes())
+	remover, replacer := openCopy(), openCopy()
+	for _, node := range cluster.Coordinators[1:] {
+		require.NoError(t, node.StartProcess())
+	}
+	c.runCommand("cluster", "revoke", subject.Name)
+
+	revoked.CommitRevocations(protocol.Revocations{"monitor": identity.PermanentCutoff})
+	listener, err := tls.Listen("tcp", subject.Address, revoked.GetServerTLS())
+	require.NoError(t, err)
+	mock := &http.Server{
+		ReadHeaderTimeout: waitTimeout, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+		Handler: revoked.PublishRevocations(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte("null")) })),
+	}
+	go func() { _ = mock.Serve(listener) }()
+	t.Cleanup(func() { _ = mock.Close() })
+
+	_, removalError := remover.RemoveAggregator(t.Context(), 1)
+	added, err := replacer.ReplaceCoordinator(t.Context(), 5, config.Server{Address: c.reserveAddress()})
+	require.NoError(t, err)
+	for _, directory := range []string{filepath.Join(remover.Directory, "operator"), added.Directory} {
+		stored, err := identity.ReadRevocations(directory)
+		require.NoError(t, err)
+		assert.NotContains(t, stored, "monitor", directory)
+		assert.Contains(t, stored, subject.Name, directory)
+	}
+	require.ErrorContains(t, removalError, "repeat the command")
 }

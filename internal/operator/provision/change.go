@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-// AddAggregator gives server the next id, adds it to the cluster file and writes its directory, with the operator's revocations.
+// AddAggregator gives server the next id, adds it to the cluster file and writes its directory, with the stored revocations.
 func AddAggregator(directory string, server config.Server) (Node, error) {
 	cluster, err := LoadCluster(directory)
 	if err != nil {
@@ -26,7 +25,7 @@ func AddAggregator(directory string, server config.Server) (Node, error) {
 		}
 	}
 	cluster.Aggregators = append(cluster.Aggregators, server)
-	revocations, err := identity.ReadRevocations(filepath.Join(directory, OperatorDirectory))
+	revocations, err := ReadRevocations(directory, cluster)
 	if err == nil {
 		err = saveCluster(directory, cluster)
 	}
