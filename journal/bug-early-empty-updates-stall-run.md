@@ -13,3 +13,5 @@ By reporting a magnitude of 0, the minority could also keep the senders below `m
 **Cost.** With a silent member in contact, an empty round lasts about 110% of its planned length and two ticks.
 
 **Tests.** `TestEarlyEmptyUpdatesDoNotKeepALaterMemberLimited` and `TestASilentMemberDelaysAnEmptyRoundOnlyUntilTheExpiry`. The property tests now commit a tick after each update.
+
+**Second reader.** An independent model found `runRound` stricter than before: no assertion changed, a round can now close between two uploads, and the earlier `runRound` also still passes.

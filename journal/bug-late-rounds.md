@@ -11,3 +11,5 @@ A punctual quorum is held to 110%. With 200 and 400 real agents beside coordinat
 not recur; that timeout and a loaded machine may explain it.
 
 **Tests.** `TestASilentMemberDelaysALateQuorumByAtMostATenth` is expected to fail. `TestMergeLeavesAnUnreachableAggregatorAfterTheDefaultTimeouts` bounds the wait on a simulated clock.
+
+**Second reader.** An independent model found that the change from "triples" to "doubles" in the title of the expected failure changed no check.

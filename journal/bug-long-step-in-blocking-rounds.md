@@ -15,3 +15,5 @@ after independent models had tested it:
 - Under load, `TestAgentKilledAtEveryDurableStepConservesMass` failed. Its check assumes that the outbox stays empty without a delta.
 
 **Test.** `TestTrainerWhoseStepExceedsABlockingRoundIsSaved` is expected to fail.
+
+**Second reader.** An independent model found that the test now asks only for one saved update in 10 rounds, which is the promise and suits an expected failure; after a fix it should again require a second one.

@@ -13,3 +13,5 @@ was damaged. `export` gave version 0.
 
 **Test.** The case "false held-out majority" of `TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage`. Its case "public minority" had required that two members of five
 hold the best version against three falling losses. The public losses now drift upwards there.
+
+**Second reader.** An independent model found that the old case "public minority" was wrong, because it let a minority choose the best version, and kept its input as "falling public minority" with the correct version.

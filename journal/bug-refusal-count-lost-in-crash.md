@@ -14,3 +14,5 @@ Retryable refusals and those of unknown keys do not wait, because they must be a
 **Cost.** About 0.1 s for each such response.
 
 **Test.** `TestEveryRefusalIsCommittedBeforeItsResponse`. It used to demand a record for each refusal, and now demands the committed count.
+
+**Second reader.** An independent model found that the expected failure for the missing records kept every earlier check, and added that of eight records.

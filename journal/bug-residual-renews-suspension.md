@@ -24,3 +24,5 @@ Its case with a constant dense delta keeps a decay of 0.1: with the default, tha
 
 **Tests.** `TestSuspendedMemberDiscardsItsResidualAndIsNotSuspendedAgain` in `test/operator`, and `TestMemberIsNotSuspendedAgainAfterItsLastBadDelta`.
 The simulated attacks run with and without the discard.
+
+**Second reader.** An independent model found the test of the weight limit stricter than before, because it keeps the old case with the same delta, decay and limits, and adds one.

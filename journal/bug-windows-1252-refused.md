@@ -9,3 +9,5 @@
 **Why it stays.** The bytes do not tell the two cases apart. A wrong guess stores garbled names, which cannot be changed. The refusal changes nothing, and saving as "CSV UTF-8" resolves it.
 
 **Test.** `TestWindows1252ThatPartlyReadsAsUTF8IsRefusedWithTheRemedy`.
+
+**Second reader.** An independent model found that marking the refusal as an expected failure kept the check of its message.

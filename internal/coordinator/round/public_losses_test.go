@@ -64,6 +64,7 @@ func TestPublicLossesOfAnOrdinaryRunShowOnlySevereDamage(t *testing.T) {
 		"damage":                     {3, computeDriftWithDamage, computeHealthyLoss, 20, 20, true},
 		"damage of held-out losses":  {2, computeHealthyLoss, computeLossWithDamage(21, 2.9), 20, 20, true},
 		"public minority":            {2, computeSlowDrift, computeSlowRise, 10, 30, false},
+		"falling public minority":    {2, computeHealthyLoss, computeSlowRise, 30, 30, false},
 		"false held-out majority":    {2, computeDamage, computeDamageOrFalseRise, 20, 20, true},
 	} {
 		f := trainWithPublicLosses(test.publicCount, test.getPublicLoss, test.getHeldOutLoss)
