@@ -99,7 +99,16 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 	require.NoError(t, err)
 	deltaName := fmt.Sprintf("%s-delta-%d.f32", m.cluster.run, status.AcceptedSequence)
 	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == deltaName })
-	require.LessOrEqual(t, len(entries), 5, "expected, besides the last delta, at most a specification, a residual, two versions and a start: %v", entries)
+	// Until a trainer asks for a task, the held version is a checkpoint and the deltas that follow it.
+	for version := status.Version; version > 0; version-- {
+		if _, err := os.Stat(filepath.Join(m.directory, "tensors", fmt.Sprintf("%s-version-%d.f32", m.cluster.run, version))); err == nil {
+			break
+		}
+		logName := fmt.Sprintf("%s-version_delta-%d.bin", m.cluster.run, version)
+		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == logName })
+	}
+	require.LessOrEqual(t, len(entries), 5,
+		"expected, besides the last delta and the held version's log, at most a specification, a residual, two versions and a start: %v", entries)
 }
 
 // A pipelined agent stores its residual and its version as logs. Round 3 appends to both; a checkpoint replaces the

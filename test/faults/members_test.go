@@ -45,9 +45,13 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	round.finishRound()
 
 	f.waitUntil("the agent has the task of round 2", func() bool { return trainer.GetCheckedRound() == 2 })
-	heal = f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropRepliesAfterHandshake})
+	// The agent uploads only to a replica that has answered with a view since the last failure, so views pass until it is saved.
+	const minimumUploadBytes = 2000
+	healUploads := f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropRepliesAfterHandshake, MinimumSentBytes: minimumUploadBytes})
 	resumeTrainer()
 	f.waitUntil("the agent is saved in round 2", func() bool { return f.getAgentStatus(agent).LastSavedRound == 2 })
+	heal = f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropRepliesAfterHandshake})
+	healUploads()
 	retention := protocol.GetDefaultRunSettings().VersionRetention
 	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetProgress().Version > 2*retention }))
 	status, err := member.GetStatus(t.Context(), agent.DataDirectory)

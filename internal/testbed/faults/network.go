@@ -38,6 +38,8 @@ const (
 type Rule struct {
 	Source, Destination string
 	Effect              Effect
+	// MinimumSentBytes limits DropRepliesAfterHandshake to connections that have sent that many bytes since their first read.
+	MinimumSentBytes int64
 }
 
 // Network carries the connections between named processes and applies rules to them.
@@ -81,7 +83,8 @@ func (n *Network) hasEffect(link Rule, effect Effect) (bool, <-chan struct{}) {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return slices.ContainsFunc(n.rules, func(rule *Rule) bool {
-		return rule.Effect == effect && (rule.Source == "" || rule.Source == link.Source) && (rule.Destination == "" || rule.Destination == link.Destination)
+		return rule.Effect == effect && (rule.Source == "" || rule.Source == link.Source) &&
+			(rule.Destination == "" || rule.Destination == link.Destination) && rule.MinimumSentBytes <= link.MinimumSentBytes
 	}), n.changed.GetChannel()
 }
 
@@ -127,7 +130,9 @@ type ruledConnection struct {
 	closeOnce    sync.Once
 	closed       chan struct{}
 
-	hasRead, hasEndedHandshake atomic.Bool
+	hasRead atomic.Bool
+	// sentBytes counts from the first read.
+	sentBytes atomic.Int64
 
 	// queue holds what was written during a partition, as a socket's send buffer does. Without it, the alert that TLS
 	// writes when a client abandons a request would block that client.
@@ -138,7 +143,9 @@ type ruledConnection struct {
 }
 
 func (c *ruledConnection) Write(content []byte) (int, error) {
-	c.hasEndedHandshake.Store(c.hasRead.Load())
+	if c.hasRead.Load() {
+		c.sentBytes.Add(int64(len(content)))
+	}
 	c.mutex.Lock()
 	if isHeld, _ := c.network.hasEffect(c.link, HoldTraffic); isHeld && c.flushed == nil {
 		c.flushed = make(chan struct{})
@@ -184,8 +191,10 @@ func (c *ruledConnection) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		isDropped, _ := c.network.hasEffect(c.link, DropReplies)
-		if c.hasRead.Store(true); !isDropped && c.hasEndedHandshake.Load() {
-			isDropped, _ = c.network.hasEffect(c.link, DropRepliesAfterHandshake)
+		if c.hasRead.Store(true); !isDropped && c.sentBytes.Load() > 0 {
+			link := c.link
+			link.MinimumSentBytes = c.sentBytes.Load()
+			isDropped, _ = c.network.hasEffect(link, DropRepliesAfterHandshake)
 		}
 		switch {
 		case isDropped && err == nil:
