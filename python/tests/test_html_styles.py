@@ -165,6 +165,12 @@ def test_style_in_noscript_reveals_only_the_whole_page(sheet):
         "$('#note').hide(); isStaff && $('#note').show()",
         "note.style.display = 'none'; note.style.display = isStaff ? 'block' : 'none'",
         "function reveal() { $('#note').show() } $('#note').hide(); if (isStaff) reveal()",
+        "$('#note').remove(); $('p').show()",
+        "note.textContent = ''; note.style.display = 'block'",
+        "note.style.visibility = 'hidden'; $('p').show()",
+        "note.style.display = 'none'; note.hidden = false",
+        "$(() => $('#note').hide()); $('#note').show()",
+        "$('#note').hide(); $(() => { if (!isStaff) { return } $('#note').show() })",
     ],
 )
 def test_text_that_a_script_hides_is_skipped_and_reported(script):
@@ -179,6 +185,8 @@ def test_text_that_a_script_hides_is_skipped_and_reported(script):
         "function collapse() { $('#note').hide() } button.onclick = collapse",
         "$('#note').hide(); $('#note').fadeIn()",
         "$('#note').hide().delay(100).fadeIn(500)",
+        "$(() => $('#note').show()); $('#note').hide()",
+        "function count() { return 1 } $(() => { $('#note').hide(); count(); $('#note').show() })",
         "note.style.display = 'none'; $(() => $('#note').css('display', 'block'))",
         "if (isEnglish) $('#note').show(); else $('#note').remove()",
         "// note.hidden = true\nlog('note.hidden = true')",
@@ -215,6 +223,24 @@ def test_class_with_which_a_remote_library_hides_text_is_skipped_and_reported(he
 def test_only_the_tab_that_a_script_shows_is_read(script):
     markup = f"<p class=tab id=terms>kept<p class=tab>secret<script>{script}</script>"
     assert extract_html_text(markup).text == "kept"
+
+
+@pytest.mark.parametrize(
+    ("markup", "is_read"),
+    [
+        ("<script type=text/plain>note.hidden = true</script>", True),
+        ("<template><script>note.hidden = true</script></template>", True),
+        ("<script type=text/rocketscript>note.hidden = true</script>", False),
+        ("<script type=' Text/JavaScript '>note.hidden = true</script>", False),
+        ("<script>note.hidden = true</script><script type=text/plain>note.hidden = false</script>", False),
+        ("<script>note.hidden = true</script><script nomodule>note.hidden = false</script>", False),
+        ("<script type=module>note.hidden = true</script><script>note.hidden = false</script>", False),
+        ("<body onload='note.hidden = true'><script>note.hidden = false</script>", False),
+        ("<body onload='note.hidden = false'><script>note.hidden = true</script>", True),
+    ],
+)
+def test_scripts_apply_as_a_browser_runs_them(markup, is_read):
+    assert ("note" in extract_html_text(f"<p>kept<p id=note>note</p>{markup}").text) == is_read
 
 
 def test_text_whose_hiding_class_a_script_removes_is_read():

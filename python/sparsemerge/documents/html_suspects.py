@@ -16,17 +16,24 @@ HIDING_CLASS = re.compile(
 )
 DESKTOP_CLASS = re.compile(r"d-(sm|md|lg|xl)-(?!none).*|(sm|md|lg|xl):(block|flex|inline|grid|table|visible).*")
 REMOTE_IMPORT = re.compile(r"""(?i)@import\s*(url\(\s*)?["']?(https?:)?//""")
-# These match what follows an element in a statement, without spaces and quotation marks.
+# These match what follows an element in a statement, without spaces and quotation marks. The name of the matching group
+# is the mechanism, and an effect undoes only those of the same mechanism.
+STYLE = r"(style\.|css\(\{?)"
 HIDING_EFFECT = re.compile(
-    r"hidden=(true|!0|hidden)|style\.(display=none|visibility=hidden)|(innerHTML|innerText|textContent)=$"
-    r"|(hide|fadeOut|slideUp|remove|empty)\([\d,]*\)|css\(\{?(display[,:]none|visibility[,:]hidden)"
-    rf"|setAttribute\(hidden,|(classList\.add|addClass)\(({HIDING_CLASS.pattern})\)"
+    r"(?P<attribute>hidden=(true|!0|hidden)|setAttribute\(hidden,)"
+    rf"|(?P<display>{STYLE}display[=,:]none|(hide|fadeOut|slideUp)\([\d,]*\))"
+    rf"|(?P<visibility>{STYLE}visibility[=,:]hidden)"
+    r"|(?P<content>(innerHTML|innerText|textContent)=$|(remove|empty)\([\d,]*\))"
+    rf"|(?P<class>(classList\.add|addClass)\(({HIDING_CLASS.pattern})\))"
 )
-SHOWING_STYLE = r"(display[=,:](block|inline|flex|grid|table|\)|$)|visibility[=,:]visible)"
 SHOWING_EFFECT = re.compile(
-    rf"hidden=(false|!1)|(style\.|css\(\{{?){SHOWING_STYLE}|(show|fadeIn|slideDown)\(|removeAttribute\(hidden\)"
-    rf"|(classList\.remove|removeClass)\(({HIDING_CLASS.pattern})\)"
+    r"(?P<attribute>hidden=(false|!1)|removeAttribute\(hidden\))"
+    rf"|(?P<display>{STYLE}display[=,:](block|inline|flex|grid|table|\)|$)|(show|fadeIn|slideDown)\()"
+    rf"|(?P<visibility>{STYLE}visibility[=,:]visible)"
+    rf"|(?P<class>(classList\.remove|removeClass)\(({HIDING_CLASS.pattern})\))"
 )
+# The values of `type` with which a script runs, also through a loader, as "text/rocketscript" does. Others mark data.
+SCRIPT_TYPE = re.compile(r"|.*(script|module|babel).*")
 # These suffixes of a selector restrict it to its first element, as in jQuery, or to unknown ones.
 FIRST_SUFFIX, UNKNOWN_INDEX_SUFFIX = ":first", ":eq(?)"
 SELECTOR_FORMATS = {"getElementById": '[id="{}"]', "getElementsByClassName": ".{}"}
@@ -34,19 +41,27 @@ SELECTOR_FORMATS |= {"querySelectorAll": "{}", "$": "{}", "jQuery": "{}", "query
 # The suffixes that the methods in a chain of jQuery calls add.
 CHAINED_METHODS = {"hide": "", "delay": "", "first": FIRST_SUFFIX}
 CONDITIONAL_TYPES = ("if_statement", "switch_statement", "ternary_expression", "binary_expression", "catch_clause")
-# A function that follows this text runs without an action of the reader.
-LOAD_CALL = re.compile(
-    r"(\$|jQuery|\.ready|\.forEach|\.each|setTimeout)\($|\((load|DOMContentLoaded),$|\.(load\(|onload=)$"
-)
+# A function that follows one of these texts runs without an action of the reader: after the scripts, or at once.
+LOAD_CALL = re.compile(r"(\$|jQuery|\.ready|setTimeout)\($|\((load|DOMContentLoaded),$|\.(load\(|onload=)$")
+LOOP_CALL = re.compile(r"\.(forEach|each)\($")
 FUNCTION_TYPES = ("function_declaration", "function_expression", "arrow_function", "method_definition")
 MAXIMUM_DEPTH, MAXIMUM_STATEMENT_BYTES = 200, 200
 JAVASCRIPT = tree_sitter.Language(tree_sitter_javascript.language())
 
 
+class _Context(NamedTuple):
+    """Where a statement runs: in a branch, after a conditional `return`, or after the page's classic scripts."""
+
+    is_conditional: bool = False
+    follows_return: bool = False
+    is_deferred: bool = False
+
+
 class _Effect(NamedTuple):
     selector: str
+    mechanism: str | None
     is_hiding: bool
-    is_conditional: bool
+    context: _Context
 
 
 def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
@@ -57,12 +72,15 @@ def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
         for element in root.xpath("//body//*[@class]"):
             names = element.get("class").split()
             if any(map(HIDING_CLASS.fullmatch, names)) and not any(map(DESKTOP_CLASS.fullmatch, names)):
-                effects[element] = [_Effect("", is_hiding=True, is_conditional=False)]
+                effects[element] = [_Effect("", "class", is_hiding=True, context=_Context())]
     scanner = _ScriptScanner()
-    for source in root.xpath("//script[not(@src)]/text() | //body/@onload"):
-        scanner.scan_script(source)
+    for script in root.xpath("//script[not(@src or @nomodule or ancestor::template)]"):
+        script_type = script.get("type", "").strip().lower()
+        if SCRIPT_TYPE.fullmatch(script_type):
+            scanner.scan_script(script.text or "", is_deferred=script_type == "module")
+    scanner.scan_script(root.xpath("string(//body/@onload)"), is_deferred=True)
     wrappers = list(cssselect2.ElementWrapper.from_html_root(root).iter_subtree()) if scanner.effects else []
-    for effect in scanner.effects:
+    for effect in sorted(scanner.effects, key=lambda effect: effect.context.is_deferred):
         for element in _select_elements(wrappers, effect.selector):
             effects.setdefault(element, []).append(effect)
     # Without a style sheet, the text that it hides would be read.
@@ -80,9 +98,9 @@ def _select_elements(wrappers: list[Any], selector: str) -> list[HtmlElement]:
 
 def _is_hidden(effects: list[_Effect]) -> bool:
     """An element that one branch hides and another shows, such as the text in one language, counts as displayed."""
-    has_showing_branch = any(effect.is_conditional and not effect.is_hiding for effect in effects)
-    decisive_effects = [effect for effect in effects if not (effect.is_conditional and has_showing_branch)]
-    return bool(decisive_effects) and decisive_effects[-1].is_hiding
+    has_showing_branch = any(effect.context.is_conditional and not effect.is_hiding for effect in effects)
+    decisive_effects = [effect for effect in effects if not (effect.context.is_conditional and has_showing_branch)]
+    return any({effect.mechanism: effect.is_hiding for effect in decisive_effects}.values())
 
 
 class _ScriptScanner:
@@ -93,14 +111,17 @@ class _ScriptScanner:
         self._selectors: dict[str, str] = {}  # By variable.
         self._functions: dict[str, Any] = {}
 
-    def scan_script(self, source: str) -> None:
+    def scan_script(self, source: str, is_deferred: bool) -> None:
         """Continues with the variables and functions of the earlier scripts."""
-        self._visit_node(tree_sitter.Parser(JAVASCRIPT).parse(source.encode(errors="replace")).root_node, 0, False)
+        tree = tree_sitter.Parser(JAVASCRIPT).parse(source.encode(errors="replace"))
+        self._visit_node(tree.root_node, 0, _Context(is_deferred=is_deferred))
 
-    def _visit_node(self, node: Any, depth: int, is_conditional: bool) -> None:
+    def _visit_node(self, node: Any, depth: int, context: _Context) -> bool:
+        """Returns whether `node` has a `return` statement of its own function."""
         if depth > MAXIMUM_DEPTH:
-            return
-        children, is_conditional = node.named_children, is_conditional or node.type in CONDITIONAL_TYPES
+            return False
+        children, has_return = node.named_children, node.type == "return_statement"
+        context = context._replace(is_conditional=True) if node.type in CONDITIONAL_TYPES else context
         self._functions |= {
             _get_text(child.child_by_field_name("name")): child
             for child in children
@@ -110,14 +131,17 @@ class _ScriptScanner:
         for child in children:
             is_name = child.type == "identifier" and _get_text(child) in self._functions
             if child.type not in FUNCTION_TYPES and not is_name:
-                self._visit_node(child, depth + 1, is_conditional)
-            elif _is_called_at_load(child):
+                if self._visit_node(child, depth + 1, context):
+                    has_return, context = True, context._replace(follows_return=True)
+            elif (is_deferred := _follows_call(child, LOAD_CALL)) or _is_called_at_once(child):
                 function = self._functions.pop(_get_text(child)) if is_name else child
                 parameter = function.child_by_field_name("parameter") or function.child_by_field_name("parameters")
                 if node.type == "arguments":  # The callback of forEach gets each element.
                     self._assign_variable(parameter, node.prev_named_sibling.child_by_field_name("object"))
-                self._visit_node(function.child_by_field_name("body"), depth + 1, is_conditional)
-        self._record_effect(node, is_conditional)  # The children have the earlier calls of a chain.
+                body_context = context._replace(is_deferred=True) if is_deferred else context
+                self._visit_node(function.child_by_field_name("body"), depth + 1, body_context)
+        self._record_effect(node, context)  # The children have the earlier calls of a chain.
+        return has_return
 
     def _apply_assignment(self, node: Any) -> None:
         if node.type == "variable_declarator":
@@ -125,17 +149,18 @@ class _ScriptScanner:
         elif node.type in ("for_in_statement", "assignment_expression") and (left := node.child_by_field_name("left")):
             self._assign_variable(left, node.child_by_field_name("right"))
 
-    def _record_effect(self, node: Any, is_conditional: bool) -> None:
+    def _record_effect(self, node: Any, context: _Context) -> None:
         if node.type not in ("assignment_expression", "call_expression") or not node.named_children:
             return
         target = node.named_children[0]
         while target.type == "member_expression":
             if selector := self._find_selector(target := target.child_by_field_name("object")):
                 effect = _get_text(node, target.end_byte - node.start_byte).lstrip("?.")
-                if HIDING_EFFECT.match(effect):
-                    self.effects.append(_Effect(selector, True, is_conditional))
-                elif SHOWING_EFFECT.match(effect) and UNKNOWN_INDEX_SUFFIX not in selector:
-                    self.effects.append(_Effect(selector, False, is_conditional))
+                if match := HIDING_EFFECT.match(effect):
+                    self.effects.append(_Effect(selector, match.lastgroup, True, context))
+                elif (match := SHOWING_EFFECT.match(effect)) and UNKNOWN_INDEX_SUFFIX not in selector:
+                    context = context._replace(is_conditional=context.is_conditional or context.follows_return)
+                    self.effects.append(_Effect(selector, match.lastgroup, False, context))
 
     def _assign_variable(self, variable: Any, value: Any) -> None:
         if variable and variable.type in ("identifier", "formal_parameters"):
@@ -172,13 +197,20 @@ def _get_text(node: Any, start: int = 0, end: int | None = None) -> str:
     return re.sub(r"""[\s"'`]""", "", node.text[start:end][:MAXIMUM_STATEMENT_BYTES].decode(errors="replace"))
 
 
-def _is_called_at_load(node: Any) -> bool:
+def _include_parentheses(node: Any) -> Any:
     while node.parent.type == "parenthesized_expression":
         node = node.parent
-    if (owner := node.parent).type == "call_expression":
-        return True
-    if owner.type not in ("arguments", "assignment_expression"):
+    return node
+
+
+def _is_called_at_once(node: Any) -> bool:
+    return _include_parentheses(node).parent.type == "call_expression" or _follows_call(node, LOOP_CALL)
+
+
+def _follows_call(node: Any, pattern: re.Pattern[str]) -> bool:
+    node = _include_parentheses(node)
+    if (owner := node.parent).type not in ("arguments", "assignment_expression"):
         return False
     owner = owner.parent if owner.type == "arguments" else owner
     end = node.start_byte - owner.start_byte
-    return bool(LOAD_CALL.search(_get_text(owner, max(0, end - MAXIMUM_STATEMENT_BYTES), end)))
+    return bool(pattern.search(_get_text(owner, max(0, end - MAXIMUM_STATEMENT_BYTES), end)))
