@@ -7,9 +7,12 @@ to train on. Release 0.4.0 read them.
 
 **Cause.** A file's identity is its inode and birth time, and a snapshot has the same ones. The device is no part of it, because it changes with a mount.
 
-**Fix.** Another device in a directory with a skipped name may be a snapshot. Its identities are recorded only if no uncovered file or directory has them.
+**Fix.** Another device may be a snapshot if it is in a directory with a skipped name, or has the identity of `--data` or one of its parents. Its identities are recorded only if no uncovered file or directory has them.
+That includes the target of a link within the snapshot.
 
-**Limit.** A snapshot below an ordinary name cannot be told from a second mount of the same files, and still covers them, with a report. ZFS and
-file servers were not available.
+**Limit.** A snapshot of a subdirectory below an ordinary name still covers the current files, with a report. Its metadata is also that of an excluded
+subvolume whose snapshot is not excluded, so sparing the other side could read excluded files. ZFS and file servers were not available.
 
-**Test.** `test_covered_snapshot_does_not_cover_the_current_files`.
+**Tests.** `test_covered_snapshot_does_not_cover_the_current_files`, `test_link_within_a_covered_snapshot_does_not_cover_the_current_target` and
+`test_snapshot_with_an_ordinary_name_does_not_cover_the_current_files`, whose case of a
+subdirectory is expected to fail.

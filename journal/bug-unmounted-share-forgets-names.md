@@ -8,4 +8,7 @@
 
 **Fix.** A scan that finds no file to read only adds names.
 
-**Test.** `test_start_on_an_unmounted_share_keeps_the_names_of_covered_files`.
+**Limit.** If the scan reads other files, an unmounted share looks like a deleted directory. Keeping those names too would let any later file with a
+common name stop the trainer, which `test_name_of_a_covered_file_alone_does_not_stop_a_scan` forbids.
+
+**Tests.** `test_start_on_an_unmounted_share_keeps_the_names_of_covered_files`. `test_start_with_one_of_two_shares_unmounted_keeps_the_names_of_covered_files` is expected to fail.

@@ -1,6 +1,7 @@
 """Copies, recycle bins, denied directories and lost lines do not end an exclusion."""
 
 import argparse
+import contextlib
 import dataclasses
 import os
 import shutil
@@ -60,20 +61,55 @@ def test_snapshot_does_not_disguise_a_move_as_a_copy():
 )
 def test_covered_snapshot_does_not_cover_the_current_files(pattern, directory, is_snapshot, monkeypatch):
     """Like a second mount, a snapshot of Btrfs or ZFS has the same inodes and birth times on another device."""
-
-    def compute_fingerprints(path):
-        identity = fingerprints.compute_path_identity("inode of " + path.replace(f"data/{directory}", "data/Clients"))
-        values = {"identity": identity, "birth_time": 1, "device": int(f"data/{directory}" in path)}
-        return dataclasses.replace(fingerprints.compute_fingerprints(path), **values)
-
     write_files("data/Clients/a.txt", "data/Clients/deleted.txt")
-    shutil.copytree("data/Clients", f"data/{directory}")
+    simulate_snapshot(monkeypatch, "data/Clients", f"data/{directory}", [f"data/{directory}"])
     Path("data/Clients/deleted.txt").unlink()
-    monkeypatch.setattr(listing, "compute_fingerprints", compute_fingerprints)
     expected_texts = PUBLIC | {"data/Clients/a.txt"} if is_snapshot else PUBLIC
     assert scan_texts(pattern) == expected_texts
     Path("data/Clients/deleted.txt").write_text("restored by a rollback, and edited")
     assert scan_texts() == expected_texts
+
+
+def simulate_snapshot(monkeypatch, source, destination, device_directories):
+    """Copies `source` with its identities. The entries below `device_directories` share a second device."""
+
+    def compute_fingerprints(path):
+        identity = fingerprints.compute_path_identity("inode of " + path.replace(destination, source))
+        device = int(any(directory in path for directory in device_directories))
+        values = {"identity": identity, "birth_time": 1, "device": device}
+        return dataclasses.replace(fingerprints.compute_fingerprints(path), **values)
+
+    os.renames(shutil.copytree(source, "copy", symlinks=True), destination)
+    monkeypatch.setattr(listing, "compute_fingerprints", compute_fingerprints)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "data",
+        pytest.param(
+            "data/Sales",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a second mount"),
+        ),
+    ],
+)
+def test_snapshot_with_an_ordinary_name_does_not_cover_the_current_files(source, monkeypatch):
+    write_files("data/Acme/a.txt", "data/b.txt")
+    simulate_snapshot(monkeypatch, source, "data/Backup/1", ["data/Backup/1"])
+    assert scan_texts("Backup", "Acme") == scan_texts() == PUBLIC | {"data/b.txt"}
+
+
+def test_link_within_a_covered_snapshot_does_not_cover_the_current_target(monkeypatch):
+    create_link("data/link.txt", "Sales/public.txt")
+    simulate_snapshot(monkeypatch, "data", "data/.snapshots/1", ["data/.snapshots/1"])
+    assert scan_texts(".*") == scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize("mount_point", ["data/-first", "data/last"])
+def test_second_mount_of_a_covered_volume_with_a_skipped_name_is_not_read(mount_point, monkeypatch):
+    write_files("data/.private/a.txt")
+    simulate_snapshot(monkeypatch, "data/.private", mount_point, ["data/.private", mount_point])
+    assert scan_texts(".private") == scan_texts() == PUBLIC
 
 
 @pytest.mark.parametrize(("copy_file", "name"), [(shutil.copy, "a.txt"), (shutil.copy2, "a - Copy.txt")])
@@ -172,3 +208,17 @@ def test_start_on_an_unmounted_share_keeps_the_names_of_covered_files():
     Path("share").replace("data")
     with pytest.raises(SparsemergeError, match=r"Sales/a.txt may be a file that --exclude 'Acme'"):
         scan_texts()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unmounted share looks like deleted files")
+def test_start_with_one_of_two_shares_unmounted_keeps_the_names_of_covered_files():
+    write_files("data/Share/Acme/a.txt")
+    scan_texts("Acme")
+    Path("data/Share").rename("share")
+    Path("data/Share").mkdir()
+    scan_texts()
+    Path("share/a.txt").write_text("revised")
+    Path("share/Acme/a.txt").unlink()
+    Path("share").replace("data/Share")
+    with contextlib.suppress(SparsemergeError):
+        assert scan_texts() == PUBLIC

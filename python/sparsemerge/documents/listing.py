@@ -3,6 +3,7 @@
 import array
 import dataclasses
 import errno
+import functools
 import logging
 import os
 import re
@@ -62,7 +63,8 @@ class _Entry:
 
     `matches` has the exclusions that match one of its paths, and `covers` also those of its parents and its identity.
     `is_retained` holds in a skipped directory, such as a recycle bin, and `is_denied` after a PermissionError.
-    `may_be_snapshot` holds on another device in a directory that is skipped, or would be without an exclusion.
+    `may_be_snapshot` holds on another device, in a directory with a skipped name or with the identity of the root or
+    of one of its parents. Without birth times, the identity includes the device, so it never holds.
     """
 
     path: Path
@@ -181,6 +183,7 @@ class _Walker:
         other_traits = array.array("q")  # Pairs of an identity and a trait.
         other_identities = array.array("q")  # Pairs of an identity and a path identity.
         snapshot_identities = {exclusion: set[int]() for exclusion in self._exclusions}
+        snapshot_devices, other_devices = {exclusion: set[int]() for exclusion in self._exclusions}, set[int]()
         start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
         suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
         suspect_traits = known_names | known_traits
@@ -202,24 +205,27 @@ class _Walker:
                 for exclusion in entry.covers:
                     recorded = snapshot_identities[exclusion] if entry.may_be_snapshot else exclusion.identities
                     recorded.update([fingerprints.identity] if fingerprints.is_permanent else [])
+                    snapshot_devices[exclusion].update([fingerprints.device] if entry.may_be_snapshot else [])
                     exclusion.identities.update(path_identities)
                     exclusion.traits.update(fingerprints.traits)
                     covered_names[exclusion].update([] if entry.is_retained else name_traits)
             elif not entry.problem:
+                other_devices.add(fingerprints.device)
                 other_identities.extend([fingerprints.identity, *path_identities])
                 other_traits.extend(value for trait in traits for value in (fingerprints.identity, trait))
                 class_matches = self._matcher.match_character_classes(entry.route)
                 if class_matches or not suspect_traits.keys().isdisjoint(traits) or self._get_copy_covers(entry):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
+        for exclusion, recorded in snapshot_identities.items():
+            # A covered snapshot does not cover the current versions of its entries. A second mount has the same device.
+            if recorded and snapshot_devices[exclusion].isdisjoint(other_devices):
+                recorded.difference_update(other_identities, self._root_identities)
+            exclusion.identities |= recorded
+            self._add_covers(recorded, {exclusion})
         for identity, path_identity in zip(other_identities[::2], other_identities[1::2], strict=True):
             for exclusion in self._covers.get(identity, ()):  # A later route has covered it.
                 exclusion.identities.add(path_identity)
-        for exclusion, recorded in snapshot_identities.items():
-            if recorded:  # A covered snapshot does not cover the current versions of its files and directories.
-                root_identities = (compute_fingerprints(step).identity for step in self._root_steps)
-                recorded.difference_update(other_identities, root_identities)
-                exclusion.identities |= recorded
         errors: dict[Exclusion, str] = {}
         for entry, fingerprints, traits, class_matches in suspects:
             if fingerprints.identity in self._covers:  # A later route has covered it.
@@ -317,9 +323,7 @@ class _Walker:
             if self._exclusions:
                 entry.matches = self._matcher.match_path(entry.route) if entry.route != location else set()
                 self._match_entry(entry, steps)
-                entry.may_be_snapshot = not is_link and (
-                    parent.may_be_snapshot or self._is_snapshot_root(entry, parent)
-                )
+                entry.may_be_snapshot = self._may_be_snapshot(entry, parent, is_link)
             if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
                 entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
                 entry.is_retained = not is_link
@@ -350,9 +354,19 @@ class _Walker:
             and self._real_root in exclusion.roots
         )
 
-    def _is_snapshot_root(self, entry: _Entry, parent: _Entry) -> bool:
-        if not (entry.fingerprints and parent.fingerprints) or entry.fingerprints.device == parent.fingerprints.device:
+    @functools.cached_property
+    def _root_identities(self) -> set[int]:
+        return {compute_fingerprints(step).identity for step in self._root_steps}
+
+    def _may_be_snapshot(self, entry: _Entry, parent: _Entry, is_link: bool) -> bool:
+        if not (entry.fingerprints and entry.fingerprints.is_permanent and parent.fingerprints):
             return False
+        if entry.fingerprints.device == parent.fingerprints.device:
+            return parent.may_be_snapshot
+        if is_link:
+            return False
+        if parent.may_be_snapshot or entry.fingerprints.identity in self._root_identities:
+            return True
         depth = len(Path(entry.route).relative_to(self._real_root).parts)
         return any(_get_skip_reason(str(path)) for path in [entry.route, *Path(entry.route).parents][:depth])
 
