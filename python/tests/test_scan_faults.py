@@ -116,3 +116,14 @@ def test_results_keep_their_order_when_the_buffer_is_full(tmp_path, monkeypatch)
     monkeypatch.setattr(parallel_reading, "MAXIMUM_BUFFERED_BYTES", 1)
     names = [f"{index}.txt" for index in range(200)]
     assert read_names(tmp_path, names) == names
+
+
+def test_full_disk_error_names_the_next_step():
+    program = (
+        "import errno, unittest.mock\n"
+        "from sparsemerge.commands.entry_point import run_entry_point\n"
+        "run_entry_point(unittest.mock.Mock(side_effect=OSError(errno.ENOSPC, 'No space left on device')))"
+    )
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert "No space left on device; free space on the disk of the member directory" in result.stderr

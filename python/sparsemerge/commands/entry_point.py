@@ -1,6 +1,7 @@
 """Logging, signals and exit codes of every console script."""
 
 import argparse
+import errno
 import logging
 import signal
 import sys
@@ -13,6 +14,8 @@ from sparsemerge.errors import SparsemergeError
 
 EXIT_INTERRUPTED = 130
 INTERRUPT_INTERVAL_SECONDS = 0.02
+# The error of a write has no path.
+FULL_DISK_ADVICE = "free space on the disk of the member directory, of the output or of TMPDIR, and start again"
 
 
 def run_entry_point(function: Callable[[], None]) -> None:
@@ -29,7 +32,8 @@ def run_entry_point(function: Callable[[], None]) -> None:
         with logging_redirect_tqdm():
             function()
     except (SparsemergeError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        is_disk_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+        print(f"error: {error}" + (f"; {FULL_DISK_ADVICE}" if is_disk_full else ""), file=sys.stderr)
         sys.exit(getattr(error, "exit_code", SparsemergeError.exit_code))
     except RuntimeError as error:
         from torch import OutOfMemoryError  # A scan does not need PyTorch, whose import takes seconds.
