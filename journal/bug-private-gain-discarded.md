@@ -34,3 +34,6 @@ two versions, and discloses more.
 **Still open.** Damage below 2% is delivered, and the text says little about data that is unlike it.
 
 **Tests.** `test_command_spends_its_budget_across_a_crash_and_then_leaves` compares the report with the whole text's loss. `TestPrivateRunDoesNotDeliverSmallDamage` is expected to fail.
+
+An independent reader found the first test as strict as before: it still compares the delivered model with the cluster's figure within 1e-4, and was wrong to require a report
+of version 0, which its crash can prevent. `test_member_with_its_own_epsilon_reports_only_the_public_loss` is stricter, because it now also requires `is_public` of each report.

@@ -10,3 +10,4 @@ depended on the order of the walk.
 **Fix.** After the walk, the path of each entry whose identity a later route has covered is recorded.
 
 **Test.** `test_covered_file_stays_excluded_when_a_save_replaces_its_inode`, now also without birth times.
+An independent reader found the change stricter: the old cases and all assertions remain.
