@@ -12,7 +12,7 @@
 An erased cluster counted from 0 again, so the trial's records seemed to be later than the backup. A retry was recorded with the next number, but did not raise the count.
 
 **Fix.** A command has no number while the state does not count, and every backup of a counting state includes it. The count starts at the coordinator's Unix time in microseconds.
-That clock only has to be later than at the start of the erased cluster. A restore adds 2^20 instead of 2^32, which would have been 71 minutes of that clock. A retry with the next number raises the count.
+That clock only has to be later than at the start of the erased cluster. A restore adds 2^20 instead of 2^32, which would have been 71 minutes of that clock. A retry [keeps its number](bug-retried-command-reorders-restore.md).
 
 **Cost.** A command that itself raises the state's format needs a second attempt.
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +12,8 @@ import (
 )
 
 // sendCommand posts an operator's command. Each attempt names the count of the commands before it, so an attempt that
-// the network delays cannot take effect after a later command.
+// the network delays cannot take effect after a later command. A retry keeps that count until it is refused as outdated,
+// which proves that no earlier attempt took effect. The last number is therefore the one that the command got.
 //
 // A replica of an earlier release has no such count, and ignores the fields that it does not know. With hasSettings,
 // that could drop a safeguard such as privacy, so the command is refused.
@@ -21,15 +23,17 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 		return fmt.Errorf("encode %T: %w", input, err)
 	}
 	command.setContent(content)
+	var sentCount uint64
 	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		attempt := command
 		var count, number uint64
 		err := c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteCommandCount), func(content []byte) error { return json.Unmarshal(content, &count) })
 		switch {
 		case err == nil:
-			attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, count)
-			if count > 0 {
-				number = count + 1
+			sentCount = cmp.Or(sentCount, count)
+			attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, sentCount)
+			if sentCount > 0 {
+				number = sentCount + 1
 			}
 		case !errors.Is(err, ErrUnknownRoute):
 			return err
@@ -37,6 +41,10 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; upgrade the one at %s", address)
 		}
 		notifyCommandObserver(ctx, number)
-		return c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
+		err = c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
+		if protocol.GetCode(err) == protocol.CodeOutdatedCount {
+			sentCount = 0
+		}
+		return err
 	})
 }

@@ -212,6 +212,8 @@ func TestChangeAfterRestoringAnEarlierReleaseOutlastsTheNextRestore(t *testing.T
 type lossyTransport struct {
 	http.RoundTripper
 	hasLostResponse atomic.Bool
+	// onLoss, if set, runs before the retry.
+	onLoss func()
 }
 
 func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -220,6 +222,9 @@ func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error
 		return response, err
 	}
 	_ = response.Body.Close()
+	if l.onLoss != nil {
+		l.onLoss()
+	}
 	return nil, io.ErrUnexpectedEOF
 }
 
@@ -241,4 +246,28 @@ func TestRetriedInvitationIsNotRepeatedOverALaterBackup(t *testing.T) {
 	c.eraseCoordinators()
 	c.runCommand("cluster", "restore", "backup")
 	require.Equal(t, protocol.MemberActive, c.getMembersByName()["first"].State)
+}
+
+func TestRestoreKeepsACommandThatPrecededTheRetryOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.enrolMember("first", "first", "--contracts", "100")
+	c.writeAdapter("initial")
+	c.createRun("initial") // It raises the format of the state, so the later commands are counted.
+	c.runCommand("member", "suspend", "first")
+	c.runCommand("cluster", "backup", "before")
+	sender, err := operator.OpenDirectory(c.cluster.Directory)
+	require.NoError(t, err)
+	sender.CoordinatorHTTP.Transport = &lossyTransport{RoundTripper: sender.CoordinatorHTTP.Transport, onLoss: func() {
+		c.runCommand("member", "suspend", "first")
+		c.runCommand("cluster", "backup", "between")
+	}}
+	require.NoError(t, sender.SendMemberChange(t.Context(), protocol.MemberChange{Name: "first", Action: protocol.ActionReinstate}))
+	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State)
+
+	for _, backup := range []string{"between", "before"} {
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", backup)
+		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State, backup)
+	}
 }

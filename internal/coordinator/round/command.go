@@ -134,13 +134,10 @@ func (c *Command) IsSupported() bool {
 
 func (s *State) decideCommand(command *Command) decision {
 	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
-		if command.Number == s.CommandCount+1 && s.HasFormat(ResultFormatVersion) {
-			return newEffect(func(auditor) {}) // The operator records this Number, so a later backup must have counted it.
-		}
 		return decision{}
 	}
 	if command.Number != 0 && command.Number != s.CommandCount+1 {
-		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
+		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeOutdatedCount,
 			"%s is %d, but another command has raised it to %d; retry", protocol.QueryCommandCount, command.Number-1, s.CommandCount)}}
 	}
 	outcome, err := command.getOperation().computeDecision(s, command)

@@ -31,6 +31,7 @@ const (
 	CodeGone            Code = "gone"
 	CodeConflict        Code = "conflict"
 	CodeUnavailable     Code = "unavailable"
+	CodeOutdatedCount   Code = "outdated_count"
 )
 
 // ListCodes returns every refusal code.
@@ -38,7 +39,7 @@ func ListCodes() []Code {
 	return []Code{
 		CodeMalformed, CodeTooLarge, CodeBadSignature, CodeReplay, CodeNormBound, CodeEntryBound, CodeWeightMismatch,
 		CodePreviousRound, CodeNotInRoster, CodeUnknownRound, CodeIncomplete, CodeUnauthenticated, CodeRevoked, CodeForbidden,
-		CodeBadInvitation, CodeNotFound, CodeGone, CodeConflict, CodeUnavailable,
+		CodeBadInvitation, CodeNotFound, CodeGone, CodeConflict, CodeUnavailable, CodeOutdatedCount,
 	}
 }
 
@@ -73,7 +74,7 @@ func (r *Refusal) Error() string {
 
 // IsRetryable reports whether the same request may succeed later or on another replica.
 func (c Code) IsRetryable() bool {
-	return c == CodeUnavailable || c == CodeUnknownRound || c == CodeIncomplete
+	return c == CodeUnavailable || c == CodeUnknownRound || c == CodeIncomplete || c == CodeOutdatedCount
 }
 
 // GetHTTPStatus returns the status that accompanies the code.
@@ -89,7 +90,7 @@ func (c Code) GetHTTPStatus() int {
 		return http.StatusNotFound
 	case CodeIncomplete:
 		return http.StatusRequestTimeout
-	case CodeReplay, CodePreviousRound, CodeUnknownRound, CodeConflict:
+	case CodeReplay, CodePreviousRound, CodeUnknownRound, CodeConflict, CodeOutdatedCount:
 		return http.StatusConflict
 	case CodeGone:
 		return http.StatusGone

@@ -4,20 +4,40 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
 )
 
+// loadLockedCluster reads the cluster file, which no other command changes until unlock is called. The lock is in
+// OperatorDirectory, because `cluster up` holds that of directory.
+func loadLockedCluster(directory string) (cluster config.Cluster, unlock func(), _ error) {
+	if _, err := LoadCluster(directory); err != nil { // Its error explains a wrong directory.
+		return cluster, nil, err
+	}
+	lock, err := durable.LockDirectory(filepath.Join(directory, OperatorDirectory))
+	if err != nil {
+		return cluster, nil, fmt.Errorf("only one command at a time can change %s: %w", ClusterFile, err)
+	}
+	unlock = func() { _ = lock.Close() }
+	if cluster, err = LoadCluster(directory); err != nil {
+		unlock()
+	}
+	return cluster, unlock, err
+}
+
 // AddAggregator gives server the next id, adds it to the cluster file and writes its directory, with the stored revocations.
 func AddAggregator(directory string, server config.Server) (Node, error) {
-	cluster, err := LoadCluster(directory)
+	cluster, unlock, err := loadLockedCluster(directory)
 	if err != nil {
 		return Node{}, err
 	}
+	defer unlock()
 	// A removed aggregator may still run from its directory, and would load a new certificate there.
 	for server.ID = getNextID(cluster.Aggregators); ; server.ID++ {
 		if _, err := os.Stat(describeNode(directory, identity.RoleAggregator, server).Directory); err != nil {
@@ -38,10 +58,11 @@ func AddAggregator(directory string, server config.Server) (Node, error) {
 
 // RemoveAggregator removes an aggregator from the cluster file once revoke has succeeded. Its directory stays.
 func RemoveAggregator(directory string, id uint64, revoke func(name string, cutoff time.Time) error) (Node, error) {
-	cluster, err := LoadCluster(directory)
+	cluster, unlock, err := loadLockedCluster(directory)
 	if err != nil {
 		return Node{}, err
 	}
+	defer unlock()
 	index, err := findServer(identity.RoleAggregator, cluster.Aggregators, id)
 	if err != nil {
 		return Node{}, err
@@ -65,10 +86,11 @@ func RemoveAggregator(directory string, id uint64, revoke func(name string, cuto
 func ReplaceCoordinator(directory string, oldID uint64, server config.Server, members map[uint64]string, revocations protocol.Revocations,
 	commit func(newID uint64) error,
 ) (Node, error) {
-	cluster, err := LoadCluster(directory)
+	cluster, unlock, err := loadLockedCluster(directory)
 	if err != nil {
 		return Node{}, err
 	}
+	defer unlock()
 	index, err := findReplacedEntry(cluster.Coordinators, oldID, members)
 	if err != nil {
 		return Node{}, err

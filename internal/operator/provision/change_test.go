@@ -1,0 +1,35 @@
+package provision_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/durable"
+)
+
+func TestConcurrentChangeOfTheClusterFileIsRefused(t *testing.T) {
+	directory, cluster := t.TempDir(), config.NewCluster()
+	cluster.Coordinators = []config.Server{{ID: 1, Address: "127.0.0.1:7001"}}
+	cluster.Aggregators = []config.Server{{ID: 1, Address: "127.0.0.1:7002"}}
+	require.NoError(t, provision.CreateCluster(directory, cluster))
+	added, replacement := config.Server{Address: "127.0.0.1:7003"}, config.Server{Address: "127.0.0.1:7004"}
+
+	_, err := provision.RemoveAggregator(directory, 1, func(string, time.Time) error {
+		_, err := provision.AddAggregator(directory, added)
+		require.ErrorIs(t, err, durable.ErrLocked)
+		_, err = provision.ReplaceCoordinator(directory, 1, replacement, nil, nil, func(uint64) error { return nil })
+		require.ErrorIs(t, err, durable.ErrLocked)
+		return nil
+	})
+	require.NoError(t, err)
+
+	node, err := provision.AddAggregator(directory, added)
+	require.NoError(t, err)
+	cluster, err = provision.LoadCluster(directory)
+	require.NoError(t, err)
+	require.Equal(t, []config.Server{node.Server}, cluster.Aggregators)
+}
