@@ -6,7 +6,7 @@
 
 **Cause.** The command had its own conditions for the upload. They lacked the hold, and recognized an old copy of the directory only for a private member.
 
-**Fix.** It uses the agent's check and its guard of the transfer, and sends nothing from a directory that lacks the cluster's mark.
+**Fix.** It uses the agent's check and its guard of the transfer, and the agent's own comparison of the marks and the held version with the cluster's.
 
 **Cost.** An update that is held back during a rotation misses its round.
 

@@ -7,7 +7,19 @@
 **Cause.** The edit fell between the agent's creation of an update and its receipt. The update is then withheld, and the agent gives no task until the round's
 manifest shows whether it was saved. With one member, the round has no quorum and closes at its deadline, by default after 600 s. Training then continues.
 
-**Not fixed.** The cluster may still save an upload that was cancelled. A second update for that round could then lose to the first, which the agent takes for the sign of a copied
-member directory. A fix needs the agent to keep both digests, or the cluster to retract an upload; neither was built. Dropping an update whose upload has not begun would only narrow the window. Nothing is lost or sent, and a round whose quorum the others reach is not stalled.
+**Fix.** The agent could not tell an update that the cluster may have from one that it cannot have. It now commits that difference just before an upload's
+last byte, without which no coordinator admits an update, and undoes the commit if a hold or a restriction began during it. A withheld outbox without that commit
+returns to the residual, which is discarded, and the round gives a second task. This covers a hold, an outage, an interrupted transfer and a restart.
+A private trainer pays for both deltas.
 
-**Test.** `test_withdrawal_after_a_delta_does_not_stall_the_round` is expected to fail.
+**Cost.** One more commit per update, during its upload. A member whose disk is full no longer completes an upload. `state.db` has the new field `is_outbox_unsent`; an older outbox counts as sent.
+
+**Still open:** a withdrawal after the last byte, if the cluster then drops the upload, as after a lost connection or the cancellation itself. Two designs were rejected:
+
+- Keeping both digests and sending a second update. The first may be pending, or in the socket of a suspended coordinator, and no view shows either. The cluster logs
+  the later of the two as a `replay` by an honest member. `TestWithdrawalDoesNotReplaceAPendingUpdate` fails if every withheld outbox is replaced.
+- Letting a completely written upload wait for its receipt. Socket and proxy buffers would go on sending after the withdrawal.
+
+A complete fix needs a replicated command that retracts a digest, and answers `stale` for it also after the round's publication.
+
+**Tests.** `test_withdrawal_after_a_delta_does_not_stall_the_round` and `internal/member/withheld_outbox_test.go`, in which `TestWithdrawalAfterALostUploadRepeatsTheRound` is expected to fail.

@@ -124,6 +124,7 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 	if err != nil {
 		return nil, err
 	}
+	httpClient.Transport = gatedTransport{httpClient.Transport}
 	return client.NewClient(client.Config{
 		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
 		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,

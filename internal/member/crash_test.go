@@ -24,7 +24,7 @@ var crashSteps = []string{
 	"version.before_write", "version.before_commit", "version.after_commit",
 	"task.before_commit", "task.after_commit",
 	"residual.before_write", "delta.before_commit", "delta.after_commit",
-	"upload.before_send", "upload.after_receipt",
+	"upload.before_send", "release.before_commit", "release.after_commit", "upload.after_receipt",
 	"saved.before_commit", "saved.after_commit",
 	"returned.before_commit", "returned.after_commit",
 	"loss.before_commit", "loss.after_commit",

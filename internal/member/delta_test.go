@@ -18,14 +18,16 @@ func TestUnresolvedOutboxIsNotReplacedInALaterRound(t *testing.T) {
 	m, other := cluster.joinMember("firm", proxy.URL), cluster.joinMember("other firm", "")
 	cluster.parameterCount, m.trainer.Mode, other.trainer.Mode = 2_000_000, member.ModePipelined, member.ModeLockstep
 	cluster.createRun(setShortPipelinedRounds)
-	m.startAgent()
+	isWithheld := m.startAgentWithStepHook("upload.before_last_byte", func() {
+		proxy.dropConnections()
+		m.writeMemberFile("discard-residual", "") // Only its manifest resolves a withheld outbox that may have been sent.
+	})
 	other.startAgent()
 	task := m.waitForTask()
 	go m.keepRequestOpen()
-	proxy.dropConnections()
 	m.writeDelta(task, 0)
 	m.submitDeltaOffline(task)
-	m.writeMemberFile("discard-residual", "") // No receipt resolves a withheld outbox.
+	waitUntil(t, "the outbox is withheld", isWithheld)
 	m.pollTask(10 * pollInterval)
 	other.trainRounds(1)
 	other.waitForTask()

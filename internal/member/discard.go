@@ -36,7 +36,7 @@ func getDiscardReason(directory string, history exclusionHistory) (string, error
 }
 
 // isOutboxWithheld reports whether the outbox may predate a restriction. The cluster may have saved it already, so it
-// is not dropped: its round's manifest resolves it, and the next task discards what has returned to the residual.
+// is not dropped: returnUnsentOutbox or its round's manifest resolves it, and the next task discards the residual.
 func isOutboxWithheld(directory string, current *state) bool {
 	history, err := checkExclusions(directory, current)
 	if err != nil {

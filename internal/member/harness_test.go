@@ -10,10 +10,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
@@ -184,6 +187,21 @@ func (m *testMember) startCrashingAgent(step string) {
 	require.NoError(m.t, err)
 	m.agent.Binary, m.agent.Arguments, m.agent.Environment = binary, []string{m.directory}, []string{crashStepVariable + "=" + step}
 	require.NoError(m.t, m.agent.StartProcess())
+}
+
+// startAgentWithStepHook runs the agent in this process, and calls hook when it first reaches step.
+func (m *testMember) startAgentWithStepHook(step string, hook func()) (hasCalledHook func() bool) {
+	var group sync.WaitGroup
+	var isCalled atomic.Bool
+	callHook := sync.OnceFunc(func() { hook(); isCalled.Store(true) })
+	options := member.AgentOptions{Directory: m.directory, Logger: slog.New(slog.NewTextHandler(m.t.Output(), nil)), OnStep: func(name string) {
+		if name == step {
+			callHook()
+		}
+	}}
+	group.Go(func() { assert.NoError(m.t, member.RunAgent(m.t.Context(), options)) })
+	m.t.Cleanup(group.Wait)
+	return isCalled.Load
 }
 
 func (m *testMember) waitForStatus(description string, condition func(member.Status) bool) (status member.Status) {

@@ -93,6 +93,12 @@ func TestKeyRotationSendsTheOutboxOnlyIfTheAgentWould(t *testing.T) {
 			view, err := m.connectClient().GetView(t.Context(), "")
 			require.NoError(t, err)
 			require.Equal(t, name == "unrestricted", view.Member.LastSavedRound == task.Round)
+			if name == "unrestricted" { // The agent must not take the saved update for an unsent one.
+				m.writeMemberFile("discard-residual", "")
+				m.startAgent()
+				status := m.waitForStatus("the outbox is empty", func(status member.Status) bool { return status.OutboxRound == 0 })
+				require.Equal(t, 1, status.SavedCount)
+			}
 		})
 	}
 }

@@ -172,19 +172,19 @@ func submitOutbox(ctx context.Context, cluster *client.Client, directory string,
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
-	stopped := &agent{directory: directory} // Its holds and restrictions need nothing else.
-	stopped.state.Store(current)
-	ctx, cancelGuard := stopped.guardTransfer(ctx)
-	defer cancelGuard(nil)
-	if stopped.isSendingBlocked() {
+	polled, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
+	view := &timedView{View: polled}
+	if err != nil || checkRollback(current, view) != nil {
 		return
 	}
-	view, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
-	mark := view.Member.StateMark
-	if current.listMissingMarks(mark) != nil || (current.PrivacySequence > 0 && mark != nil && !mark.IsSameState(current.getMark())) {
-		return // See uploadOutbox.
-	}
-	if outbox := current.Run.getDueUpdate(view.View, key); err == nil && outbox != nil {
+	stopped := &agent{directory: directory, key: key} // The conditions of an upload need nothing else.
+	stopped.state.Store(current)
+	stopped.view.Store(view)
+	ctx, cancelGuard := stopped.guardTransfer(ctx)
+	defer cancelGuard(nil)
+	outbox, next := stopped.selectUpload(view), *current
+	next.Run.IsOutboxUnsent = false
+	if outbox != nil && !stopped.isSendingBlocked() && writeState(directory, current, &next, nil) == nil {
 		_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.content)
 	}
 }

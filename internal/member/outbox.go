@@ -16,6 +16,8 @@ import (
 // receiptTimeout bounds the wait for the receipt of an update whose round is already published.
 const receiptTimeout = 10 * time.Second
 
+var errReleaseNotStored = errors.New("the upload cannot be recorded")
+
 // getDueUpdate returns the outbox if the cluster would answer it with a receipt, or nil. An update that the view shows
 // as saved is sent again for its receipt. One that an earlier key signed would be logged as a bad signature.
 func (r *runState) getDueUpdate(view protocol.View, key ed25519.PrivateKey) *createdUpdate {
@@ -34,29 +36,46 @@ func (u *createdUpdate) isSignedWith(key ed25519.PrivateKey) bool {
 	return err == nil && bytes.Equal(header.PublicKey[:], key[ed25519.SeedSize:])
 }
 
+// selectUpload returns the due update if the marks allow its upload, or nil. The caller checks isSendingBlocked.
+func (a *agent) selectUpload(view *timedView) *createdUpdate {
+	current := a.state.Load()
+	// A private update leaves only once no restore can hide its ledger entry. An old copy's may have been withheld since.
+	if (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) || a.listMissingMarks() != nil {
+		return nil
+	}
+	return current.Run.getDueUpdate(view.View.View, a.key)
+}
+
 // uploadOutbox sends the outbox at once. The replica keeps it until the round's submission order decides it.
 func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
-	current := a.state.Load()
-	run := &current.Run
-	outbox := run.getDueUpdate(view.View.View, a.key)
-	// A private update leaves only once no restore can hide its ledger entry. An old copy's may have been withheld since.
-	if outbox == nil || (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) || a.listMissingMarks() != nil {
+	outbox := a.selectUpload(view)
+	if outbox == nil {
 		return nil
 	}
 	uploadContext, cancel := a.guardTransfer(ctx)
 	defer cancel(nil)
 	if a.isSendingBlocked() {
 		a.updateTimer.Reset(holdRetryInterval)
-		return nil
+		return a.returnUnsentOutbox(outbox)
 	}
 	go func() {
 		defer cancel(nil)
-		a.waitForPublication(uploadContext, run.ID, outbox.Round)
+		a.waitForPublication(uploadContext, view.Run, outbox.Round)
 	}()
 
 	startTime := time.Now()
 	a.onStep("upload.before_send")
-	result, err := a.cluster.SubmitTimedUpdate(uploadContext, run.ID, outbox.content)
+	gatedContext := withUploadGate(uploadContext, func() error {
+		err := a.releaseOutbox(uploadContext, outbox)
+		if err != nil { // Another coordinator is no remedy.
+			cancel(err)
+		}
+		return err
+	})
+	result, err := a.cluster.SubmitTimedUpdate(gatedContext, view.Run, outbox.content)
+	if cause := context.Cause(uploadContext); err != nil && errors.Is(cause, errReleaseNotStored) {
+		return cause
+	}
 	if err != nil && uploadContext.Err() != nil {
 		if errors.Is(context.Cause(uploadContext), errSendingBlocked) {
 			a.updateTimer.Reset(holdRetryInterval)
@@ -77,6 +96,47 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 		return fmt.Errorf("the receipt of round %d has the unknown outcome %q", outbox.Round, receipt.Outcome)
 	}
 	return a.recordOutcome(outbox, receipt.Outcome == protocol.OutcomeSaved, &result.Signed)
+}
+
+// releaseOutbox returns nil if an upload may send the last byte of outbox, from which on the cluster may save it.
+func (a *agent) releaseOutbox(ctx context.Context, outbox *createdUpdate) error {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	previous := *a.state.Load()
+	if ctx.Err() != nil || previous.Run.Update != outbox {
+		return context.Canceled
+	}
+	if !previous.Run.IsOutboxUnsent {
+		return nil
+	}
+	next := previous
+	next.Run.IsOutboxUnsent = false
+	if err := a.commitState("release", next); err != nil {
+		return fmt.Errorf("%w: %w", errReleaseNotStored, err)
+	}
+	if ctx.Err() != nil || a.isSendingBlocked() { // It began during the commit, and the last byte is still unsent.
+		return errors.Join(errSendingBlocked, a.commitState("release", previous))
+	}
+	a.onStep("upload.before_last_byte")
+	return nil
+}
+
+// returnUnsentOutbox makes the round available again if a restriction applies to an outbox that no coordinator can have.
+// The next task, delta or update discards the residual. After any other outbox, a second update could be logged as a replay.
+func (a *agent) returnUnsentOutbox(outbox *createdUpdate) error {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	next := *a.state.Load()
+	run := &next.Run
+	if run.Update != outbox || !run.IsOutboxUnsent {
+		return nil
+	}
+	if discardReason, err := getDiscardReason(a.directory, next.Exclusions); err != nil || discardReason == "" {
+		return err
+	}
+	run.Update, run.LastUpdateRound = nil, outbox.Round-1
+	return a.commitState(string(EventReturned), next,
+		LedgerRecord{Event: EventReturned, Run: run.ID, Round: outbox.Round, Update: outbox.Digest, LevelValue: outbox.LevelValue})
 }
 
 // waitForPublication returns once the round's manifest gives the outcome of an upload.

@@ -56,6 +56,8 @@ type runState struct {
 	Update           *createdUpdate  `json:"update,omitempty"`
 	LastUpdateRound  uint32          `json:"last_update_round"`
 	LastSavedRound   uint32          `json:"last_saved_round"`
+	// IsOutboxUnsent holds from the creation of the outbox until an upload is about to send its last byte.
+	IsOutboxUnsent bool `json:"is_outbox_unsent,omitzero"`
 	// SavedUpdate is the last saved update that Update has held. It is only reported.
 	SavedUpdate *createdUpdate `json:"saved_update,omitempty"`
 	// SavedSequence is the Sequence of the last saved update.

@@ -82,7 +82,7 @@ func (a *agent) changeResidual(run *runState, residual *sharedVector, change res
 	var err error
 	if request != nil {
 		run.Update, err = a.createUpdate(run, values, request)
-		run.LastUpdateRound = request.descriptor.Round
+		run.LastUpdateRound, run.IsOutboxUnsent = request.descriptor.Round, true
 	}
 	return errors.Join(err, group.Wait())
 }

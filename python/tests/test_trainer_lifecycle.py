@@ -153,7 +153,6 @@ def test_waiting_trainer_notices_removed_contracts(consortium, adapter_directory
     assert (directory / "scan-pending").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round that needs a withheld update waits its deadline")
 def test_withdrawal_after_a_delta_does_not_stall_the_round(consortium, adapter_directory, contracts_directory):
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=10, deadline_seconds=3600)
@@ -169,16 +168,11 @@ def interrupt(client, *arguments, **fields):
         time.sleep(0.05)
     request_discard(client.member_directory)
     hold.release()
-    print("withdrawn", flush=True)
 """
     target = ("agent.client", "AgentClient.submit_delta")
     trainer = start_patched_trainer(consortium, contracts_directory, *target, interrupt)
-
-    def is_waiting():
-        return "waiting for a round" in consortium.read_log("firm").partition("withdrawn")[2]
-
-    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] or is_waiting())
-    assert consortium.get_run()["version"]
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"])
+    assert consortium.read_log("firm").count("the residual is discarded") == 1
 
 
 def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluation(

@@ -47,7 +47,8 @@ def test_running_trainer_discards_withdrawn_contracts(consortium, adapter_direct
     data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
     touched_path, removed_path, excluded_path = sorted(data_directory.rglob("*.txt"))[:3]
     directory = consortium.enroll_member("firm")
-    consortium.create_run(adapter_directory, rounds=10_000)
+    # A withdrawal between an upload's last byte and its commit leaves the round open until its deadline.
+    consortium.create_run(adapter_directory, rounds=10_000, deadline_seconds=60)
     trainer = consortium.start_trainer("firm", data_directory)
     wait_for_training("read 120 contracts", 1, 0)
     touched_path.touch()
