@@ -106,6 +106,9 @@ func (a *agent) releaseOutbox(ctx context.Context, outbox *createdUpdate) error 
 	if ctx.Err() != nil || previous.Run.Update != outbox {
 		return context.Canceled
 	}
+	if a.isSendingBlocked() {
+		return errSendingBlocked
+	}
 	if !previous.Run.IsOutboxUnsent {
 		return nil
 	}
