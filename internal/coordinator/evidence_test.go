@@ -52,3 +52,37 @@ func TestEvidenceIsCompleteIfItsVersionExpiresWhileOldManifestsAreDownloaded(t *
 	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.ClusterKey)
 	require.NoError(t, err)
 }
+
+func TestEvidenceOfMoreRoundsThanAreRetainedCompletesWhileTheRunContinues(t *testing.T) {
+	const versionCount, planRequestsPerRound = 64, 4
+	f := startRun(t, 1, func(settings *protocol.RunSettings) {
+		settings.Rounds, settings.CheckpointInterval, settings.VersionRetention = 10_000, 2, 10
+	})
+	member, version := f.members[0], uint32(0)
+	trainRound := func() {
+		version++
+		f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, version), 10, 1), protocol.OutcomeSaved)
+		f.waitForRound(member, version+1)
+	}
+	for range versionCount {
+		trainRound()
+	}
+	requestCount := 0
+	slow := f.connectMember(member.key, func(transport http.RoundTripper) http.RoundTripper {
+		for planVersion := range versionCount + 1 {
+			transport = pathTransport{transport, protocol.RoutePlan.FormatPath(f.run, planVersion), func() {
+				if requestCount++; requestCount%planRequestsPerRound == 0 {
+					trainRound()
+				}
+			}}
+		}
+		return transport
+	})
+	directory := t.TempDir()
+	index, err := evidence.ExportEvidence(f.getContext(), slow.Client, directory, evidence.ExportOptions{Run: f.run, Version: versionCount, RoundCount: 10_000})
+	require.NoError(t, err)
+	require.Greater(t, version, uint32(versionCount))
+	require.LessOrEqual(t, index.BaseVersion, version-10+1, "every version that is still retained is covered")
+	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.ClusterKey)
+	require.NoError(t, err)
+}

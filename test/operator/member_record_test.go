@@ -149,8 +149,11 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	}
 	clustertest.StartNodes(t, cluster)
 	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
-	shell{t: t, directory: c.directory, binary: previousBinary}.enrolMember("first", "first", "--contracts", "100")
+	previous := shell{t: t, directory: c.directory, binary: previousBinary}
+	previous.enrolMember("first", "first", "--contracts", "100")
+	previous.enrolMember("second", "second", "--contracts", "100")
 	c.runCommand("cluster", "backup", "before")
+	previous.runCommand("member", "revoke", "second")
 	replacedKey := c.getMembersByName()["first"].PublicKey
 	c.runCommand("member", "rotate-key", "--directory", "first")
 	for index, node := range cluster.Coordinators {
@@ -180,7 +183,12 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	if replacedKey.Equal(c.getMembersByName()["first"].PublicKey) {
 		err = fmt.Errorf("key %x is valid again", replacedKey)
 	}
-	knownbug.ExpectFailure(t, "Restoring a backup of 0.4.0 or earlier undoes the key rotations between it and the upgrade", err)
+	knownbug.ExpectFailure(t, "Restoring a backup of 0.4.0 or earlier undoes the key rotations", err)
+	err = nil
+	if state := c.getMembersByName()["second"].State; state != protocol.MemberRevoked {
+		err = fmt.Errorf("the revoked member is %s", state)
+	}
+	knownbug.ExpectFailure(t, "revocations and other changes to members between it and the upgrade", err)
 }
 
 // The backup of 0.4.0 has count 0, and no record shows the count at which the upgraded cluster has started.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,7 +50,7 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		return index, err
 	}
 	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
-	start := e.Version - min(e.Version, e.RoundCount)
+	start := e.findRetainedVersion(ctx, e.Version-min(e.Version, e.RoundCount))
 	e.manifests = make([]protocol.Manifest, e.Version+1)
 	// Updates expire within a few rounds, versions later, and manifests never. They are downloaded in that order.
 	if err := e.exportManifests(ctx, start+1, e.Version+1); err != nil {
@@ -58,7 +59,7 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
-	for ; ; start++ {
+	for ; ; start = e.findRetainedVersion(ctx, start+1) {
 		if index.BaseVersion, err = e.exportVersions(ctx, start); protocol.GetCode(err) != protocol.CodeGone || start == e.Version {
 			break
 		}
@@ -75,6 +76,14 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		return index, fmt.Errorf("encode %s: %w", indexFile, err)
 	}
 	return index, durable.WriteFile(e.getPath(indexFile), content)
+}
+
+// findRetainedVersion returns the oldest retained version from start on, or e.Version. Later requests report any other error.
+func (e *exporter) findRetainedVersion(ctx context.Context, start uint32) uint32 {
+	return start + uint32(sort.Search(int(e.Version-start), func(offset int) bool {
+		_, err := e.client.GetPlan(ctx, e.Run, start+uint32(offset), nil)
+		return protocol.GetCode(err) != protocol.CodeGone
+	}))
 }
 
 func (e *exporter) exportSpecification(ctx context.Context) error {
