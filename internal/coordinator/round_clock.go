@@ -3,17 +3,15 @@ package coordinator
 import (
 	"time"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
-// outageTimeout is the longest interval between two ticks of a cluster that has a quorum, with an election between them.
-const outageTimeout = 5 * time.Second
-
 // isOutage reports whether the cluster had no quorum from the last tick of current until the elapsed time. No member was
 // then in contact, and nothing could record that.
 func isOutage(current *round.Round, elapsed time.Duration) bool {
-	return elapsed-current.Elapsed > outageTimeout
+	return elapsed-current.Elapsed > policy.OutageTimeout
 }
 
 // roundClock counts the monotonic time of the current round on every replica, so that a new leader continues it.

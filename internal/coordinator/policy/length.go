@@ -90,6 +90,9 @@ func computeMedianStep(run *round.Run, roster map[uint32]uint32) float64 {
 	return statistics.ComputeMedian(stepSeconds)
 }
 
+// OutageTimeout is the longest interval between two ticks of a cluster that has a quorum, with an election between them.
+const OutageTimeout = 5 * time.Second
+
 // ComputeTrainedTime returns what the closed round of run adds to its duration. The round closed at the elapsed time closeTime.
 func ComputeTrainedTime(run *round.Run, closeTime time.Duration) time.Duration {
 	if run.Settings.PlannedClock {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
@@ -147,5 +148,14 @@ func TestADeltaTakesAtMostFourFifthsOfARoundOnTheSlowestLink(t *testing.T) {
 			const deltaSeconds = 10
 			require.GreaterOrEqual(t, c.run.Round.Descriptor.RoundSeconds, deltaSeconds/0.8, "overlap %t, training_seconds %g", overlap, trainingSeconds)
 		}
+	}
+}
+
+func TestAnOutageBeforeAPublicationIsNotTrainingTime(t *testing.T) {
+	c := newConsortium(t, 10)
+	for sinceClose, expected := range map[time.Duration]time.Duration{time.Second: time.Second, 40 * time.Second: 5 * time.Second, time.Hour: 5 * time.Second} {
+		run := *c.run
+		run.Round = policy.PlanRound(c.state, c.run, sinceClose, recipe.PlanRound)
+		require.Equal(t, expected, policy.ComputeTrainedTime(&run, run.Round.Elapsed), sinceClose)
 	}
 }

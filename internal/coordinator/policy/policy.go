@@ -33,6 +33,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 		// The period runs from close to close, but an outage before publication must not use up the next round.
 		Elapsed: min(sinceClose, run.GetDeadline()/10),
 	}
+	next.IdleTime = max(0, next.Elapsed-OutageTimeout)
 	next.Roster, next.MinimumWeight = assignWeights(run, members, minimumUpdates)
 
 	// The round count depends on the round length, and that on the plan's byte limit.
