@@ -23,27 +23,27 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 		return fmt.Errorf("encode %T: %w", input, err)
 	}
 	command.setContent(content)
-	var sentCount uint64
+	var sentCount *uint64 // 0 is kept too, because the upgrade can complete between two attempts.
 	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		attempt := command
 		var count, number uint64
 		err := c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteCommandCount), func(content []byte) error { return json.Unmarshal(content, &count) })
 		switch {
 		case err == nil:
-			sentCount = cmp.Or(sentCount, count)
-			attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, sentCount)
-			if sentCount > 0 {
-				number = sentCount + 1
-			}
 		case !errors.Is(err, ErrUnknownRoute):
 			return err
 		case hasSettings:
 			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; upgrade the one at %s", address)
 		}
+		sentCount = cmp.Or(sentCount, &count)
+		attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, *sentCount)
+		if *sentCount > 0 {
+			number = *sentCount + 1
+		}
 		notifyCommandObserver(ctx, number)
 		err = c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
 		if protocol.GetCode(err) == protocol.CodeOutdatedCount {
-			sentCount = 0
+			sentCount = nil
 		}
 		return err
 	})

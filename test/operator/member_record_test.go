@@ -191,19 +191,25 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	knownbug.ExpectFailure(t, "revocations and other changes to members between it and the upgrade", err)
 }
 
+// startPreviousReleaseWithMember starts one coordinator of 0.4.0, and enrols name without a record in the cluster directory.
+func startPreviousReleaseWithMember(t *testing.T, name string) *consortium {
+	previousBinary, cluster := buildRelease(t, "62ecff2"), clustertest.CreateCluster(t, 1, 0)
+	cluster.Coordinators[0].Binary = previousBinary
+	clustertest.StartNodes(t, cluster)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	shell{t: t, directory: c.directory, binary: previousBinary}.enrolMember(name, name, "--contracts", "100")
+	return c
+}
+
 // The backup of 0.4.0 has count 0, and no record shows the count at which the upgraded cluster has started.
 func TestChangeAfterRestoringAnEarlierReleaseOutlastsTheNextRestore(t *testing.T) {
 	t.Parallel()
-	previousBinary, cluster := buildRelease(t, "62ecff2"), clustertest.CreateCluster(t, 1, 0)
-	node := cluster.Coordinators[0]
-	node.Binary = previousBinary
-	clustertest.StartNodes(t, cluster)
-	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
-	shell{t: t, directory: c.directory, binary: previousBinary}.enrolMember("first", "first", "--contracts", "100")
+	c := startPreviousReleaseWithMember(t, "first")
+	node := c.cluster.Coordinators[0]
 	c.runCommand("cluster", "backup", "before")
 	require.NoError(t, node.StopProcess())
 	node.Binary = clustertest.GetBinary(t)
-	clustertest.StartNodes(t, cluster)
+	clustertest.StartNodes(t, c.cluster)
 	c.writeAdapter("initial")
 	c.createRun("initial") // It completes the upgrade.
 	c.runCommand("cluster", "backup", "after")
@@ -256,6 +262,14 @@ func TestRetriedInvitationIsNotRepeatedOverALaterBackup(t *testing.T) {
 	require.Equal(t, protocol.MemberActive, c.getMembersByName()["first"].State)
 }
 
+// reinstateWithLostResponse calls onLoss between the attempt that takes effect and its retry.
+func (c *consortium) reinstateWithLostResponse(name string, onLoss func()) {
+	sender, err := operator.OpenDirectory(c.cluster.Directory)
+	require.NoError(c.t, err)
+	sender.CoordinatorHTTP.Transport = &lossyTransport{RoundTripper: sender.CoordinatorHTTP.Transport, onLoss: onLoss}
+	require.NoError(c.t, sender.SendMemberChange(c.t.Context(), protocol.MemberChange{Name: name, Action: protocol.ActionReinstate}))
+}
+
 func TestRestoreKeepsACommandThatPrecededTheRetryOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
@@ -264,13 +278,10 @@ func TestRestoreKeepsACommandThatPrecededTheRetryOfAnEarlierOne(t *testing.T) {
 	c.createRun("initial") // It raises the format of the state, so the later commands are counted.
 	c.runCommand("member", "suspend", "first")
 	c.runCommand("cluster", "backup", "before")
-	sender, err := operator.OpenDirectory(c.cluster.Directory)
-	require.NoError(t, err)
-	sender.CoordinatorHTTP.Transport = &lossyTransport{RoundTripper: sender.CoordinatorHTTP.Transport, onLoss: func() {
+	c.reinstateWithLostResponse("first", func() {
 		c.runCommand("member", "suspend", "first")
 		c.runCommand("cluster", "backup", "between")
-	}}
-	require.NoError(t, sender.SendMemberChange(t.Context(), protocol.MemberChange{Name: "first", Action: protocol.ActionReinstate}))
+	})
 	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State)
 
 	for _, backup := range []string{"between", "before"} {
@@ -278,4 +289,49 @@ func TestRestoreKeepsACommandThatPrecededTheRetryOfAnEarlierOne(t *testing.T) {
 		c.runCommand("cluster", "restore", backup)
 		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State, backup)
 	}
+}
+
+// The first attempt takes effect while the state has no count.
+func TestRestoreKeepsACommandThatPrecededARetryAcrossTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startPreviousReleaseWithMember(t, "first")
+	node := c.cluster.Coordinators[0]
+	c.writeAdapter("initial")
+	c.runCommand("member", "suspend", "first")
+	c.runCommand("cluster", "backup", "before")
+	c.reinstateWithLostResponse("first", func() {
+		require.NoError(t, node.StopProcess())
+		node.Binary = clustertest.GetBinary(t)
+		clustertest.StartNodes(t, c.cluster)
+		c.createRun("initial") // It completes the upgrade.
+		c.runCommand("member", "suspend", "first")
+	})
+	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State)
+	c.runCommand("cluster", "backup", "after")
+
+	for _, backup := range []string{"after", "before"} {
+		c.eraseCoordinators()
+		c.runCommand("cluster", "restore", backup)
+		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State, backup)
+	}
+}
+
+// Neither command has a number, and the response to the retry does not show which attempt took effect.
+func TestRestoreOrdersOverlappingCommandsBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startPreviousReleaseWithMember(t, "first")
+	node := c.cluster.Coordinators[0]
+	c.runCommand("member", "suspend", "first")
+	c.runCommand("cluster", "backup", "before")
+	c.reinstateWithLostResponse("first", func() { c.runCommand("member", "suspend", "first") })
+	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State)
+
+	node.Binary = clustertest.GetBinary(t)
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "before")
+	var err error
+	if state := c.getMembersByName()["first"].State; state != protocol.MemberSuspended {
+		err = fmt.Errorf("the member is %s, expected %s", state, protocol.MemberSuspended)
+	}
+	knownbug.ExpectFailure(t, "Restoring a backup of 0.4.0 or earlier can swap two commands that overlapped before the upgrade", err)
 }
