@@ -19,6 +19,9 @@ const (
 	holdLockFileName = "hold.lock"
 	// This file exists while the trainer scans contracts that may have been withdrawn. It outlasts the trainer.
 	pendingScanFileName = "scan-pending"
+	// The trainer has a shared flock on this file while it monitors the contracts that the file lists. Without that lock,
+	// nobody would notice a withdrawal before the next scan.
+	trainedContractsFileName = "trained-contracts.v1.npy"
 	// restrictionPollInterval is how soon a hold or a restriction ends a transfer.
 	restrictionPollInterval = 50 * time.Millisecond
 	// holdRetryInterval is how soon a held update is tried again.
@@ -27,25 +30,44 @@ const (
 
 var errSendingBlocked = errors.New("a contract may have been withdrawn")
 
-// openHoldLock requests write access, without which NFS refuses every exclusive flock: see flock(2).
-func openHoldLock(directory string) (*os.File, error) {
-	return os.OpenFile(filepath.Join(directory, holdLockFileName), os.O_RDWR, 0)
+// openLockFile requests write access, without which NFS refuses every exclusive flock: see flock(2).
+func openLockFile(directory, name string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(directory, name), os.O_RDWR, 0)
+}
+
+// probeLock returns nil if the file exists without a lock, and syscall.EWOULDBLOCK if a process has one.
+func (a *agent) probeLock(name string) error {
+	a.holdProbeMutex.Lock() // Two probes would conflict with each other.
+	defer a.holdProbeMutex.Unlock()
+	file, err := openLockFile(a.directory, name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return err
+	}
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_UN) // A forked process can share the descriptor.
 }
 
 func (a *agent) isHoldLocked() bool {
-	a.holdProbeMutex.Lock() // Two probes would conflict with each other.
-	defer a.holdProbeMutex.Unlock()
-	file, err := openHoldLock(a.directory)
-	if err != nil {
-		return !errors.Is(err, fs.ErrNotExist)
+	err := a.probeLock(holdLockFileName)
+	return err != nil && !errors.Is(err, fs.ErrNotExist)
+}
+
+// listScanMarkers returns the names of the files that show a pending scan.
+func (a *agent) listScanMarkers() (names []string) {
+	if err := a.probeLock(trainedContractsFileName); !errors.Is(err, syscall.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
+		names = append(names, trainedContractsFileName)
 	}
-	defer func() { _ = file.Close() }()
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil
+	if _, err := os.Stat(filepath.Join(a.directory, pendingScanFileName)); !errors.Is(err, fs.ErrNotExist) {
+		names = append(names, pendingScanFileName)
+	}
+	return names
 }
 
 func (a *agent) isScanPending() bool {
-	_, err := os.Stat(filepath.Join(a.directory, pendingScanFileName))
-	return !errors.Is(err, fs.ErrNotExist)
+	return len(a.listScanMarkers()) > 0
 }
 
 // isHeld must precede a check of the restrictions, because a trainer requests a discard before it ends the hold.
@@ -58,14 +80,16 @@ func (a *agent) isSendingBlocked() bool {
 	return a.isHeld() || isOutboxWithheld(a.directory, a.state.Load())
 }
 
-// convertAbandonedScan requests a discard if another trainer continues after one that did not finish its scan.
+// convertAbandonedScan requests a discard if another trainer continues instead of the one whose scan is pending.
 func (a *agent) convertAbandonedScan() error {
 	if !a.isScanPending() || a.isHoldLocked() {
 		return nil
 	}
-	err := os.Rename(filepath.Join(a.directory, pendingScanFileName), filepath.Join(a.directory, discardRequestFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, name := range a.listScanMarkers() { // The scan may have ended between the two checks.
+		err := os.Rename(filepath.Join(a.directory, name), filepath.Join(a.directory, discardRequestFileName))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return durable.SyncDirectory(a.directory)
 }

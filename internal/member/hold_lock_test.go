@@ -14,7 +14,7 @@ func TestHoldLockPermitsAWriteLock(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, holdLockFileName), nil, 0o600))
-	file, err := openHoldLock(directory)
+	file, err := openLockFile(directory, holdLockFileName)
 	require.NoError(t, err)
 	defer func() { _ = file.Close() }()
 	require.NoError(t, syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}))
@@ -34,4 +34,24 @@ func TestLockAndPendingScanEachHoldTransfers(t *testing.T) {
 	require.False(t, a.isHeld())
 	require.NoError(t, os.WriteFile(filepath.Join(a.directory, pendingScanFileName), nil, 0o600))
 	require.True(t, a.isHeld())
+}
+
+func TestUnmonitoredContractsHoldTransfersUntilAnotherTrainerContinues(t *testing.T) {
+	t.Parallel()
+	a := &agent{directory: t.TempDir()}
+	discardPath := filepath.Join(a.directory, discardRequestFileName)
+	lock, err := os.Create(filepath.Join(a.directory, "trained-contracts.v1.npy"))
+	require.NoError(t, err)
+	defer func() { _ = lock.Close() }()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	require.False(t, a.isHeld())
+	require.NoError(t, a.convertAbandonedScan())
+	require.NoFileExists(t, discardPath)
+
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
+	require.True(t, a.isHeld())
+	require.NoError(t, os.WriteFile(filepath.Join(a.directory, pendingScanFileName), nil, 0o600))
+	require.NoError(t, a.convertAbandonedScan())
+	require.FileExists(t, discardPath)
+	require.False(t, a.isHeld())
 }

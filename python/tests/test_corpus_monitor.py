@@ -1,6 +1,7 @@
 """A running trainer keeps its own files, notices their changes, and is not stalled by them."""
 
 import argparse
+import fcntl
 import json
 import threading
 
@@ -95,3 +96,10 @@ def test_scan_of_another_command_does_not_change_the_files_of_a_run(arguments):
     with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
         assert list_texts(monitor._corpus) == {"lease", "record"}
     assert not (arguments.directory / "discard-residual").exists()
+
+
+def test_hold_begins_when_the_monitor_ends(arguments):
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
+        pass
+    with (arguments.directory / "hold.lock").open() as lock_file, pytest.raises(BlockingIOError):
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -175,6 +175,36 @@ def interrupt(client, *arguments, **fields):
     assert consortium.read_log("firm").count("the residual is discarded") == 1
 
 
+def test_separate_agent_sends_nothing_between_a_killed_trainer_and_its_restart(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    consortium.start_process("agent", consortium.binary, "member", "agent", "--directory=firm")
+    wait_until(lambda: get_status(consortium)["agent_running"])
+    consortium.create_run(adapter_directory, rounds=2, deadline_seconds=3600)
+    # The lock delays the upload until the process ends, and leaves no file that requests a scan.
+    interrupt = """
+from sparsemerge.agent.update_hold import UpdateHold
+
+def interrupt(client, *arguments, **fields):
+    UpdateHold(client.member_directory).acquire()
+    original(client, *arguments, **fields)
+    while not client.get_status()["outbox_round"]:
+        time.sleep(0.05)
+    os.kill(os.getpid(), 9)
+"""
+    target = ("agent.client", "AgentClient.submit_delta")
+    assert start_patched_trainer(consortium, contracts_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == -9
+    wait_until(lambda: get_status(consortium)["readiness"] == "idle")  # An agent that may upload its outbox is ready.
+    status = get_status(consortium)
+    assert (status["outbox_round"], status["saved_count"]) == (1, 0)
+
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert read_label(directory / "adapter")[0] == consortium.get_run()["id"]
+    assert get_status(consortium)["saved_count"] == 2
+    assert "the residual is discarded" not in consortium.read_log("agent")
+
+
 def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluation(
     consortium, adapter_directory, contracts_directory, tmp_path
 ):

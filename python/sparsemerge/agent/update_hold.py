@@ -2,9 +2,11 @@
 
 import fcntl
 import os
+import threading
 from pathlib import Path
 
 from sparsemerge.durable import replace_file
+from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME
 
 LOCK_FILE_NAME = "hold.lock"
 PENDING_SCAN_FILE_NAME = "scan-pending"
@@ -16,18 +18,19 @@ class UpdateHold:
     def __init__(self, member_directory: Path) -> None:
         self._directory = member_directory
         self._descriptor: int | None = None
+        self._digests_descriptor: int | None = None
+        self._mutex = threading.Lock()  # A monitor's thread and the trainer's can both call acquire.
 
     def acquire(self) -> None:
         """Holds until release, or until the process ends."""
-        if self._descriptor is None:
-            self._descriptor = os.open(self._directory / LOCK_FILE_NAME, os.O_RDONLY | os.O_CREAT, 0o600)
-            fcntl.flock(self._descriptor, fcntl.LOCK_SH)
+        with self._mutex:
+            if self._descriptor is None:
+                self._descriptor = _lock_file(self._directory / LOCK_FILE_NAME)
 
     def release(self) -> None:
         """Ends the hold of acquire."""
         if self._descriptor is not None:
-            fcntl.flock(self._descriptor, fcntl.LOCK_UN)  # A forked process can share the descriptor.
-            os.close(self._descriptor)
+            _unlock_file(self._descriptor)
             self._descriptor = None
 
     def begin_scan(self) -> None:
@@ -36,6 +39,20 @@ class UpdateHold:
         replace_file(self._directory / PENDING_SCAN_FILE_NAME, b"")
 
     def end_scan(self) -> None:
-        """Ends the hold of begin_scan. Request any discard before this call."""
+        """Follows record_contracts, and ends the hold of begin_scan. Another hold begins when the process ends."""
+        previous, self._digests_descriptor = self._digests_descriptor, _lock_file(self._directory / DIGESTS_FILE_NAME)
+        if previous is not None:  # Each scan replaces the file.
+            _unlock_file(previous)
         (self._directory / PENDING_SCAN_FILE_NAME).unlink(missing_ok=True)
         self.release()
+
+
+def _lock_file(path: Path) -> int:
+    descriptor = os.open(path, os.O_RDONLY | os.O_CREAT, 0o600)
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    return descriptor
+
+
+def _unlock_file(descriptor: int) -> None:
+    fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked process can share the descriptor.
+    os.close(descriptor)

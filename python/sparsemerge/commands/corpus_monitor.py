@@ -60,7 +60,8 @@ class CorpusMonitor:
         self._stop_request = threading.Event()
 
     def close(self) -> None:
-        """Stops the thread. A hold that it has started lasts until the next scan."""
+        """Stops the thread, and starts a hold that lasts until the next scan."""
+        self._hold.acquire()
         self._stop_request.set()
         if isinstance(sys.exception(), KeyboardInterrupt):  # The thread may be blocked by an unreachable file server.
             return
