@@ -13,6 +13,7 @@ import pytest
 
 from sparsemerge.commands.scan import open_corpus, run_scan
 from sparsemerge.documents import fingerprints
+from sparsemerge.documents.listing import select_files
 from sparsemerge.errors import SparsemergeError
 
 EXCLUSIONS_PATH = Path("member/exclusions.txt")
@@ -395,3 +396,47 @@ def test_no_sequence_of_changes_and_losses_reveals_excluded_text(seed, has_birth
             with contextlib.suppress(SparsemergeError):  # It may name another file.
                 scan_texts(remedies.pop(), data=data)
     assert completed_count
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "Litigation/*",
+        "Litigation/**",
+        "litigation/*.txt",
+        "Lit*case*.txt",
+        "data/EU/Litigation/**/case*",
+        "*/Litigation/*t",
+    ],
+)
+@pytest.mark.parametrize("route", ["rename", "subdirectory", "narrower data", "link", "linked directory"])
+def test_wildcard_covers_new_files_of_a_moved_directory(pattern, route, monkeypatch):
+    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 1)  # No inode is reused.
+    write_files("data/EU/Litigation/2024/case 1.txt")
+    if route == "linked directory":
+        Path("data/EU/Litigation").rename("volume")
+        create_link("data/EU/Litigation", "../../volume")
+    assert scan_texts(pattern) == PUBLIC
+    write_files("data/EU/Litigation/2024/case 22.txt", "data/EU/Litigation/2024/new/case 333.txt")
+    if route != "subdirectory":
+        write_files("data/EU/Litigation/case 4444.txt")
+    source = "data/EU/Litigation/2024" if route == "subdirectory" else "data/EU/Litigation"
+    Path(source).rename("outside" if route == "link" else "data/EU/Disputes")
+    if route == "link":
+        create_link("data/a.txt", "../outside/2024/new/case 333.txt")
+    if route == "narrower data":
+        items = list(select_files(Path("data/EU/Disputes/2024"), [pattern], Path("member"), is_review=True))
+        assert items
+        assert not any(isinstance(item, Path) for item in items)
+    else:
+        assert scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize("pattern", ["Clients/Acme*", "Clients/*/draft.txt"])
+def test_moved_directory_keeps_the_files_that_its_pattern_does_not_match(pattern, monkeypatch):
+    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 1)
+    write_files("data/Clients/Acme/draft.txt")
+    scan_texts(pattern)
+    Path("data/Clients").rename("data/Customers")
+    write_files("data/Customers/Acme UK/draft.txt", *(paths := {"data/Customers/Bolt/a.txt", "data/Acme/draft.txt"}))
+    assert scan_texts() == PUBLIC | paths

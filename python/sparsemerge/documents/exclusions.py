@@ -17,7 +17,7 @@ class Exclusion:
         roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
         identities: The permanent identity and the path identity of each file and directory that it has covered,
-            and the identities of their copies.
+            the identities of their copies, and those of documents.pattern_remainders.
         traits: The traits of the files that it has covered, except those that another file already had.
         name_traits: The name and birth traits of the files that it covered at the last scan, except other files'.
         denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
@@ -41,6 +41,11 @@ def compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:
     return re.compile("|".join(map(fnmatch.translate, patterns)) or "(?!)", re.IGNORECASE)
 
 
+def compile_wildcards(patterns: Iterable[str]) -> re.Pattern[str]:
+    """Is compile_patterns with literal brackets."""
+    return compile_patterns(pattern.replace("[", "[[]") for pattern in patterns)
+
+
 def is_inside(path: str, directory: str) -> bool:
     """Reports whether the normalized absolute `path` is `directory` or below it."""
     return f"{path}/".startswith(directory.rstrip("/") + "/")
@@ -53,15 +58,15 @@ class PathMatcher:
         self._roots = {os.path.normpath(root.absolute()), real_root := os.path.realpath(root)}
         self._real_root = real_root
         self._earlier_roots = {earlier_root for exclusion in exclusions for earlier_root in exclusion.roots}
-        self._forms = {exclusion: self._list_forms(exclusion) for exclusion in exclusions}
-        self._expressions = {exclusion: _compile_forms(forms) for exclusion, forms in self._forms.items()}
-        all_forms = set[str]().union(*self._forms.values())
+        self.forms = {exclusion: self._list_forms(exclusion) for exclusion in exclusions}
+        self._expressions = {exclusion: _compile_forms(forms) for exclusion, forms in self.forms.items()}
+        all_forms = set[str]().union(*self.forms.values())
         self._any_expression = _compile_forms(all_forms)
         prefixes = {form[: match.end()] for form in all_forms for match in re.finditer("[/*?]", form)}
         self._prefix_expressions = [_compile_forms([prefix]) for prefix in prefixes]
         self._class_expressions = {
             exclusion: compile_patterns([*forms, *(f"*/{form}" for form in forms)])
-            for exclusion, forms in self._forms.items()
+            for exclusion, forms in self.forms.items()
             if exclusion.may_have_character_class and "[" in exclusion.pattern
         }
 
@@ -88,32 +93,33 @@ class PathMatcher:
     def record_match(self, exclusion: Exclusion) -> None:
         """Makes `exclusion` independent of later changes of the data path and the working directory."""
         if not exclusion.roots:
-            exclusion.forms = {form for form in self._forms[exclusion] if not form.startswith("../")}
+            exclusion.forms = {form for form in self.forms[exclusion] if not form.startswith("../")}
         exclusion.roots.add(self._real_root)
 
     def _list_texts(self, path: str, earlier_roots: Iterable[str], uses_current_root: bool = True) -> set[str]:
         roots = {root for root in earlier_roots if path != root and is_inside(path, root)}
         roots.update([self._real_root] if uses_current_root else [])
-        return {spelling for root in roots for spelling in _list_spellings(_get_relative_path(path, root))}
+        return {spelling for root in roots for spelling in list_spellings(_get_relative_path(path, root))}
 
     def _list_forms(self, exclusion: Exclusion) -> set[str]:
         """The pattern may be relative to the root or to the working directory, or absolute."""
         normalized = os.path.normpath(exclusion.pattern.replace("\\", "/"))
-        forms = {normalized, normalized.replace("**/", ""), normalized.lstrip("/"), *exclusion.forms}
+        forms = {normalized, normalized.lstrip("/"), *exclusion.forms}
         forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
         forms.update(os.path.relpath(normalized, root) for root in self._roots)
-        return {spelling for form in forms for spelling in _list_spellings(form)}
+        forms |= {form.replace("**/", "") for form in forms}
+        return {spelling for form in forms for spelling in list_spellings(form)}
 
 
 def _compile_forms(forms: Iterable[str]) -> re.Pattern[str]:
-    return compile_patterns(prefix + form.replace("[", "[[]") for form in forms for prefix in ("", "*/"))
+    return compile_wildcards(prefix + form for form in forms for prefix in ("", "*/"))
 
 
 def _get_relative_path(path: str, root: str) -> str:
     return path[len(root) + 1 :] if path.startswith(f"{root}/") else os.path.relpath(path, root)
 
 
-def _list_spellings(text: str) -> tuple[str, str]:
+def list_spellings(text: str) -> tuple[str, str]:
     """The second one equates ß with ss, and ignores spaces around a name. The first keeps ß one character, for ?."""
     folded = "/".join(map(str.strip, text.casefold().split("/")))
     return unicodedata.normalize("NFC", text), unicodedata.normalize("NFC", folded)

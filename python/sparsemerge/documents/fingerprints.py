@@ -52,6 +52,11 @@ def compute_path_identity(real_path: str) -> int:
     return _compute_hash(("path", real_path))
 
 
+def compute_remainder_identity(identity: int, remainder: str) -> int:
+    """Identifies a directory together with the part of a pattern that its entries must match."""
+    return _compute_hash(("remainder", identity, remainder))
+
+
 def compute_name_trait(real_root: str, real_path: str) -> int:
     """Is all that remains of a file below `real_root` that is moved and then replaced by a save."""
     return _compute_hash(("name", real_root, real_path.rpartition("/")[2]))

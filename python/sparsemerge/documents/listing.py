@@ -25,6 +25,7 @@ from sparsemerge.documents.fingerprints import (
     compute_name_trait,
     compute_path_identity,
 )
+from sparsemerge.documents.pattern_remainders import RemainderMatcher
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -158,6 +159,7 @@ class _Walker:
         self._reported_root = Path(self._real_root) if resolves_root else self._directory
         self._own_directory = own_directory and os.path.realpath(own_directory)
         self._exclusions, self._matcher = exclusions, PathMatcher(self._directory, exclusions)
+        self._remainders = RemainderMatcher(self._matcher.forms)
         self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
         for exclusion in exclusions:
             self._add_covers(exclusion.identities, {exclusion})
@@ -192,6 +194,8 @@ class _Walker:
             denied.update(entry.covers if entry.is_denied else ())
             if not (fingerprints := entry.fingerprints):
                 continue
+            if fingerprints.is_permanent and not (entry.problem or entry.is_retained or entry.may_be_snapshot):
+                self._remainders.store_remainders(entry.real_path, fingerprints.identity, entry.covers)
             name_traits = [compute_name_trait(self._real_root, entry.real_path)] if fingerprints.traits else []
             if name_traits and fingerprints.birth_time and not (entry.covers and fingerprints.birth_time > start_time):
                 name_traits.append(compute_birth_trait(self._real_root, fingerprints.birth_time))
@@ -285,6 +289,7 @@ class _Walker:
                 key = (
                     key,
                     frozenset(directory.covers),
+                    self._remainders.get_remainders(directory.real_path),
                     is_linked and self._matcher.list_partial_matches(directory.route),
                 )
             if key in visited or (directory.covers and not visits_all_routes):
@@ -330,7 +335,10 @@ class _Walker:
         except OSError as error:
             entry.is_denied = isinstance(error, PermissionError)
             entry.problem = Problem(str(entry.path), "unreadable", str(error.strerror))
-        if is_link and entry.covers and any(is_inside(path, entry.real_path) for path in (location, self._real_root)):
+        is_parent_link = is_link and any(is_inside(path, entry.real_path) for path in (location, self._real_root))
+        if self._exclusions and is_directory and not (is_parent_link or entry.problem):
+            self._remainders.enter_directory(location, entry.real_path, is_below_root=True)
+        if is_parent_link and entry.covers:
             # An excluded link to a parent directory does not withhold everything else in that directory.
             entry.fingerprints, entry.is_directory = None, False
             entry.problem = Problem(str(entry.path), "skipped", "it links to a parent directory")
@@ -347,6 +355,10 @@ class _Walker:
             fingerprints = entry.fingerprints if step == entry.real_path else compute_fingerprints(step)
             entry.covers.update(self._covers.get(fingerprints.identity, ()))
             entry.covers.update(self._covers.get(compute_path_identity(step), ()))
+            entry.covers |= self._remainders.match_path(step)
+            if entry.is_directory or step != entry.real_path:
+                self._remainders.enter_directory(step, step, is_below_root=False)
+                self._remainders.load_remainders(step, fingerprints.identity, self._covers)
         entry.covers.update(
             exclusion
             for exclusion in self._exclusions
