@@ -1,6 +1,7 @@
 """Reads a .docx file. Its markup says what is hidden or deleted, and LibreOffice shows what a drawing covers."""
 
 import functools
+import itertools
 import re
 from collections.abc import Iterable
 
@@ -45,6 +46,12 @@ IS_NUMBER_CELL = compile_xpath(
     "boolean(parent::w:tc[count(w:p) = 1][not(.//w:t[normalize-space()] | .//w:delText | .//w:vanish)])"
 )
 ENDS_EMPTY_FIELD = compile_xpath("(. | ../following-sibling::*[w:t or w:fldChar][1]/*)/@w:fldCharType = 'end'")
+# These fields store a value as their result, but display nothing.
+UNDISPLAYED_FIELD = re.compile(r"\s*(SET|ASK)\s", re.IGNORECASE)
+FIELD_MARKER_TYPES = compile_xpath(
+    "//w:fldChar[not(ancestor::w:del | ancestor::w:moveFrom | ancestor::w:rt | ancestor::w:tr/w:trPr/w:del"
+    " | ancestor::w:tc/w:tcPr/w:vMerge[not(@w:val = 'restart')])]/@w:fldCharType"
+)
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 
@@ -74,6 +81,7 @@ class WordReader:
         self._instructions: list[str] = []
         self._result_depths: list[int] = []  # The number of enclosing instructions of each open field result.
         self._selected_entry = ""
+        self._has_balanced_fields = functools.cache(_has_balanced_fields)
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
 
@@ -131,6 +139,8 @@ class WordReader:
             case "sym":
                 symbol = decode_symbol(element.get(f"{W}font", ""), int(element.get(f"{W}char", "0"), 16))
                 return self._filter_text(symbol, properties)
+            case "fldSimple" if UNDISPLAYED_FIELD.match(element.get(f"{W}instr", "")):
+                return ""
             case "fldChar" | "fldSimple" if element.find(f".//{W}t") is None:
                 text = self._filter_text(self._read_field(element, properties), properties)
                 return text and f"\0{text}\0"
@@ -144,7 +154,7 @@ class WordReader:
             case _ if element.getparent().tag == f"{W}r" and is_marked_hidden(properties):
                 self._hidden_count += sum(map(len, element.itertext(f"{W}t")))
                 return ""
-            case "footnoteReference" | "endnoteReference":
+            case "footnoteReference" | "endnoteReference" if not self._instructions:
                 self._note_references.add((name.removesuffix("Reference"), element.get(f"{W}id")))
             case "relIds":  # SmartArt has its text in another part.
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
@@ -169,6 +179,8 @@ class WordReader:
             return ""
         if not self._instructions or not kind:
             return self._numbering.count_field(element.get(f"{W}instr", ""), properties)
+        if kind == "separate" and UNDISPLAYED_FIELD.match(self._instructions[-1]):
+            return ""
         instruction, entry, self._selected_entry = self._instructions.pop(), self._selected_entry, ""
         self._result_depths += [len(self._instructions)] if kind == "separate" else []
         return entry or (self._numbering.count_field(instruction, properties) if ENDS_EMPTY_FIELD(element) else "")
@@ -179,7 +191,10 @@ class WordReader:
         label = "" if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
         text, self._pending_text = self._pending_text, ""
         text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
-        self._instructions, self._result_depths = [], []  # Some writers omit the end of a field.
+        if (self._instructions or self._result_depths) and not self._has_balanced_fields(
+            paragraph.getroottree().getroot()
+        ):
+            self._instructions, self._result_depths = [], []  # Some writers omit the end of a field.
         if (is_deleted or IS_DROP_CAP(paragraph)) and next(paragraph.itersiblings(f"{W}p"), None) is not None:
             text, self._pending_text = "", text
         return f"\n{label} {text.strip()}\n" if text.strip() or (label.strip("-") and IS_NUMBER_CELL(paragraph)) else ""
@@ -199,3 +214,9 @@ class WordReader:
                 self._needs_layout |= not is_hidden
         self._hidden_count += len(text) * is_hidden
         return "" if is_hidden else text
+
+
+def _has_balanced_fields(root: etree._Element) -> bool:
+    """Reports whether each field in the part has a begin and an end, without those that WordReader skips."""
+    depths = [0, *itertools.accumulate((kind == "begin") - (kind == "end") for kind in FIELD_MARKER_TYPES(root))]
+    return min(depths) == depths[-1] == 0
