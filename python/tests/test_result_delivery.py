@@ -53,3 +53,16 @@ def test_adapter_is_synced_before_its_rename_and_the_renames_afterwards(tmp_path
     install_adapter(tmp_path, RunRecord("run", 2))
     assert sorted(events[:3]) == ["adapter.new", "adapter.new/training.json", "adapter.new/weights"]
     assert events[3:] == ["rename adapter", "adapters", "rename adapter.new", "."]
+
+
+def test_restored_copy_of_an_archived_adapter_is_archived_again(tmp_path):
+    for index in range(4):
+        for name in ("adapter", "adapter.new"):
+            (tmp_path / name).mkdir(exist_ok=True)
+            (tmp_path / name / "weights").write_text(f"{name} {index}")
+        RunRecord("restored", 1).write_file(tmp_path / "adapter")
+        os.utime(tmp_path / "adapter", (0, 0))
+        install_adapter(tmp_path, RunRecord("run", index))
+        assert (tmp_path / "adapter/weights").read_text() == f"adapter.new {index}"
+    archived_texts = [path.read_text() for path in sorted(tmp_path.glob("adapters/*/weights"))]
+    assert archived_texts == [f"adapter {index}" for index in range(4)]

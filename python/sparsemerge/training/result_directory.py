@@ -1,6 +1,8 @@
 """`adapter` and `adapters` in the member directory: the newest result, and the earlier ones."""
 
+import itertools
 import logging
+import os
 import shutil
 import time
 from pathlib import Path
@@ -31,7 +33,12 @@ def install_adapter(member_directory: Path, record: RunRecord) -> None:
             saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
             name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
             (member_directory / "adapters").mkdir(exist_ok=True)
-            logger.info("the previous adapter is now in %s", directory.rename(member_directory / "adapters" / name))
+            # A copy of an archived adapter can have its modification time.
+            names = itertools.chain([name], (f"{name}.{index}" for index in itertools.count(2)))
+            archive_path = next(
+                path for item in names if not os.path.lexists(path := member_directory / "adapters" / item)
+            )
+            logger.info("the previous adapter is now in %s", directory.rename(archive_path))
             sync_path(member_directory / "adapters")
     staging_directory.rename(directory)
     sync_path(member_directory)
