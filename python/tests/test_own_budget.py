@@ -61,6 +61,8 @@ def test_saved_round_reveals_the_rollback_of_a_ledger_without_state_marks(tmp_pa
     run_id, entry = Ledger.read_file(tmp_path).runs.popitem()
     account = BudgetAccount(tmp_path, Run(run_id, "", privacy={"epsilon": 8, "delta": 1e-7}))
     account.check_ledger(create_status(run_id, entry.last_round + 1, state_loss_count=0))
+    status = create_status(run_id, entry.last_round + 1, state_loss_count=1)
+    account.check_ledger(status | {"foreign_saved_round": entry.last_round + 1})
     with pytest.raises(SparsemergeError, match=f"lacks round {entry.last_round + 1}"):
-        account.check_ledger(create_status(run_id, entry.last_round + 1, state_loss_count=1))
+        account.check_ledger(status)
     assert Ledger.read_file(tmp_path).is_incomplete
