@@ -3,7 +3,7 @@
 **Found by** an independent model that tested the member's programs.
 
 **How it showed.** A firm ran `sparsemerge member agent`, stopped its trainer and removed contracts. At the round's target time, the agent took a new update
-from the residual, and the round saved it. An outbox that had waited through an outage was sent too.
+from the residual, and the round saved it. An outbox that had waited through an outage was sent too, also by `member rotate-key` without a separately run agent.
 
 **Cause.** Only the trainer monitors the contracts, and its exit started no hold.
 

@@ -66,3 +66,15 @@ def test_restored_copy_of_an_archived_adapter_is_archived_again(tmp_path):
         assert (tmp_path / "adapter/weights").read_text() == f"adapter.new {index}"
     archived_texts = [path.read_text() for path in sorted(tmp_path.glob("adapters/*/weights"))]
     assert archived_texts == [f"adapter {index}" for index in range(4)]
+
+
+def test_repeated_delivery_keeps_the_files_that_a_user_has_added(tmp_path):
+    for name, file_names in (("adapter", ["weights", "adapter.gguf"]), ("adapter.new", ["weights"])):
+        (tmp_path / name).mkdir()
+        for file_name in file_names:
+            (tmp_path / name / file_name).write_text(name)
+    RunRecord("run", 2).write_file(tmp_path / "adapter")
+    install_adapter(tmp_path, RunRecord("run", 2))
+    assert [path.name for path in tmp_path.iterdir()] == ["adapter"]
+    assert (tmp_path / "adapter/weights").read_text() == "adapter.new"
+    assert (tmp_path / "adapter/adapter.gguf").exists()

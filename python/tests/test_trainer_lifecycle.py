@@ -101,6 +101,23 @@ def test_start_without_the_joined_run_keeps_a_result_newer_than_the_last_trainin
     assert read_label(directory / "adapter") == expected_label
 
 
+def test_lost_result_is_restored_during_the_next_run(consortium, adapter_directory, contracts_directory):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    export_directory = consortium.export_adapter()
+    consortium.create_run(adapter_directory, rounds=10_000)
+    trainer = consortium.start_trainer("firm", contracts_directory)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 1)
+    trainer.kill()
+    trainer.wait()
+    shutil.rmtree(directory / "adapter")
+    previous_version = consortium.get_run()["version"]
+    trainer = consortium.start_trainer("firm", contracts_directory)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= previous_version + 3)
+    check_result(directory / "adapter", export_directory)
+
+
 def test_withdrawal_does_not_move_the_trainer_to_the_next_run(consortium, adapter_directory, contracts_directory):
     directory = consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=2)

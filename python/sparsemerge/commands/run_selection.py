@@ -27,13 +27,14 @@ class JoinedRun:
     """The run for which the trainer was started, and its privacy settings.
 
     `trained_run_id` is the run whose result the member expects. `is_finished` holds once the trainer has delivered the
-    result of `run_id`.
+    result of `run_id`. `previous_run_id` is the last earlier run whose result it has delivered.
     """
 
     run_id: str = ""
     privacy: dict[str, float] | None = None
     trained_run_id: str = ""
     is_finished: bool = False
+    previous_run_id: str = ""
     format_version: int = FORMAT_VERSION
 
 
@@ -62,6 +63,9 @@ class RunSelection:
         has_result = joined.trained_run_id in ("", run.run_id) or deliver_result(
             self._connection, joined.trained_run_id
         )
+        is_adapter_lost = not (self._path.parent / ADAPTER_NAME).exists()
+        if is_adapter_lost and joined.previous_run_id:
+            deliver_result(self._connection, joined.previous_run_id)
         if joined.run_id != run.run_id and not self._follows:
             if joined.trained_run_id == joined.run_id:
                 if not (has_result or joined.is_finished):
@@ -72,7 +76,14 @@ class RunSelection:
             if joined.privacy not in (None, run.privacy):
                 raise SparsemergeError(f"the run was replaced by one whose privacy settings differ; {remedy}")
         trained_run_id = run.run_id if joined.trained_run_id == run.run_id else ""
-        self._write_file(run_id=run.run_id, privacy=run.privacy, trained_run_id=trained_run_id, is_finished=False)
+        is_delivered = has_result and joined.trained_run_id != trained_run_id
+        self._write_file(
+            run_id=run.run_id,
+            privacy=run.privacy,
+            trained_run_id=trained_run_id,
+            is_finished=False,
+            previous_run_id=joined.trained_run_id if is_delivered else joined.previous_run_id,
+        )
         return True
 
     def record_training(self) -> None:

@@ -3,7 +3,6 @@
 import itertools
 import logging
 import os
-import shutil
 import time
 from pathlib import Path
 
@@ -23,27 +22,29 @@ def install_adapter(member_directory: Path, record: RunRecord) -> None:
     record.write_file(staging_directory)
     for path in (*staging_directory.iterdir(), staging_directory):
         sync_path(path)
-    obsolete_directory = member_directory / "adapter.old"
-    shutil.rmtree(obsolete_directory, ignore_errors=True)
-    if directory.exists():
-        previous = RunRecord.read_file(directory)
-        if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
-            directory.rename(obsolete_directory)
-        else:
-            saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
-            name = f"{saved_time}-{previous.run_id}-version-{previous.version}" if previous else saved_time
-            (member_directory / "adapters").mkdir(exist_ok=True)
-            # A copy of an archived adapter can have its modification time.
-            names = itertools.chain([name], (f"{name}.{index}" for index in itertools.count(2)))
-            archive_path = next(
-                path for item in names if not os.path.lexists(path := member_directory / "adapters" / item)
-            )
-            logger.info("the previous adapter is now in %s", directory.rename(archive_path))
-            sync_path(member_directory / "adapters")
-    staging_directory.rename(directory)
+    previous = RunRecord.read_file(directory)
+    if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
+        for path in list(staging_directory.iterdir()):  # The user may have added files to the directory.
+            path.replace(directory / path.name)
+        sync_path(directory)
+        staging_directory.rmdir()
+    else:
+        if directory.exists():
+            _archive_adapter(directory, previous)
+        staging_directory.rename(directory)
     sync_path(member_directory)
-    shutil.rmtree(obsolete_directory, ignore_errors=True)
     logger.info("the final adapter is in %s (version %d)", directory, record.version)
+
+
+def _archive_adapter(directory: Path, record: RunRecord | None) -> None:
+    saved_time = time.strftime("%Y%m%d-%H%M%S", time.gmtime(directory.stat().st_mtime))
+    name = f"{saved_time}-{record.run_id}-version-{record.version}" if record else saved_time
+    (archive_directory := directory.parent / "adapters").mkdir(exist_ok=True)
+    # A copy of an archived adapter can have its modification time.
+    names = itertools.chain([name], (f"{name}.{index}" for index in itertools.count(2)))
+    archive_path = next(path for item in names if not os.path.lexists(path := archive_directory / item))
+    logger.info("the previous adapter is now in %s", directory.rename(archive_path))
+    sync_path(archive_directory)
 
 
 def deliver_result(connection: AgentConnection, run_id: str) -> bool:
