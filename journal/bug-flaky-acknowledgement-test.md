@@ -9,3 +9,5 @@ last failure, so that a revoked one gets no update. After any earlier failure, o
 
 **Fix.** Until the update is saved, only connections that have carried an upload lose their replies. Then all do, as before. The assertions and limits are unchanged,
 and the test passes with the delay.
+
+**Second reading.** An independent model confirmed that the old test was wrong and that the new one is as strict: only the old one fails after a delay of 7 s, and both fail if the agent returns an unacknowledged update to its residual.

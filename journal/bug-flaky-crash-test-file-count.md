@@ -8,3 +8,5 @@
 and three were published during the test's slow check of conservation.
 
 **Fix.** The count leaves out the deltas between the newest checkpoint and the held version. Any other delta still counts, and the limit is unchanged.
+
+**Second reading.** An independent model confirmed that the old test was wrong, because the state refers to those deltas, and that the new one is as strict: both fail if the agent keeps old versions or skips the cleanup at its start, and both fail in only some runs if it keeps old deltas.

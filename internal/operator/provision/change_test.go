@@ -1,6 +1,8 @@
 package provision_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -32,4 +34,24 @@ func TestConcurrentChangeOfTheClusterFileIsRefused(t *testing.T) {
 	cluster, err = provision.LoadCluster(directory)
 	require.NoError(t, err)
 	require.Equal(t, []config.Server{node.Server}, cluster.Aggregators)
+}
+
+func TestRenewalWritesNoOutdatedNodeConfiguration(t *testing.T) {
+	directory, cluster := t.TempDir(), config.NewCluster()
+	cluster.Coordinators = []config.Server{{ID: 1, Address: "127.0.0.1:7001"}}
+	require.NoError(t, provision.CreateCluster(directory, cluster))
+	outdated, err := provision.LoadCluster(directory)
+	require.NoError(t, err)
+
+	_, err = provision.ReplaceCoordinator(directory, 1, config.Server{Address: "127.0.0.1:7002"}, nil, nil, func(uint64) error {
+		require.ErrorIs(t, provision.WriteNodes(directory, outdated), durable.ErrLocked)
+		return nil
+	})
+	require.NoError(t, err)
+	require.ErrorContains(t, provision.WriteNodes(directory, outdated), "repeat the command")
+
+	cluster, err = provision.LoadCluster(directory)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, provision.OperatorDirectory)))
+	require.NoError(t, provision.WriteNodes(directory, cluster), "a renewal replaces lost credentials")
 }

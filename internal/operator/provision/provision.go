@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/durable"
@@ -89,7 +90,7 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 
 // saveCluster writes every node's directory and then the cluster file.
 func saveCluster(directory string, cluster config.Cluster) error {
-	if err := WriteNodes(directory, cluster); err != nil {
+	if err := writeNodes(directory, cluster); err != nil {
 		return err
 	}
 	return writeClusterFile(directory, cluster)
@@ -101,7 +102,26 @@ func writeClusterFile(directory string, cluster config.Cluster) error {
 
 // WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.
 // Earlier certificates stay valid until they expire or are revoked, and data directories are not touched.
+// cluster must still be the content of the cluster file.
 func WriteNodes(directory string, cluster config.Cluster) error {
+	if _, err := loadAuthority(directory); err != nil {
+		return err
+	}
+	if err := durable.MakeDirectory(filepath.Join(directory, OperatorDirectory)); err != nil { // It holds the lock, and may be lost.
+		return err
+	}
+	current, unlock, err := loadLockedCluster(directory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !reflect.DeepEqual(current, cluster) {
+		return fmt.Errorf("another command has changed %s; repeat the command", ClusterFile)
+	}
+	return writeNodes(directory, cluster)
+}
+
+func writeNodes(directory string, cluster config.Cluster) error {
 	if err := cluster.ValidateFields(); err != nil {
 		return err
 	}
