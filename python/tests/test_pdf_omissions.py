@@ -112,6 +112,28 @@ def test_word_under_a_scan_with_another_word_of_its_width_is_skipped():
     assert "secret" not in extract_pdf_text(content).text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short text layer under a scan counts as a stamp")
+def test_short_ocr_text_under_its_scan_is_read():
+    operators = draw_lines(*CLAUSES[:3])
+    assert extract_pdf_text(paste_scan(operators, operators, 842)).text.splitlines() == CLAUSES[:3]
+
+
+def test_short_lines_under_a_scan_of_a_signature_page_are_skipped_and_reported():
+    text_operators = draw_lines(CLAUSES[0], "Price: 900 francs", "Signed: secret Ltd")
+    scan_operators = draw_lines(CLAUSES[0], "Date: 3 March 2020", "Signed: Acme Holding")
+    extraction = extract_pdf_text(paste_scan(text_operators, scan_operators, 842))
+    assert "secret" not in extraction.text
+    assert "scanned" in extraction.omissions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a displaced line of OCR text counts as covered text")
+def test_ocr_lines_that_are_displaced_from_their_scan_are_read():
+    text_operators = "".join(
+        draw_lines(clause, left=60 if index % 5 else 75, top=740 - 13 * index) for index, clause in enumerate(CLAUSES)
+    )
+    assert extract_pdf_text(paste_scan(text_operators, draw_lines(*CLAUSES), 842)).text.splitlines() == CLAUSES
+
+
 def test_shapes_of_a_drawing_are_not_compared_with_one_another(monkeypatch):
     def count_comparisons(boxes, box):
         counts.append(len(boxes))
