@@ -17,20 +17,20 @@ HIDING_CLASS = re.compile(
 DESKTOP_CLASS = re.compile(r"d-(sm|md|lg|xl)-(?!none).*|(sm|md|lg|xl):(block|flex|inline|grid|table|visible).*")
 REMOTE_IMPORT = re.compile(r"""(?i)@import\s*(url\(\s*)?["']?(https?:)?//""")
 # These match what follows an element in a statement, without spaces and quotation marks. The name of the matching group
-# is the mechanism, and an effect undoes only those of the same mechanism.
+# is the mechanism, or its text for a class, and an effect undoes only those of the same mechanism.
 STYLE = r"(style\.|css\(\{?)"
 HIDING_EFFECT = re.compile(
     r"(?P<attribute>hidden=(true|!0|hidden)|setAttribute\(hidden,)"
     rf"|(?P<display>{STYLE}display[=,:]none|(hide|fadeOut|slideUp)\([\d,]*\))"
     rf"|(?P<visibility>{STYLE}visibility[=,:]hidden)"
     r"|(?P<content>(innerHTML|innerText|textContent)=$|(remove|empty)\([\d,]*\))"
-    rf"|(?P<class>(classList\.add|addClass)\(({HIDING_CLASS.pattern})\))"
+    rf"|(classList\.add|addClass)\((?P<class>{HIDING_CLASS.pattern})\)"
 )
 SHOWING_EFFECT = re.compile(
     r"(?P<attribute>hidden=(false|!1)|removeAttribute\(hidden\))"
     rf"|(?P<display>{STYLE}display[=,:](block|inline|flex|grid|table|\)|$)|(show|fadeIn|slideDown)\()"
     rf"|(?P<visibility>{STYLE}visibility[=,:]visible)"
-    rf"|(?P<class>(classList\.remove|removeClass)\(({HIDING_CLASS.pattern})\))"
+    rf"|(classList\.remove|removeClass)\((?P<class>{HIDING_CLASS.pattern})\)"
 )
 # The values of `type` with which a script runs, also through a loader, as "text/rocketscript" does. Others mark data.
 SCRIPT_TYPE = re.compile(r"|.*(script|module|babel).*")
@@ -41,8 +41,13 @@ SELECTOR_FORMATS |= {"querySelectorAll": "{}", "$": "{}", "jQuery": "{}", "query
 # The suffixes that the methods in a chain of jQuery calls add.
 CHAINED_METHODS = {"hide": "", "delay": "", "first": FIRST_SUFFIX}
 CONDITIONAL_TYPES = ("if_statement", "switch_statement", "ternary_expression", "binary_expression", "catch_clause")
-# A function that follows one of these texts runs without an action of the reader: after the scripts, or at once.
-LOAD_CALL = re.compile(r"(\$|jQuery|\.ready|setTimeout)\($|\((load|DOMContentLoaded),$|\.(load\(|onload=)$")
+CLASSIC_PHASE, MODULE_PHASE, READY_PHASE, LOAD_PHASE, TIMER_PHASE = range(5)
+# A function that follows one of these texts runs without an action of the reader: in a later phase, or at once.
+CALLBACK_CALLS = {
+    READY_PHASE: re.compile(r"(\$|jQuery|\.ready)\($|\(DOMContentLoaded,$"),
+    LOAD_PHASE: re.compile(r"\(load,$|\.(load\(|onload=)$"),
+    TIMER_PHASE: re.compile(r"setTimeout\($"),
+}
 LOOP_CALL = re.compile(r"\.(forEach|each)\($")
 FUNCTION_TYPES = ("function_declaration", "function_expression", "arrow_function", "method_definition")
 MAXIMUM_DEPTH, MAXIMUM_STATEMENT_BYTES = 200, 200
@@ -50,11 +55,11 @@ JAVASCRIPT = tree_sitter.Language(tree_sitter_javascript.language())
 
 
 class _Context(NamedTuple):
-    """Where a statement runs: in a branch, after a conditional `return`, or after the page's classic scripts."""
+    """Where a statement runs. `guards` has a token for each earlier `return` or `throw` that would skip it."""
 
     is_conditional: bool = False
-    follows_return: bool = False
-    is_deferred: bool = False
+    guards: frozenset[object] = frozenset()
+    phase: int = CLASSIC_PHASE
 
 
 class _Effect(NamedTuple):
@@ -71,16 +76,20 @@ def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
     if any(map(is_remote, links)) or any(map(REMOTE_IMPORT.search, root.xpath("//style/text()"))):
         for element in root.xpath("//body//*[@class]"):
             names = element.get("class").split()
-            if any(map(HIDING_CLASS.fullmatch, names)) and not any(map(DESKTOP_CLASS.fullmatch, names)):
-                effects[element] = [_Effect("", "class", is_hiding=True, context=_Context())]
+            if not any(map(DESKTOP_CLASS.fullmatch, names)):
+                effects[element] = [
+                    _Effect("", name, True, _Context()) for name in names if HIDING_CLASS.fullmatch(name)
+                ]
     scanner = _ScriptScanner()
-    for script in root.xpath("//script[not(@src or @nomodule or ancestor::template)]"):
+    for script in root.xpath("//script[not(@src or ancestor::template or ancestor::noscript)]"):
         script_type = script.get("type", "").strip().lower()
-        if SCRIPT_TYPE.fullmatch(script_type):
-            scanner.scan_script(script.text or "", is_deferred=script_type == "module")
-    scanner.scan_script(root.xpath("string(//body/@onload)"), is_deferred=True)
+        if script_type == "module":
+            scanner.scan_script(script.text or "", MODULE_PHASE)
+        elif SCRIPT_TYPE.fullmatch(script_type) and "nomodule" not in script.attrib:
+            scanner.scan_script(script.text or "", CLASSIC_PHASE)
+    scanner.scan_script(root.xpath("string(//body/@onload)"), LOAD_PHASE)
     wrappers = list(cssselect2.ElementWrapper.from_html_root(root).iter_subtree()) if scanner.effects else []
-    for effect in sorted(scanner.effects, key=lambda effect: effect.context.is_deferred):
+    for effect in sorted(scanner.effects, key=lambda effect: effect.context.phase):
         for element in _select_elements(wrappers, effect.selector):
             effects.setdefault(element, []).append(effect)
     # Without a style sheet, the text that it hides would be read.
@@ -99,8 +108,19 @@ def _select_elements(wrappers: list[Any], selector: str) -> list[HtmlElement]:
 def _is_hidden(effects: list[_Effect]) -> bool:
     """An element that one branch hides and another shows, such as the text in one language, counts as displayed."""
     has_showing_branch = any(effect.context.is_conditional and not effect.is_hiding for effect in effects)
-    decisive_effects = [effect for effect in effects if not (effect.context.is_conditional and has_showing_branch)]
-    return any({effect.mechanism: effect.is_hiding for effect in decisive_effects}.values())
+    hiding_effects: list[_Effect] = []
+    for effect in effects:
+        if effect.context.is_conditional and has_showing_branch:
+            continue
+        if effect.is_hiding:
+            hiding_effects.append(effect)
+        else:  # It undoes a hiding only if no guard can skip it without skipping that hiding too.
+            hiding_effects = [
+                earlier
+                for earlier in hiding_effects
+                if earlier.mechanism != effect.mechanism or effect.context.guards - earlier.context.guards
+            ]
+    return bool(hiding_effects)
 
 
 class _ScriptScanner:
@@ -111,16 +131,16 @@ class _ScriptScanner:
         self._selectors: dict[str, str] = {}  # By variable.
         self._functions: dict[str, Any] = {}
 
-    def scan_script(self, source: str, is_deferred: bool) -> None:
+    def scan_script(self, source: str, phase: int) -> None:
         """Continues with the variables and functions of the earlier scripts."""
         tree = tree_sitter.Parser(JAVASCRIPT).parse(source.encode(errors="replace"))
-        self._visit_node(tree.root_node, 0, _Context(is_deferred=is_deferred))
+        self._visit_node(tree.root_node, 0, _Context(phase=phase))
 
     def _visit_node(self, node: Any, depth: int, context: _Context) -> bool:
-        """Returns whether `node` has a `return` statement of its own function."""
+        """Returns whether `node` has a `return` or `throw` statement of its own function."""
         if depth > MAXIMUM_DEPTH:
             return False
-        children, has_return = node.named_children, node.type == "return_statement"
+        children, has_return = node.named_children, node.type in ("return_statement", "throw_statement")
         context = context._replace(is_conditional=True) if node.type in CONDITIONAL_TYPES else context
         self._functions |= {
             _get_text(child.child_by_field_name("name")): child
@@ -132,13 +152,13 @@ class _ScriptScanner:
             is_name = child.type == "identifier" and _get_text(child) in self._functions
             if child.type not in FUNCTION_TYPES and not is_name:
                 if self._visit_node(child, depth + 1, context):
-                    has_return, context = True, context._replace(follows_return=True)
-            elif (is_deferred := _follows_call(child, LOAD_CALL)) or _is_called_at_once(child):
+                    has_return, context = True, context._replace(guards=context.guards | {object()})
+            elif (phase := _find_callback_phase(child)) or _is_called_at_once(child):
                 function = self._functions.pop(_get_text(child)) if is_name else child
                 parameter = function.child_by_field_name("parameter") or function.child_by_field_name("parameters")
                 if node.type == "arguments":  # The callback of forEach gets each element.
                     self._assign_variable(parameter, node.prev_named_sibling.child_by_field_name("object"))
-                body_context = context._replace(is_deferred=True) if is_deferred else context
+                body_context = context._replace(phase=max(phase, context.phase))
                 self._visit_node(function.child_by_field_name("body"), depth + 1, body_context)
         self._record_effect(node, context)  # The children have the earlier calls of a chain.
         return has_return
@@ -157,10 +177,9 @@ class _ScriptScanner:
             if selector := self._find_selector(target := target.child_by_field_name("object")):
                 effect = _get_text(node, target.end_byte - node.start_byte).lstrip("?.")
                 if match := HIDING_EFFECT.match(effect):
-                    self.effects.append(_Effect(selector, match.lastgroup, True, context))
+                    self.effects.append(_Effect(selector, match["class"] or match.lastgroup, True, context))
                 elif (match := SHOWING_EFFECT.match(effect)) and UNKNOWN_INDEX_SUFFIX not in selector:
-                    context = context._replace(is_conditional=context.is_conditional or context.follows_return)
-                    self.effects.append(_Effect(selector, match.lastgroup, False, context))
+                    self.effects.append(_Effect(selector, match["class"] or match.lastgroup, False, context))
 
     def _assign_variable(self, variable: Any, value: Any) -> None:
         if variable and variable.type in ("identifier", "formal_parameters"):
@@ -201,6 +220,10 @@ def _include_parentheses(node: Any) -> Any:
     while node.parent.type == "parenthesized_expression":
         node = node.parent
     return node
+
+
+def _find_callback_phase(node: Any) -> int:
+    return next((phase for phase, pattern in CALLBACK_CALLS.items() if _follows_call(node, pattern)), CLASSIC_PHASE)
 
 
 def _is_called_at_once(node: Any) -> bool:
