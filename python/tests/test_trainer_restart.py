@@ -39,8 +39,8 @@ def adapter_directory(base_directory, tmp_path_factory):
 def test_running_trainer_discards_withdrawn_contracts(consortium, adapter_directory, contracts_directory, tmp_path):
     def wait_for_training(text, count, expected_discard_count):
         wait_until(lambda: trainer.poll() is not None or consortium.read_log("firm").count(text) >= count)
-        version = consortium.get_run()["version"]
-        wait_until(lambda: trainer.poll() is not None or consortium.get_run()["version"] >= version + 2)
+        expected_count = consortium.get_run()["trained_round_count"] + 2  # An empty round also gives a version.
+        wait_until(lambda: trainer.poll() is not None or consortium.get_run()["trained_round_count"] >= expected_count)
         assert trainer.poll() is None
         assert consortium.read_log("firm").count("the residual is discarded") == expected_discard_count
 
