@@ -134,6 +134,9 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 		return nil, nil
 	}
 	run := &current.Run
+	if run.getOutbox() != nil && run.IsOutboxUnsent { // After an abandoned scan, only a discard request returns it.
+		return nil, a.convertAbandonedScan()
+	}
 	task := a.describeTask(view, current, mode)
 	if task == nil || task.ID == previousID {
 		return nil, nil

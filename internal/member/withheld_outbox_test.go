@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,6 +51,21 @@ func TestWithdrawalBeforeTheLastByteOfAnUploadRepeatsTheRound(t *testing.T) {
 			m.checkRoundIsRepeated(task)
 		})
 	}
+}
+
+func TestTaskRequestAfterAnAbandonedScanRepeatsTheRoundOfAnUnsentOutbox(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(setLongDeadline)
+	m.startAgent()
+	m.trainRounds(1)
+	task := m.waitForTask()
+	lock := m.beginScan()
+	m.writeDelta(task, 1)
+	require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 1))
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
+	m.checkRoundIsRepeated(task)
 }
 
 func TestAgentKilledWhileItReplacesAnUnsentOutboxRepeatsTheRound(t *testing.T) {
