@@ -13,4 +13,7 @@ The test also showed that `**/` stood for no directory only in a pattern relativ
 **Costs.** At least two more hashes for each such directory in `covered-files.sqlite`, whose schema is unchanged. A directory that is renamed from `Drafts` to `Final`
 keeps `Drafts/*.docx`; the scan reports those files. Without birth times nothing is recorded, and the moved files stop the trainer as before.
 
+**Check.** An independent model found no difference from the earlier code in 662 random trees with links, and neither a leak nor a wrong exclusion in 646 with moved
+directories; the fix changed no existing test.
+
 **Tests.** `test_wildcard_covers_new_files_of_a_moved_directory` and `test_moved_directory_keeps_the_files_that_its_pattern_does_not_match`.

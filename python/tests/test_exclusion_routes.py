@@ -99,6 +99,22 @@ def test_snapshot_with_an_ordinary_name_does_not_cover_the_current_files(source,
     assert scan_texts("Backup", "Acme") == scan_texts() == PUBLIC | {"data/b.txt"}
 
 
+def test_uncovered_snapshot_does_not_make_a_covered_one_cover_the_current_files(monkeypatch):
+    write_files("data/.snapshots/info.txt", "data/Acme/a.txt")
+    snapshots = {"data/.snapshots/1": 1, "data/Backup": 2}  # The device of each.
+    for destination in snapshots:
+        os.renames(shutil.copytree("data", "copy", ignore=shutil.ignore_patterns("1")), destination)
+
+    def compute_fingerprints(path):
+        snapshot = next((item for item in snapshots if item in path), "data")
+        identity = fingerprints.compute_path_identity("inode of " + path.replace(snapshot, "data"))
+        values = {"identity": identity, "birth_time": 1, "device": snapshots.get(snapshot, 0)}
+        return dataclasses.replace(fingerprints.compute_fingerprints(path), **values)
+
+    monkeypatch.setattr(listing, "compute_fingerprints", compute_fingerprints)
+    assert scan_texts(".*", "Acme") == scan_texts() == PUBLIC
+
+
 def test_link_within_a_covered_snapshot_does_not_cover_the_current_target(monkeypatch):
     create_link("data/link.txt", "Sales/public.txt")
     simulate_snapshot(monkeypatch, "data", "data/.snapshots/1", ["data/.snapshots/1"])

@@ -1,6 +1,7 @@
 """Lists the files below a data directory, without deleted files, snapshots and what the member excludes."""
 
 import array
+import collections
 import dataclasses
 import errno
 import functools
@@ -184,8 +185,8 @@ class _Walker:
         covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
         other_traits = array.array("q")  # Pairs of an identity and a trait.
         other_identities = array.array("q")  # Pairs of an identity and a path identity.
-        snapshot_identities = {exclusion: set[int]() for exclusion in self._exclusions}
-        snapshot_devices, other_devices = {exclusion: set[int]() for exclusion in self._exclusions}, set[int]()
+        snapshot_identities = collections.defaultdict[tuple[Exclusion, int], set[int]](set)  # The int is the device.
+        other_devices = set[int]()
         start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
         suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
         suspect_traits = known_names | known_traits
@@ -207,9 +208,9 @@ class _Walker:
                 self._add_covers([] if entry.may_be_snapshot else [fingerprints.identity], entry.covers)
                 (retained_traits if entry.is_retained else covered_traits).update(traits)
                 for exclusion in entry.covers:
-                    recorded = snapshot_identities[exclusion] if entry.may_be_snapshot else exclusion.identities
+                    key = (exclusion, fingerprints.device)
+                    recorded = snapshot_identities[key] if entry.may_be_snapshot else exclusion.identities
                     recorded.update([fingerprints.identity] if fingerprints.is_permanent else [])
-                    snapshot_devices[exclusion].update([fingerprints.device] if entry.may_be_snapshot else [])
                     exclusion.identities.update(path_identities)
                     exclusion.traits.update(fingerprints.traits)
                     covered_names[exclusion].update([] if entry.is_retained else name_traits)
@@ -221,9 +222,9 @@ class _Walker:
                 if class_matches or not suspect_traits.keys().isdisjoint(traits) or self._get_copy_covers(entry):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
-        for exclusion, recorded in snapshot_identities.items():
+        for (exclusion, device), recorded in snapshot_identities.items():
             # A covered snapshot does not cover the current versions of its entries. A second mount has the same device.
-            if recorded and snapshot_devices[exclusion].isdisjoint(other_devices):
+            if device not in other_devices:
                 recorded.difference_update(other_identities, self._root_identities)
             exclusion.identities |= recorded
             self._add_covers(recorded, {exclusion})
