@@ -12,4 +12,7 @@ A note whose reference is in an instruction is not read. A visible OpenDocument 
 
 **Costs.** In a part with unbalanced markers, fields still end with their paragraph. Otherwise one missing marker would remove the rest of the contract.
 
+**Check.** An independent model found `--print-text` unchanged for the 544 distinct `.docx` files of `nationalarchives/tna-judgments-parser` and
+`open-agreements/open-agreements`, of which 28 have a field across paragraphs; the fix changed no existing test.
+
 **Tests.** `test_word_fields.py`.

@@ -17,10 +17,17 @@ what a module with `nomodule` hides. Hidden text was also still read after a `th
 callbacks ran in another order than that of the source. Now a showing effect undoes a hiding that follows the same guards, each class is a mechanism, and the order is
 classic scripts, modules, ready callbacks, load callbacks and timers.
 
-**Cost.** Text is left out, with a report, if `display` overrides its hiding class or attribute, if a script empties and refills it, or if only its showing follows a guard.
+**Third check.** Another independent model compared 19 more pages with Chromium. Ignoring the scripts in `noscript` was a new leak: after `<noscript><p>…</noscript>`,
+a parser without scripting keeps the element open, so it contains scripts that do run. Now `noscript`, an unusual script type, a loop, `break` and `continue` are guards too:
+a hiding there counts, and a showing undoes only a hiding with the same guards. A loop is no guard for its own elements. This changed the result for none of the public pages below.
+As second reader it found the three existing tests as strict as before, because the second check only added cases to them.
 
-**Limits.** A showing effect counts although it may not run: in a loop, in a branch if another branch hides the element, or in a script of a type such as
-`text/typescript`. The delays of timers are ignored.
+**Cost.** Text is left out, with a report, if `display` overrides its hiding class or attribute, if a script empties and refills it, or if only its showing follows a guard,
+even a `throw` that is caught.
+
+**Limits.** An element is read if one branch hides it and another shows it. Leaving it out would lose every tab or language of `if (…) { a.show(); b.hide() } else { … }`.
+The delays of timers, a function's second call, and whether an event has already fired are ignored.
+`test_text_whose_hiding_depends_on_a_condition_or_the_call_order_is_skipped` is expected to fail.
 
 ## Public pages
 

@@ -177,6 +177,11 @@ def test_style_in_noscript_reveals_only_the_whole_page(sheet):
         "note.classList.add('d-none'); note.classList.remove('hidden')",
         "window.onload = () => $('#note').hide(); $(() => $('#note').show())",
         "$(() => { setTimeout(() => $('#note').hide(), 20); $('#note').show() })",
+        "note.hidden = true; while (isStaff) { note.hidden = false; break }",
+        "note.hidden = true; for (let i = 0; i < roles.length; i++) note.hidden = false",
+        "note.hidden = true; for (const role of roles) note.hidden = false",
+        "if (!isStaff) note.hidden = true; user.roles.forEach(() => { note.hidden = false })",
+        "$('.a').hide(); for (const item of $('.a')) { if (!isStaff) continue; item.style.display = '' }",
     ],
 )
 def test_text_that_a_script_hides_is_skipped_and_reported(script):
@@ -191,6 +196,8 @@ def test_text_that_a_script_hides_is_skipped_and_reported(script):
         "function collapse() { $('#note').hide() } button.onclick = collapse",
         "$('#note').hide(); $('#note').fadeIn()",
         "$('#note').hide().delay(100).fadeIn(500)",
+        "note.hidden = true; for (const item of document.querySelectorAll('p')) item.hidden = false",
+        "note.hidden = true; document.querySelectorAll('p').forEach(item => { item.hidden = false })",
         "$(() => $('#note').show()); $('#note').hide()",
         "function count() { return 1 } $(() => { $('#note').hide(); count(); $('#note').show() })",
         "note.style.display = 'none'; $(() => $('#note').css('display', 'block'))",
@@ -221,6 +228,8 @@ def test_class_with_which_a_remote_library_hides_text_is_skipped_and_reported(he
         "$('.tab').hide(); $('#terms').show()",
         "$('.tab').hide(); $('.tab:first').show()",
         "$('.tab').hide().first().show()",
+        "for (let i = 0; i < count; i++) { if (i > 9) break; $('.tab')[i].style.display = 'none' } $('#terms').show()",
+        "$('.tab').hide(); switch (mode) { case 1: log(); break } $('#terms').show()",
         "$(() => { if (!$('.tab').length) return; $('.tab').hide(); $('#terms').show() })",
         "$('.tab').hide(); $('.tab')[0].style.display = 'block'",
         "$('.tab').hide(); document.querySelector('.tab').style.display = ''",
@@ -243,6 +252,9 @@ def test_only_the_tab_that_a_script_shows_is_read(script):
         ("<script>note.hidden = true</script><script nomodule>note.hidden = false</script>", False),
         ("<script type=module>note.hidden = true</script><script>note.hidden = false</script>", False),
         ("<script type=module nomodule>note.hidden = true</script>", False),
+        ("<script>note.hidden = true</script><script type=text/typescript>note.hidden = false</script>", False),
+        ("<script type=text/babel>$('p').hide()</script><script type=text/babel>$('p').show()</script>", True),
+        ("<noscript><p>Enable scripts</noscript><script>note.hidden = true</script>", False),
         ("<script>note.hidden = true</script><noscript><script>note.hidden = false</script></noscript>", False),
         ("<script>$(() => $('#note').hide())</script><script type=module>$('#note').show()</script>", False),
         ("<body onload='note.hidden = true'><script>note.hidden = false</script>", False),
@@ -270,3 +282,16 @@ def test_style_sheet_that_a_script_may_remove_still_hides_text():
 def test_text_that_a_script_hides_by_a_computed_name_is_skipped():
     markup = "<p id=note1>secret<p>kept<script>document.getElementById('note' + 1).hidden = true</script>"
     assert extract_html_text(markup).text == "kept"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="conditions, delays and repeated calls are not evaluated")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "if (window.isStaff) $('#note').show(); else $('#note').hide()",
+        "setTimeout(() => $('#note').hide(), 20); setTimeout(() => $('#note').show(), 10)",
+        "function hideNote() { $('#note').hide() } hideNote(); $('#note').show(); hideNote()",
+    ],
+)
+def test_text_whose_hiding_depends_on_a_condition_or_the_call_order_is_skipped(script):
+    assert extract_html_text(f"<p id=note>secret<p>kept<script>{script}</script>").text == "kept"

@@ -32,8 +32,9 @@ SHOWING_EFFECT = re.compile(
     rf"|(?P<visibility>{STYLE}visibility[=,:]visible)"
     rf"|(classList\.remove|removeClass)\((?P<class>{HIDING_CLASS.pattern})\)"
 )
-# The values of `type` with which a script runs, also through a loader, as "text/rocketscript" does. Others mark data.
-SCRIPT_TYPE = re.compile(r"|.*(script|module|babel).*")
+# The values of `type` with which a script runs, and those with which a loader may run it. Others mark data.
+SCRIPT_TYPE = re.compile(r"|module|(text|application)/(x-)?(java|ecma)script|text/javascript1\.[0-5]")
+LOADER_SCRIPT_TYPE = re.compile(r".*(script|module|babel).*")
 # These suffixes of a selector restrict it to its first element, as in jQuery, or to unknown ones.
 FIRST_SUFFIX, UNKNOWN_INDEX_SUFFIX = ":first", ":eq(?)"
 SELECTOR_FORMATS = {"getElementById": '[id="{}"]', "getElementsByClassName": ".{}"}
@@ -41,6 +42,11 @@ SELECTOR_FORMATS |= {"querySelectorAll": "{}", "$": "{}", "jQuery": "{}", "query
 # The suffixes that the methods in a chain of jQuery calls add.
 CHAINED_METHODS = {"hide": "", "delay": "", "first": FIRST_SUFFIX}
 CONDITIONAL_TYPES = ("if_statement", "switch_statement", "ternary_expression", "binary_expression", "catch_clause")
+LOOP_TYPES = ("for_statement", "for_in_statement", "while_statement", "do_statement")
+JUMP_TYPES = {"return_statement", "throw_statement", "break_statement", "continue_statement"}
+# The jumps that skip nothing after a statement of each type.
+LOCAL_JUMP_TYPES = {name: {"break_statement", "continue_statement"} for name in LOOP_TYPES}
+LOCAL_JUMP_TYPES["switch_statement"] = {"break_statement"}
 CLASSIC_PHASE, MODULE_PHASE, READY_PHASE, LOAD_PHASE, TIMER_PHASE = range(5)
 # A function that follows one of these texts runs without an action of the reader: in a later phase, or at once.
 CALLBACK_CALLS = {
@@ -55,11 +61,15 @@ JAVASCRIPT = tree_sitter.Language(tree_sitter_javascript.language())
 
 
 class _Context(NamedTuple):
-    """Where a statement runs. `guards` has a token for each earlier `return` or `throw` that would skip it."""
+    """Where a statement runs. `guards` has a token for each earlier jump, loop or kind of script that can skip it."""
 
     is_conditional: bool = False
     guards: frozenset[object] = frozenset()
     phase: int = CLASSIC_PHASE
+
+    def add_guard(self, token: object = None) -> "_Context":
+        """Returns a copy with `token`, or else with a unique one."""
+        return self._replace(guards=self.guards | {token or object()})
 
 
 class _Effect(NamedTuple):
@@ -81,13 +91,17 @@ def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
                     _Effect("", name, True, _Context()) for name in names if HIDING_CLASS.fullmatch(name)
                 ]
     scanner = _ScriptScanner()
-    for script in root.xpath("//script[not(@src or ancestor::template or ancestor::noscript)]"):
+    for script in root.xpath("//script[not(@src or ancestor::template)]"):
         script_type = script.get("type", "").strip().lower()
-        if script_type == "module":
-            scanner.scan_script(script.text or "", MODULE_PHASE)
-        elif SCRIPT_TYPE.fullmatch(script_type) and "nomodule" not in script.attrib:
-            scanner.scan_script(script.text or "", CLASSIC_PHASE)
-    scanner.scan_script(root.xpath("string(//body/@onload)"), LOAD_PHASE)
+        context = _Context(phase=MODULE_PHASE if script_type == "module" else CLASSIC_PHASE)
+        if not SCRIPT_TYPE.fullmatch(script_type):
+            context = context.add_guard(("type", script_type))
+        if script.xpath("ancestor::noscript"):  # An unclosed element extends it here, but not where scripts run.
+            context = context.add_guard(("noscript",))
+        is_code = not script_type or LOADER_SCRIPT_TYPE.fullmatch(script_type)
+        if is_code and (script_type == "module" or "nomodule" not in script.attrib):
+            scanner.scan_script(script.text or "", context)
+    scanner.scan_script(root.xpath("string(//body/@onload)"), _Context(phase=LOAD_PHASE))
     wrappers = list(cssselect2.ElementWrapper.from_html_root(root).iter_subtree()) if scanner.effects else []
     for effect in sorted(scanner.effects, key=lambda effect: effect.context.phase):
         for element in _select_elements(wrappers, effect.selector):
@@ -131,16 +145,18 @@ class _ScriptScanner:
         self._selectors: dict[str, str] = {}  # By variable.
         self._functions: dict[str, Any] = {}
 
-    def scan_script(self, source: str, phase: int) -> None:
+    def scan_script(self, source: str, context: _Context) -> None:
         """Continues with the variables and functions of the earlier scripts."""
         tree = tree_sitter.Parser(JAVASCRIPT).parse(source.encode(errors="replace"))
-        self._visit_node(tree.root_node, 0, _Context(phase=phase))
+        self._visit_node(tree.root_node, 0, context)
 
-    def _visit_node(self, node: Any, depth: int, context: _Context) -> bool:
-        """Returns whether `node` has a `return` or `throw` statement of its own function."""
+    def _visit_node(self, node: Any, depth: int, context: _Context) -> set[str]:
+        """Returns the types of the jumps in `node` that can skip the statements after it."""
         if depth > MAXIMUM_DEPTH:
-            return False
-        children, has_return = node.named_children, node.type in ("return_statement", "throw_statement")
+            return set()
+        children, jump_types = node.named_children, JUMP_TYPES & {node.type}
+        if node.type in LOOP_TYPES:
+            context = context.add_guard(self._find_selector(node.child_by_field_name("right")))
         context = context._replace(is_conditional=True) if node.type in CONDITIONAL_TYPES else context
         self._functions |= {
             _get_text(child.child_by_field_name("name")): child
@@ -151,17 +167,20 @@ class _ScriptScanner:
         for child in children:
             is_name = child.type == "identifier" and _get_text(child) in self._functions
             if child.type not in FUNCTION_TYPES and not is_name:
-                if self._visit_node(child, depth + 1, context):
-                    has_return, context = True, context._replace(guards=context.guards | {object()})
+                if child_jump_types := self._visit_node(child, depth + 1, context):
+                    jump_types, context = jump_types | child_jump_types, context.add_guard()
             elif (phase := _find_callback_phase(child)) or _is_called_at_once(child):
                 function = self._functions.pop(_get_text(child)) if is_name else child
                 parameter = function.child_by_field_name("parameter") or function.child_by_field_name("parameters")
-                if node.type == "arguments":  # The callback of forEach gets each element.
-                    self._assign_variable(parameter, node.prev_named_sibling.child_by_field_name("object"))
                 body_context = context._replace(phase=max(phase, context.phase))
+                if node.type == "arguments":  # The callback of forEach gets each element.
+                    collection = node.prev_named_sibling.child_by_field_name("object")
+                    if _follows_call(child, LOOP_CALL):
+                        body_context = body_context.add_guard(self._find_selector(collection))
+                    self._assign_variable(parameter, collection)
                 self._visit_node(function.child_by_field_name("body"), depth + 1, body_context)
         self._record_effect(node, context)  # The children have the earlier calls of a chain.
-        return has_return
+        return jump_types.difference(LOCAL_JUMP_TYPES.get(node.type, ()))
 
     def _apply_assignment(self, node: Any) -> None:
         if node.type == "variable_declarator":
@@ -179,6 +198,7 @@ class _ScriptScanner:
                 if match := HIDING_EFFECT.match(effect):
                     self.effects.append(_Effect(selector, match["class"] or match.lastgroup, True, context))
                 elif (match := SHOWING_EFFECT.match(effect)) and UNKNOWN_INDEX_SUFFIX not in selector:
+                    context = context._replace(guards=context.guards - {selector})  # A loop reaches its own elements.
                     self.effects.append(_Effect(selector, match["class"] or match.lastgroup, False, context))
 
     def _assign_variable(self, variable: Any, value: Any) -> None:
