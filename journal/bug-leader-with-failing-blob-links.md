@@ -17,8 +17,12 @@ Slow links cause no election, because bytes count as progress and the duration o
 
 **Result.** With 3 and 5 coordinators, the round with the fault took 7 to 11 s, and the leadership moved once. With 1 large packet per second on every link it did not move.
 
-**Cost.** `Health` has two more fields and the status has `failing_sources`; older releases ignore them. If blobs fail on all links, one useless election can occur.
-A coordinator of 0.4.0 sends no `102`, so during an upgrade a verification of over 5 s marks it.
+**Cost.** `Health` has two more fields and the status has `failing_sources`; older releases ignore them. If blobs fail on all links, an election can recur whenever a mark expires: 2 in 90 s.
+A coordinator of 0.4.0 sends no `102`, so during an upgrade a verification of over 5 s marks it, and delays `cluster wait` by up to 15 s. It also reports no failing source and never steps down.
+
+**Independent check.** Restarts, pauses, partitions, empty disks, lost blobs, 10% packet loss and links of 4 Mbit/s caused no mark. A [starved cluster](bug-starved-cluster.md) does get false marks:
+with 400 members and three coordinators on one core with 22 to 40 busy loops, 1 of 4 runs had four marks and a needless election. The probable cause is that a peer's handshake waits behind those of the members.
+The runs of both builds vary too much to show an effect on the saved updates.
 
 **Tests.** `TestLeaderWhoseBlobsDoNotArriveIsReplaced`, `TestLeaderWithFailingBlobLinksIsReplacedOnce`. Against false alarms: `TestSlowBlobLinksDoNotCountAsFailing`,
 `TestSourceThatWaitsForItsDiskDoesNotCountAsFailing`, `TestFailingBlobLinksCauseNoElectionThatCannotHelp`.

@@ -84,7 +84,8 @@ Commit `ae4b8eb` ran the tests with 400 members one at a time, which only hid th
 ## Further runs
 
 - An independent model once saw rounds stall around `replace-coordinator` with five replicas, and lost the evidence. It did not recur in 76 replacements under load, each with one other
-  coordinator killed, paused, cut off or rebooted; the longest time between two versions was 8.9 s. With 1,800 seeds, `TestReplacementToleratesOneMoreFault` had one pause of over 6 s, from four split votes in a row.
+  coordinator killed, paused, cut off or rebooted; the longest time between two versions was 8.9 s. `TestReplacementToleratesOneMoreFault` allows a pause of 6 s and runs 60 seeds.
+  That limit is no bound, because elections are random: of 1,800 seeds, seed 373 fails it with 6.4 s, from four split votes in a row. All others pause for at most 3.5 s.
 - Five replicas at `fcd9809`, with the long run's flags and `--duration 17m --seed 15`: 1,163 rounds, 299 faults, no violation,
   longest failover 1.9 s, memory 91 to 116 MiB.
 - Eight separate machines in three sites at `317e132`, 400 members and 40M parameters: 18 rounds under 27 faults (power loss of
