@@ -63,6 +63,8 @@ type agent struct {
 	updateTimer *time.Timer
 
 	holdProbeMutex sync.Mutex
+	// isTrainerScanning is whether the last request for a task had scanningParameter.
+	isTrainerScanning atomic.Bool
 	// discardCount counts the discards of this process.
 	discardCount atomic.Int64
 	// pendingEvaluationCount counts the losses that are being sent to the cluster.

@@ -107,9 +107,6 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if request.Run == run.ID && request.Sequence >= 1 && request.Sequence <= run.AcceptedSequence {
 		return a.checkRepeatedDelta(run, request)
 	}
-	if err := a.convertAbandonedScan(); err != nil {
-		return err
-	}
 	if err := a.applyRestrictions(); err != nil {
 		return err
 	}

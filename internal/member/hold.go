@@ -81,8 +81,9 @@ func (a *agent) isSendingBlocked() bool {
 }
 
 // convertAbandonedScan requests a discard if another trainer continues instead of the one whose scan is pending.
+// The locks do not identify the trainer, because its request can outlast them.
 func (a *agent) convertAbandonedScan() error {
-	if !a.isScanPending() || a.isHoldLocked() {
+	if a.isTrainerScanning.Load() || !a.isScanPending() || a.isHoldLocked() {
 		return nil
 	}
 	for _, name := range a.listScanMarkers() { // The scan may have ended between the two checks.

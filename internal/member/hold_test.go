@@ -102,3 +102,56 @@ func TestKeyRotationSendsTheOutboxOnlyIfTheAgentWould(t *testing.T) {
 		})
 	}
 }
+
+// submitUnmonitoredDelta submits a delta as a trainer does that exits before the agent has read its request.
+// The returned function takes the lock of the restarted trainer.
+func (m *testMember) submitUnmonitoredDelta(task *member.Task) (resumeMonitoring func()) {
+	contracts, err := os.Create(filepath.Join(m.directory, "trained-contracts.v1.npy"))
+	require.NoError(m.t, err)
+	m.t.Cleanup(func() { _ = contracts.Close() })
+	m.submitDelta(task)
+	return func() { require.NoError(m.t, syscall.Flock(int(contracts.Fd()), syscall.LOCK_SH)) }
+}
+
+func TestDeltaOfAnExitedTrainerIsHeldAndDiscardsNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(setLongDeadline)
+	m.startAgent()
+	m.trainRounds(1)
+	task := m.waitForTask()
+	resumeMonitoring := m.submitUnmonitoredDelta(task)
+	m.waitForStatus("the outbox is held", func(status member.Status) bool {
+		return status.OutboxRound == task.Round && status.Readiness == protocol.ReadinessIdle
+	})
+
+	resumeMonitoring()
+	m.checkConservation()
+	require.Zero(t, m.countEvents(member.EventDiscarded))
+}
+
+func TestKeyRotationReturnsAHeldOutboxAndRepeatsItsRound(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(setLongDeadline)
+	m.startAgent()
+	m.trainRounds(1)
+	heldTask := m.waitForTask()
+	resumeMonitoring := m.submitUnmonitoredDelta(heldTask)
+	require.NoError(t, m.agent.StopProcess())
+	_, err := member.RotateKey(t.Context(), m.directory)
+	require.NoError(t, err)
+	require.Equal(t, 1, m.countEvents(member.EventReturned))
+
+	resumeMonitoring()
+	m.startAgent()
+	task := m.waitForTask()
+	require.Equal(t, heldTask.Round, task.Round)
+	writeVector(t, task.ResultPath, make([]float32, testParameterCount))
+	require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 0))
+	m.checkConservation()
+	require.Zero(t, m.countEvents(member.EventDiscarded)+m.countEvents(member.EventLost))
+	require.Zero(t, cluster.countAuditRecords(protocol.EventRefused, ""))
+}

@@ -183,8 +183,15 @@ func submitOutbox(ctx context.Context, cluster *client.Client, directory string,
 	ctx, cancelGuard := stopped.guardTransfer(ctx)
 	defer cancelGuard(nil)
 	outbox, next := stopped.selectUpload(view), *current
-	next.Run.IsOutboxUnsent = false
-	if outbox != nil && !stopped.isSendingBlocked() && writeState(directory, current, &next, nil) == nil {
-		_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.content)
+	switch {
+	case outbox == nil:
+	case !stopped.isSendingBlocked():
+		next.Run.IsOutboxUnsent = false
+		if writeState(directory, current, &next, nil) == nil {
+			_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.content)
+		}
+	case next.Run.IsOutboxUnsent && view.Member.LastSavedRound < outbox.Round: // It cannot be sent after the rotation.
+		record := next.Run.retractOutbox()
+		_ = writeState(directory, current, &next, []LedgerRecord{record})
 	}
 }

@@ -137,9 +137,15 @@ func (a *agent) returnUnsentOutbox(outbox *createdUpdate) error {
 	if discardReason, err := getDiscardReason(a.directory, next.Exclusions); err != nil || discardReason == "" {
 		return err
 	}
-	run.Update, run.LastUpdateRound = nil, outbox.Round-1
-	return a.commitState(string(EventReturned), next,
-		LedgerRecord{Event: EventReturned, Run: run.ID, Round: outbox.Round, Update: outbox.Digest, LevelValue: outbox.LevelValue})
+	record := run.retractOutbox()
+	return a.commitState(string(EventReturned), next, record)
+}
+
+// retractOutbox returns an outbox with IsOutboxUnsent to the residual, so that its round gives another task.
+func (r *runState) retractOutbox() LedgerRecord {
+	outbox := r.Update
+	r.Update, r.LastUpdateRound = nil, outbox.Round-1
+	return LedgerRecord{Event: EventReturned, Run: r.ID, Round: outbox.Round, Update: outbox.Digest, LevelValue: outbox.LevelValue}
 }
 
 // waitForPublication returns once the round's manifest gives the outcome of an upload.

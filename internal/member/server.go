@@ -33,6 +33,8 @@ const (
 const (
 	// observerParameter marks a status request that does not show that a trainer is attached.
 	observerParameter = "observer"
+	// scanningParameter marks a task request of the trainer that scans the contracts at each start.
+	scanningParameter = "scanning"
 	socketFileName    = "agent.sock"
 	// maximumSocketPathLength fits sockaddr_un on Linux and macOS.
 	maximumSocketPathLength = 103
@@ -158,6 +160,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 			return nil, false, err
 		}
 		a.trainer.recordPreviousTask(previousID)
+		a.isTrainerScanning.Store(request.URL.Query().Has(scanningParameter))
 		task, err := a.waitForTask(request.Context(), previousID, parseTrainerMode(request.URL.Query()))
 		return task, task != nil, err
 	})

@@ -222,6 +222,26 @@ def interrupt(client, *arguments, **fields):
     assert "the residual is discarded" not in consortium.read_log("agent")
 
 
+def test_task_request_that_outlasts_the_locks_of_its_trainer_discards_nothing(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=2)
+    # The copy has no lock, like the file of a trainer that has exited.
+    interrupt = """
+import shutil
+
+def interrupt(client, *arguments):
+    path = client.member_directory / "trained-contracts.v1.npy"
+    os.replace(shutil.copy(path, f"{path}.copy"), path)
+    if original(client, *arguments):
+        os.kill(os.getpid(), 9)
+"""
+    target = ("agent.client", "AgentClient.get_task")
+    assert start_patched_trainer(consortium, contracts_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == -9
+    assert (directory / "trained-contracts.v1.npy").exists()  # A discard request replaces it.
+
+
 def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluation(
     consortium, adapter_directory, contracts_directory, tmp_path
 ):

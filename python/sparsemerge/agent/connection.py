@@ -46,11 +46,16 @@ def acquire_trainer_lock(member_directory: Path) -> BaseFileLock:
 
 
 class AgentConnection:
-    """Uses the directory's running agent, or starts one. One directory admits one connection, from any threads."""
+    """Uses the directory's running agent, or starts one. One directory admits one connection, from any threads.
+
+    Attributes:
+        task_flags: The flags in the query of each request for a task.
+    """
 
     def __init__(self, member_directory: Path) -> None:
         run_preflight(member_directory)
         self.client = AgentClient(member_directory)
+        self.task_flags = ["pipelined"]
         self._process: subprocess.Popen[bytes] | None = None
         self._process_lock, self._is_closed = threading.Lock(), False
         self._lock = acquire_trainer_lock(member_directory)
@@ -93,7 +98,7 @@ class AgentConnection:
 
         def send_poll() -> Task | None:
             before_poll()
-            return self.client.get_task(previous, "pipelined")
+            return self.client.get_task(previous, *self.task_flags)
 
         return self.repeat_poll(send_poll)
 

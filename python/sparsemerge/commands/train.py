@@ -173,6 +173,7 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
         if processes.get_rank():
             logging.getLogger("sparsemerge").setLevel(logging.ERROR)
         with Member(arguments.directory) as member:
+            processes.run_on_main(lambda: member.get_connection().task_flags.append("scanning"))
             processes.run_on_main(
                 lambda: selections.append(RunSelection(member.get_connection(), arguments.follow, arguments.resume))
             )
