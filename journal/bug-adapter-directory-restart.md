@@ -11,3 +11,6 @@
 **Costs.** A member that moves `adapter` away downloads it again at the next start. If the current run has finished too, the earlier result is archived a second time.
 
 **Tests.** `test_repeated_delivery_keeps_the_files_that_a_user_has_added` and `test_lost_result_is_restored_during_the_next_run`.
+
+**Second reading.** An independent model found that the renames failed if `adapter` was a link to another file system, so each file is now copied atomically:
+`test_repeated_delivery_follows_a_link_to_another_file_system`.

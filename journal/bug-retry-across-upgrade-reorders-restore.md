@@ -14,3 +14,5 @@ the first took effect before the second and was retried after it. The time of th
 that took effect after the backup. The operator sees the same in both cases, because 0.4.0 answers a repetition like a first execution.
 
 **Tests.** `TestRestoreKeepsACommandThatPrecededARetryAcrossTheUpgrade`, and the expected failure `TestRestoreOrdersOverlappingCommandsBeforeTheUpgrade`.
+
+**Second reading.** An independent model found `TestChangeAfterRestoringAnEarlierReleaseOutlastsTheNextRestore` and `TestRestoreKeepsACommandThatPrecededTheRetryOfAnEarlierOne` as strict as before, because their steps only moved into functions.

@@ -10,3 +10,5 @@ still said that the ledger "lacks round 2", and marked it as incomplete permanen
 **Fix.** The statement also stores the run and the cluster's last saved round, which the status gives as `foreign_saved_round`. The trainer demands entries only for later rounds.
 
 **Test.** `test_member_trains_after_the_update_of_a_thief_was_saved`, and for `foreign_saved_round`, `test_saved_round_reveals_the_rollback_of_a_ledger_without_state_marks`.
+
+**Second reading.** An independent model found the changed `test_saved_round_reveals_the_rollback_of_a_ledger_without_state_marks` as strict as before, because it only adds a case and expects the same refusal for the same status.

@@ -16,3 +16,6 @@ directory loses the residual once. A directory that only other trainers have use
 
 **Tests.** `test_separate_agent_sends_nothing_between_a_killed_trainer_and_its_restart`, `test_hold_begins_when_the_monitor_ends` and
 `TestUnmonitoredContractsHoldTransfersUntilAnotherTrainerContinues`.
+
+**Second reading.** An independent model found `TestHoldLockPermitsAWriteLock` as strict as before, because only the name of the called function changed.
+It also found two regressions: a [discard after a stop](bug-exited-trainer-discards-residual.md) and a [stall after a key rotation](bug-key-rotation-stalls-held-outbox.md).

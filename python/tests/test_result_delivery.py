@@ -1,6 +1,7 @@
 """A result that the cluster refuses, and the durability of one that it delivers."""
 
 import os
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -78,3 +79,14 @@ def test_repeated_delivery_keeps_the_files_that_a_user_has_added(tmp_path):
     assert [path.name for path in tmp_path.iterdir()] == ["adapter"]
     assert (tmp_path / "adapter/weights").read_text() == "adapter.new"
     assert (tmp_path / "adapter/adapter.gguf").exists()
+
+
+@pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="needs a second file system")
+def test_repeated_delivery_follows_a_link_to_another_file_system(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as target_directory:
+        (tmp_path / "adapter").symlink_to(target_directory)
+        RunRecord("run", 2).write_file(tmp_path / "adapter")
+        (tmp_path / "adapter.new").mkdir()
+        (tmp_path / "adapter.new/weights").write_text("delivered")
+        install_adapter(tmp_path, RunRecord("run", 2))
+        assert (tmp_path / "adapter/weights").read_text() == "delivered"

@@ -3,12 +3,13 @@
 import itertools
 import logging
 import os
+import shutil
 import time
 from pathlib import Path
 
 from sparsemerge.agent.client import ObsoleteTaskError
 from sparsemerge.agent.connection import AgentConnection
-from sparsemerge.durable import sync_path
+from sparsemerge.durable import replace_file, sync_path
 from sparsemerge.training.run_record import RunRecord
 
 logger = logging.getLogger(__name__)
@@ -24,10 +25,10 @@ def install_adapter(member_directory: Path, record: RunRecord) -> None:
         sync_path(path)
     previous = RunRecord.read_file(directory)
     if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
-        for path in list(staging_directory.iterdir()):  # The user may have added files to the directory.
-            path.replace(directory / path.name)
-        sync_path(directory)
-        staging_directory.rmdir()
+        # The user may have added files to the directory, or linked it to another file system.
+        for path in staging_directory.iterdir():
+            replace_file(directory / path.name, path.read_bytes())
+        shutil.rmtree(staging_directory)
     else:
         if directory.exists():
             _archive_adapter(directory, previous)
