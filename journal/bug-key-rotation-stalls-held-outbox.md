@@ -8,6 +8,9 @@
 
 **Fix.** The command returns a held outbox that no coordinator can have to the residual, without a discard, and the round gives another task.
 
-**Cost.** A held outbox whose last byte was sent, or a private one whose mark the cluster has not recorded, still misses its round unless the cluster has it.
+**Second check.** Another independent model showed that a private member still stalled after the same steps. The outage had kept its mark from the cluster, which forbids
+the upload, and the command returned only an outbox that the marks allowed it to upload. It now returns that one too, unless the directory is an old copy.
 
-**Test.** `TestKeyRotationReturnsAHeldOutboxAndRepeatsItsRound`.
+**Cost.** A held outbox whose last byte was sent still misses its round unless the cluster has it.
+
+**Tests.** `TestKeyRotationReturnsAHeldOutboxAndRepeatsItsRound` and `TestKeyRotationReturnsAPrivateOutboxWithAnUnrecordedMark`.

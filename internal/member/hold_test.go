@@ -155,3 +155,30 @@ func TestKeyRotationReturnsAHeldOutboxAndRepeatsItsRound(t *testing.T) {
 	require.Zero(t, m.countEvents(member.EventDiscarded)+m.countEvents(member.EventLost))
 	require.Zero(t, cluster.countAuditRecords(protocol.EventRefused, ""))
 }
+
+func TestKeyRotationReturnsAPrivateOutboxWithAnUnrecordedMark(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	m.trainer.Mode = member.ModeLockstep
+	cluster.createRun(func(settings *protocol.RunSettings) {
+		setLongDeadline(settings)
+		settings.Privacy.Epsilon = 8
+	})
+	m.startAgent()
+	unsentTask := m.waitForTask()
+	proxy.dropConnections()
+	m.writeMemberFile("privacy-ledger.json", `{"format_version":2,"sequence":1,"budget_source":"runs"}`)
+	m.writeDelta(unsentTask, 0)
+	m.submitDeltaOffline(unsentTask)
+	m.agent.KillProcess()
+	proxy.isDisconnected.Store(false)
+
+	_, err := member.RotateKey(t.Context(), m.directory)
+	require.NoError(t, err)
+	require.Equal(t, 1, m.countEvents(member.EventReturned))
+	require.Zero(t, cluster.getVersion())
+	m.startAgent()
+	require.Equal(t, unsentTask.Round, m.waitForTask().Round)
+	require.Zero(t, m.countEvents(member.EventDiscarded)+m.countEvents(member.EventLost))
+}

@@ -182,10 +182,10 @@ func submitOutbox(ctx context.Context, cluster *client.Client, directory string,
 	stopped.view.Store(view)
 	ctx, cancelGuard := stopped.guardTransfer(ctx)
 	defer cancelGuard(nil)
-	outbox, next := stopped.selectUpload(view), *current
+	outbox, next := current.Run.getDueUpdate(view.View.View, key), *current
 	switch {
-	case outbox == nil:
-	case !stopped.isSendingBlocked():
+	case outbox == nil || stopped.listMissingMarks() != nil:
+	case stopped.selectUpload(view) != nil && !stopped.isSendingBlocked():
 		next.Run.IsOutboxUnsent = false
 		if writeState(directory, current, &next, nil) == nil {
 			_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.content)
