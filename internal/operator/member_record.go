@@ -77,6 +77,37 @@ func (o *Operator) sendRecordedCommand(ctx context.Context, record memberRecord,
 	return nil
 }
 
+// recordRestrictions records the operator's revocations and suspensions that have no record, such as those of 0.4.0.
+// The record has no Number, so it precedes every counted command, and only the restore of an earlier format repeats it.
+func (o *Operator) recordRestrictions(ctx context.Context) error {
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	records, err := o.readRecords()
+	if err != nil {
+		return err
+	}
+	recorded := map[protocol.MemberChange]bool{}
+	for _, record := range records {
+		for _, change := range record.Changes {
+			recorded[protocol.MemberChange{Name: change.Name, Action: change.Action}] = true
+		}
+	}
+	actions := map[protocol.MemberState]protocol.MemberAction{protocol.MemberRevoked: protocol.ActionRevoke, protocol.MemberSuspended: protocol.ActionSuspend}
+	var missing memberRecord
+	for _, member := range status.Members {
+		if change := (protocol.MemberChange{Name: member.Name, Action: actions[member.State]}); change.Action != "" && member.SuspensionEnd == 0 && !recorded[change] {
+			change.Reason = member.StateReason
+			missing.Changes = append(missing.Changes, change)
+		}
+	}
+	if missing.Changes == nil {
+		return nil
+	}
+	return writeRecord(o.newRecordPath(), missing)
+}
+
 func (o *Operator) newRecordPath() string {
 	return filepath.Join(o.Directory, memberRecordDirectory, fmt.Sprintf("%s-%.8s.json", identity.GetWallTime().Format("20060102T150405Z"), rand.Text()))
 }

@@ -65,7 +65,7 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 // WaitUntilHealthy waits until every coordinator of the cluster file serves linearizable reads and knows every
 // aggregator as healthy from a heartbeat after this call. The cluster then tolerates the loss of a node.
 // It stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore,
-// and signs them if the directory has the authority's key.
+// and signs them if the directory has the authority's key. It also records the members' restrictions that have no record.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	start := time.Now()
 	var lostBlobCount int
@@ -85,6 +85,9 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	}
 	if lostBlobCount > 0 { // No wait restores them, and a failure would block every restart and replacement.
 		slog.Warn("every coordinator has lost some blobs; see `sparsemerge status`", "lost_blob_count", lostBlobCount)
+	}
+	if err := o.recordRestrictions(ctx); err != nil {
+		slog.Warn("the members' earlier revocations and suspensions are not recorded in the cluster directory", "error", err)
 	}
 	revocations, err := o.Client.GetRevocations(ctx)
 	if err == nil {

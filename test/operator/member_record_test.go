@@ -152,8 +152,10 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	previous := shell{t: t, directory: c.directory, binary: previousBinary}
 	previous.enrolMember("first", "first", "--contracts", "100")
 	previous.enrolMember("second", "second", "--contracts", "100")
+	previous.enrolMember("third", "third", "--contracts", "100")
 	c.runCommand("cluster", "backup", "before")
 	previous.runCommand("member", "revoke", "second")
+	previous.runCommand("member", "suspend", "third")
 	replacedKey := c.getMembersByName()["first"].PublicKey
 	c.runCommand("member", "rotate-key", "--directory", "first")
 	for index, node := range cluster.Coordinators {
@@ -177,18 +179,16 @@ func TestRestoreOrdersTheCommandsOfARollingUpgrade(t *testing.T) {
 	for _, backup := range []string{"after", "before"} {
 		c.eraseCoordinators()
 		c.runCommand("cluster", "restore", backup)
-		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["first"].State, backup)
+		members := c.getMembersByName()
+		require.Equal(t, protocol.MemberSuspended, members["first"].State, backup)
+		require.Equal(t, protocol.MemberRevoked, members["second"].State, backup)
+		require.Equal(t, protocol.MemberSuspended, members["third"].State, backup)
 	}
 	var err error
 	if replacedKey.Equal(c.getMembersByName()["first"].PublicKey) {
 		err = fmt.Errorf("key %x is valid again", replacedKey)
 	}
 	knownbug.ExpectFailure(t, "Restoring a backup of 0.4.0 or earlier undoes the key rotations", err)
-	err = nil
-	if state := c.getMembersByName()["second"].State; state != protocol.MemberRevoked {
-		err = fmt.Errorf("the revoked member is %s", state)
-	}
-	knownbug.ExpectFailure(t, "revocations and other changes to members between it and the upgrade", err)
 }
 
 // startPreviousReleaseWithMember starts one coordinator of 0.4.0, and enrols name without a record in the cluster directory.

@@ -1,0 +1,14 @@
+# Restoring a backup of 0.4.0 undid the revocations and suspensions of 0.4.0
+
+**Found by** an independent model that tested the operator's commands.
+
+**How it showed.** A member was revoked with 0.4.0 after a backup. After the upgrade and the restore of that backup, it was active, without a warning.
+
+**Cause.** A restore repeats the records of the commands, and 0.4.0 wrote none.
+
+**Fix.** `cluster wait` and `cluster restart`, which the upgrade needs, record each revocation and each suspension by the operator that has no record.
+That record has no number, so every counted command follows it, and a backup of 0.5.0 includes it.
+
+**Limit.** The [other changes](bug-restore-undoes-rotation-before-upgrade.md) stay unrecorded. A reinvitation that followed a revocation, both with 0.4.0, is one of them.
+
+**Test.** `TestRestoreOrdersTheCommandsOfARollingUpgrade`.
