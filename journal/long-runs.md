@@ -1,4 +1,32 @@
-# Long runs with scheduled rounds
+# Long runs
+
+## Release 0.5.0
+
+Each run used the command in `docs/guarantees.md` on 8 or 9 AMD EPYC cores, beside other jobs on the other cores.
+
+| `FLAGS` | `--rounds 1000 --faults --fault-count 300 --seed 2027` | `--coordinators 5 --rounds 300 --faults --fault-count 150 --seed 2027` | `--rounds 1000 --seed 14` |
+| --- | --- | --- | --- |
+| Commit | `9c137ec` | `9c137ec` | `e3526b0` |
+| Violations | 0 | 0 | 0 |
+| Rounds; faults | 1,000; 320 | 507; 151 | 1,000; none |
+| Merged updates; refusals; residual checks | 239,731; 14,465; 2,284 | 121,379; 7,339; 1,064 | 240,000; 12,537; 1,524 |
+| Longest pause after the loss of one server; after any fault | 2.4 s; 6.3 s | 2.4 s; 6.4 s | |
+| Most consecutive rounds that a member missed | 6 | 9 | 3 |
+| Largest server's memory in the first and last tenth | 138 and 132 MiB | 116 and 113 MiB | 121 and 109 MiB |
+| Largest data directory in the first and last tenth | 26 and 59 MiB | 27 and 51 MiB | 23 and 48 MiB |
+
+`export`, `evidence` and `verify` succeeded during both fault runs, at about version 335. An earlier fault run at `3c34563` had 340 faults and no violation.
+
+**What the fixes cost at the reference size.** `bench --server-cores 4 --links 5-50 --step-seconds 1 --rounds 5` ran alternately on an idle machine with 32 cores.
+Every range overlaps that of 0.4.0. The members are simulated, so this does not measure the agent or the trainer.
+
+| | 0.4.0 (`62ecff2`) | `6ae36bd` |
+| --- | --- | --- |
+| Seconds between versions | 14.11, 14.37, 14.33 | 14.27, 14.29, 14.27 |
+| Servers' CPU seconds per update | 0.074, 0.067, 0.064 | 0.069, 0.067, 0.064 |
+| Largest server's memory, MB | 844, 886, 850 | 871, 845, 852 |
+
+## Release 0.2.0
 
 These runs of 0.2.0 used the command in `docs/guarantees.md`, and shared 8 AMD EPYC cores with each other and with other jobs.
 
