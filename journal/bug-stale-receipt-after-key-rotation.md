@@ -9,4 +9,4 @@
 **Fix.** The state keeps a member's last ten rotated keys. They can only get the answer `stale`, and a new invitation clears them.
 Earlier state formats did not keep rotated keys, so a rotation before the upgrade still has the old effect.
 
-**Test.** `TestStaleReceiptOutlivesKeyRotation`.
+**Test.** `TestStaleReceiptOutlivesKeyRotation`. `TestKeyRotatedBeforeTheUpgradeIsKeptForStaleReceipts` is expected to fail.

@@ -1,12 +1,16 @@
 package round_test
 
 import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestUpgradeReplacesOnlyTheDefaultsOfEarlierReleases(t *testing.T) {
@@ -49,4 +53,25 @@ func TestUpgradeKeepsAMinimumThatTheUnsuspendedMembersReach(t *testing.T) {
 	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
 	state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
 	require.Equal(t, 3, state.GetLastRun().Settings.GetLeastUpdateCount())
+}
+
+// A coordinator answers `stale` to an update of an earlier key only if RotatedKeys has that key.
+func TestKeyRotatedBeforeTheUpgradeIsKeptForStaleReceipts(t *testing.T) {
+	checkRotation := func(formatVersion int) error {
+		state, oldKey, newKey := round.NewState(), createKey("old"), createKey("new")
+		state.ApplyCommand(&round.Command{FormatVersion: formatVersion, Upgrade: &round.Upgrade{}})
+		state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: "firm", ContractCount: 1}}}})
+		state.ApplyCommand(&round.Command{Enrol: &round.Enrol{PublicKey: oldKey}})
+		state.ApplyCommand(&round.Command{RotateKey: &round.RotateKey{OldKey: oldKey, NewKey: newKey}})
+		require.Equal(t, formatVersion, state.FormatVersion)
+		state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
+		member := state.FindMemberByKey(newKey)
+		require.NotNil(t, member)
+		if !slices.ContainsFunc(member.RotatedKeys, func(key ed25519.PublicKey) bool { return slices.Equal(key, oldKey) }) {
+			return fmt.Errorf("RotatedKeys lacks key %x, which was rotated at state format %d", oldKey, formatVersion)
+		}
+		return nil
+	}
+	require.NoError(t, checkRotation(round.ResultFormatVersion))
+	knownbug.ExpectFailure(t, "A resent stale update gets `bad_signature` after a key rotation", checkRotation(round.PolicyFormatVersion))
 }
