@@ -12,3 +12,6 @@ That record has no number, so every counted command follows it, and a backup of 
 **Limit.** The [other changes](bug-restore-undoes-rotation-before-upgrade.md) stay unrecorded. A reinvitation that followed a revocation, both with 0.4.0, is one of them.
 
 **Test.** `TestRestoreOrdersTheCommandsOfARollingUpgrade`.
+
+**Check of the changed test.** An independent model that did not write the change found it stricter. The expected failure for the revoked member became an assertion
+after both restores, a suspended member was added, and no other assertion or limit changed. The same model found [two faults of the fix](bug-restore-repeats-ended-restriction.md).

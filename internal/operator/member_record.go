@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -95,17 +96,19 @@ func (o *Operator) recordRestrictions(ctx context.Context) error {
 		}
 	}
 	actions := map[protocol.MemberState]protocol.MemberAction{protocol.MemberRevoked: protocol.ActionRevoke, protocol.MemberSuspended: protocol.ActionSuspend}
-	var missing memberRecord
+	readHistory := sync.OnceValue(func() restrictionHistory { return o.readRestrictionHistory(ctx) })
 	for _, member := range status.Members {
-		if change := (protocol.MemberChange{Name: member.Name, Action: actions[member.State]}); change.Action != "" && member.SuspensionEnd == 0 && !recorded[change] {
-			change.Reason = member.StateReason
-			missing.Changes = append(missing.Changes, change)
+		change := protocol.MemberChange{Name: member.Name, Action: actions[member.State]}
+		if change.Action == "" || member.SuspensionEnd != 0 || recorded[change] || readHistory().isScreened(member.ID) {
+			continue
+		}
+		change.Reason = member.StateReason
+		record := memberRecord{Time: readHistory().getRestoredTime(member.ID), Changes: []protocol.MemberChange{change}}
+		if err := writeRecord(o.newRecordPath(), record); err != nil {
+			return err
 		}
 	}
-	if missing.Changes == nil {
-		return nil
-	}
-	return writeRecord(o.newRecordPath(), missing)
+	return nil
 }
 
 func (o *Operator) newRecordPath() string {
@@ -113,7 +116,7 @@ func (o *Operator) newRecordPath() string {
 }
 
 func writeRecord(path string, record memberRecord) error {
-	record.FormatVersion, record.Time = memberRecordFormatVersion, identity.GetWallTime()
+	record.FormatVersion, record.Time = memberRecordFormatVersion, cmp.Or(record.Time, identity.GetWallTime())
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err

@@ -86,9 +86,6 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	if lostBlobCount > 0 { // No wait restores them, and a failure would block every restart and replacement.
 		slog.Warn("every coordinator has lost some blobs; see `sparsemerge status`", "lost_blob_count", lostBlobCount)
 	}
-	if err := o.recordRestrictions(ctx); err != nil {
-		slog.Warn("the members' earlier revocations and suspensions are not recorded in the cluster directory", "error", err)
-	}
 	revocations, err := o.Client.GetRevocations(ctx)
 	if err == nil {
 		err = provision.StoreRevocations(o.Directory, o.Cluster, revocations)
@@ -103,6 +100,9 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // authority/ may be kept offline
 			slog.Warn("the coordinators have not received the signed revocations", "error", err)
 		}
+	}
+	if err := o.recordRestrictions(ctx); err != nil {
+		slog.Warn("the members' earlier revocations and suspensions are not recorded in the cluster directory", "error", err)
 	}
 	return nil
 }

@@ -222,6 +222,26 @@ func TestChangeAfterRestoringAnEarlierReleaseOutlastsTheNextRestore(t *testing.T
 	require.Equal(t, protocol.MemberRevoked, c.getMembersByName()["first"].State)
 }
 
+func TestRestoredSuspensionDoesNotOverrideANewerBackup(t *testing.T) {
+	t.Parallel()
+	c := startPreviousReleaseWithMember(t, "reinstated")
+	node := c.cluster.Coordinators[0]
+	previous := shell{t: t, directory: c.directory, binary: node.Binary}
+	previous.runCommand("member", "suspend", "reinstated")
+	previous.runCommand("cluster", "backup", "older")
+	previous.runCommand("member", "reinstate", "reinstated")
+	c.runCommand("cluster", "backup", "newer")
+	node.Binary = clustertest.GetBinary(t)
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "older")
+	c.runCommand("cluster", "wait")
+	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["reinstated"].State)
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "newer")
+	require.Equal(t, protocol.MemberActive, c.getMembersByName()["reinstated"].State)
+}
+
 // lossyTransport loses the response to the first successful command.
 type lossyTransport struct {
 	http.RoundTripper
