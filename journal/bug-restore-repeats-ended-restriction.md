@@ -11,4 +11,6 @@ And after `cluster wait` on coordinators of 0.1.0, a restore turned a suspension
 
 **Cost.** `cluster wait` reads the audit log, for up to 30 s, if a restriction has no record. If that fails, it warns and records every such restriction as current.
 
-**Tests.** `TestRestoredSuspensionDoesNotOverrideANewerBackup` and `TestRestrictionHistoryDistinguishesScreeningFromCommands`.
+That read [caused other faults, and was replaced](bug-wait-depends-on-audit-log.md).
+
+**Tests.** `TestRestoredSuspensionDoesNotOverrideANewerBackup` and `TestAutomaticSuspensionGetsNoRecord`.

@@ -7,7 +7,7 @@
 **Cause.** A restore repeats the records of the commands, and 0.4.0 wrote none.
 
 **Fix.** `cluster wait` and `cluster restart`, which the upgrade needs, record each revocation and each suspension by the operator that has no record.
-That record has no number, so every counted command follows it, and a backup of 0.5.0 includes it.
+That record has [the count of the state that it is derived from](bug-wait-depends-on-audit-log.md), so every later command follows it.
 
 **Limit.** The [other changes](bug-restore-undoes-rotation-before-upgrade.md) stay unrecorded. A reinvitation that followed a revocation, both with 0.4.0, is one of them.
 

@@ -204,7 +204,8 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 		return RestoreSummary{}, err
 	}
 	backup := protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs, KeyRecords: protocol.KeyRecords{}}
-	if err := o.addRecordedChanges(&backup, index.Time); err != nil {
+	changeCount, err := o.addRecordedChanges(&backup, index.Time)
+	if err != nil {
 		return RestoreSummary{}, fmt.Errorf("the state or a record of a change to members is unreadable, so nothing was restored: %w", err)
 	}
 	for _, address := range o.Cluster.ListCoordinators() {
@@ -220,7 +221,7 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 			slog.Warn("the restore is not recorded in the cluster directory; after it, make a new backup and restore no earlier one", "error", err)
 		}
 	})
-	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: len(backup.MemberChanges)}
+	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: changeCount}
 	return summary, o.Client.RestoreBackup(ctx, backup, blobs[1:]...)
 }
 

@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -37,10 +36,12 @@ const (
 // errNotRecorded accompanies a command that has taken effect.
 var errNotRecorded = errors.New("the change has taken effect, but a restore would undo it; repeat the command once the cluster directory is writable")
 
-// stateHeader is the part of a backup's state that orders it among the commands.
+// stateHeader is the part of a backup's state that orders it among the commands, with its members.
 type stateHeader struct {
 	FormatVersion int    `json:"format_version"`
 	CommandCount  uint64 `json:"command_count"`
+	// Members have only the fields that the state and the status share.
+	Members []protocol.MemberStatus `json:"members"`
 }
 
 type memberRecord struct {
@@ -74,39 +75,6 @@ func (o *Operator) sendRecordedCommand(ctx context.Context, record memberRecord,
 	record.IsUnconfirmed = false
 	if err := writeRecord(path, record); err != nil {
 		return fmt.Errorf("%w: %w", errNotRecorded, err)
-	}
-	return nil
-}
-
-// recordRestrictions records the operator's revocations and suspensions that have no record, such as those of 0.4.0.
-// The record has no Number, so it precedes every counted command, and only the restore of an earlier format repeats it.
-func (o *Operator) recordRestrictions(ctx context.Context) error {
-	status, err := o.Client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	records, err := o.readRecords()
-	if err != nil {
-		return err
-	}
-	recorded := map[protocol.MemberChange]bool{}
-	for _, record := range records {
-		for _, change := range record.Changes {
-			recorded[protocol.MemberChange{Name: change.Name, Action: change.Action}] = true
-		}
-	}
-	actions := map[protocol.MemberState]protocol.MemberAction{protocol.MemberRevoked: protocol.ActionRevoke, protocol.MemberSuspended: protocol.ActionSuspend}
-	readHistory := sync.OnceValue(func() restrictionHistory { return o.readRestrictionHistory(ctx) })
-	for _, member := range status.Members {
-		change := protocol.MemberChange{Name: member.Name, Action: actions[member.State]}
-		if change.Action == "" || member.SuspensionEnd != 0 || recorded[change] || readHistory().isScreened(member.ID) {
-			continue
-		}
-		change.Reason = member.StateReason
-		record := memberRecord{Time: readHistory().getRestoredTime(member.ID), Changes: []protocol.MemberChange{change}}
-		if err := writeRecord(o.newRecordPath(), record); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -165,20 +133,29 @@ func (r memberRecord) isRepeatable() bool {
 }
 
 // addRecordedChanges adds to backup the changes that its state lacks, oldest first, and the count of commands to continue from.
-func (o *Operator) addRecordedChanges(backup *protocol.Backup, backupTime time.Time) error {
+// It returns the count of those changes.
+func (o *Operator) addRecordedChanges(backup *protocol.Backup, backupTime time.Time) (changeCount int, _ error) {
 	var state stateHeader
 	if err := json.Unmarshal(backup.State, &state); err != nil {
-		return err
+		return 0, err
 	}
 	records, err := o.readRecords()
 	if err != nil {
-		return err
+		return 0, err
+	}
+	// Otherwise `cluster wait` would record the restored restrictions as later than a newer backup, which may have their end.
+	if err := o.writeRestrictions(state, records, backupTime); err != nil {
+		slog.Warn("the backup's revocations and suspensions are not recorded in the cluster directory", "error", err)
 	}
 	backup.RunSettings, backup.CommandCount = map[protocol.RunID]protocol.RunSettings{}, state.CommandCount+restoreCountStep
+	contractCounts := map[string]uint32{}
 	for _, record := range records {
 		backup.CommandCount = max(backup.CommandCount, record.Number+restoreCountStep)
 		if record.isInBackup(state, backupTime) {
 			continue
+		}
+		for _, change := range record.Changes {
+			contractCounts[change.Name] = cmp.Or(change.ContractCount, contractCounts[change.Name])
 		}
 		if record.IsUnconfirmed {
 			slog.Warn("a command since the backup got no response; check its members or settings after the restore", "time", record.Time,
@@ -189,5 +166,28 @@ func (o *Operator) addRecordedChanges(backup *protocol.Backup, backupTime time.T
 			maps.Copy(backup.RunSettings, record.RunSettings)
 		}
 	}
-	return nil
+	changeCount = len(backup.MemberChanges)
+	backup.MemberChanges = addMissingInvitations(state, backup.MemberChanges, contractCounts)
+	return changeCount, nil
+}
+
+// addMissingInvitations inserts an invitation before the first change to each member that state lacks, unless that change adds it.
+// The member's own first invitation may have no record, or an unconfirmed one.
+func addMissingInvitations(state stateHeader, changes []protocol.MemberChange, contractCounts map[string]uint32) (completed []protocol.MemberChange) {
+	exists := map[string]bool{}
+	for _, member := range state.Members {
+		exists[member.Name] = true
+	}
+	for _, change := range changes {
+		addsMember := change.Action == protocol.ActionInvalidateKey && change.ContractCount > 0
+		if !exists[change.Name] && !addsMember {
+			if contractCounts[change.Name] == 0 {
+				slog.Warn("neither the backup nor a record has the member's contract count, so it is 1; pass --contracts with --reinvite", "member", change.Name)
+			}
+			completed = append(completed, protocol.MemberChange{Name: change.Name, Action: protocol.ActionInvalidateKey, ContractCount: max(contractCounts[change.Name], 1)})
+		}
+		exists[change.Name] = true
+		completed = append(completed, change)
+	}
+	return completed
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -64,29 +65,35 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 
 // WaitUntilHealthy waits until every coordinator of the cluster file serves linearizable reads and knows every
 // aggregator as healthy from a heartbeat after this call. The cluster then tolerates the loss of a node.
-// It stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore,
-// and signs them if the directory has the authority's key. It also records the members' restrictions that have no record.
+// It also calls updateDirectory. That can take long, so the check that decides the result follows it.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
-	start := time.Now()
-	var lostBlobCount int
 	err := waitUntilSuccess(ctx, func() error {
-		elapsed := time.Since(start)
-		lostBlobCount = 0
-		for _, report := range o.probeReplicas(ctx) {
-			lostBlobCount = max(lostBlobCount, report.Replica.LostBlobCount)
-			if err := o.checkReplica(ctx, report, elapsed); err != nil {
-				return fmt.Errorf("coordinator %d at %s: %w", report.Replica.ID, report.Replica.Address, err)
-			}
+		if _, err := o.checkReplicas(ctx, math.MaxInt64); err != nil {
+			return err
 		}
-		return nil
+		return o.updateDirectory(ctx)
 	})
 	if err != nil {
 		return err
 	}
-	if lostBlobCount > 0 { // No wait restores them, and a failure would block every restart and replacement.
-		slog.Warn("every coordinator has lost some blobs; see `sparsemerge status`", "lost_blob_count", lostBlobCount)
-	}
+	start := time.Now()
+	return waitUntilSuccess(ctx, func() error {
+		lostBlobCount, err := o.checkReplicas(ctx, time.Since(start))
+		if lostBlobCount > 0 { // No wait restores them, and a failure would block every restart and replacement.
+			slog.Warn("every coordinator has lost some blobs; see `sparsemerge status`", "lost_blob_count", lostBlobCount)
+		}
+		return err
+	})
+}
+
+// updateDirectory stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore,
+// and signs them if the directory has the authority's key. It also records the members' restrictions that have no record.
+// It returns only client.ErrUnreachable, and logs the errors that no retry resolves.
+func (o *Operator) updateDirectory(ctx context.Context) error {
 	revocations, err := o.Client.GetRevocations(ctx)
+	if errors.Is(err, client.ErrUnreachable) {
+		return err
+	}
 	if err == nil {
 		err = provision.StoreRevocations(o.Directory, o.Cluster, revocations)
 	}
@@ -97,14 +104,30 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 		if err = o.signRevocations(revocations); err == nil {
 			_, err = o.Client.GetRevocations(ctx) // delivers the signatures to a coordinator, whose peers copy them
 		}
+		if errors.Is(err, client.ErrUnreachable) {
+			return err
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // authority/ may be kept offline
 			slog.Warn("the coordinators have not received the signed revocations", "error", err)
 		}
 	}
-	if err := o.recordRestrictions(ctx); err != nil {
+	if err = o.recordRestrictions(ctx); errors.Is(err, client.ErrUnreachable) {
+		return err
+	}
+	if err != nil {
 		slog.Warn("the members' earlier revocations and suspensions are not recorded in the cluster directory", "error", err)
 	}
 	return nil
+}
+
+func (o *Operator) checkReplicas(ctx context.Context, maximumSilence time.Duration) (lostBlobCount int, _ error) {
+	for _, report := range o.probeReplicas(ctx) {
+		lostBlobCount = max(lostBlobCount, report.Replica.LostBlobCount)
+		if err := o.checkReplica(ctx, report, maximumSilence); err != nil {
+			return 0, fmt.Errorf("coordinator %d at %s: %w", report.Replica.ID, report.Replica.Address, err)
+		}
+	}
+	return lostBlobCount, nil
 }
 
 func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaReport, maximumSilence time.Duration) error {

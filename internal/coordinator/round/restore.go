@@ -87,14 +87,22 @@ func (s *State) repeatKeyRotation(member *Member, record protocol.KeyRecord, log
 	log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", record.PublicKey)})
 }
 
-// repeatMemberChange skips a change that the state refuses, because the backup lacks the member or includes the change.
+// repeatMemberChange skips only a malformed change, which no cluster has confirmed. An invitation precedes every other change
+// to a member that the backup lacks.
 func (s *State) repeatMemberChange(change protocol.MemberChange, command *Command, log auditor) {
+	member := s.membersByName[change.Name]
+	if member != nil && member.State == protocol.MemberRevoked && (change.Action == protocol.ActionSuspend || change.Action == protocol.ActionReinstate) {
+		// The reinvitation before change has no record. The member stays revoked, and change applies to its next invitation.
+		member.EnrolsSuspended = change.Action == protocol.ActionSuspend
+		log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: fmt.Sprintf("%s from the next invitation", change.Action)})
+		return
+	}
 	var repeated operation = (*ChangeMember)(&change)
 	if change.Action == protocol.ActionInvalidateKey {
 		// The original invitation may have been used, so this one has no token and has expired. It adds a member that the
 		// backup lacks, so that the later changes to that member apply.
 		repeated = &Invite{Invitations: []protocol.InvitationRequest{{
-			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: command.Time, Reinvite: s.membersByName[change.Name] != nil,
+			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: command.Time, Reinvite: member != nil,
 		}}}
 	}
 	if outcome, err := repeated.computeDecision(s, command); err == nil && outcome.effect != nil {

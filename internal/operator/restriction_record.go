@@ -1,0 +1,85 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"strings"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
+)
+
+// format1ScreeningReason is in the reason of each automatic suspension of state format 1, which has no SuspensionEnd.
+// The coordinators' upgrade of that format applies the same test.
+const format1ScreeningReason = " in several rounds: the last has "
+
+// recordRestrictions records the cluster's revocations and suspensions that have no record, such as those of 0.4.0.
+func (o *Operator) recordRestrictions(ctx context.Context) error {
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	records, err := o.readRecords()
+	if err != nil {
+		return err
+	}
+	// GetBackup pins blobs for some minutes, so it is called only if the status has a restriction without a record.
+	current := stateHeader{FormatVersion: countingStateFormat, CommandCount: math.MaxUint64, Members: status.Members}
+	if len(current.listUnrecordedRestrictions(records, time.Time{})) == 0 {
+		return nil
+	}
+	backupTime := identity.GetWallTime()
+	backup, err := o.Client.GetBackup(ctx)
+	if err != nil {
+		return err
+	}
+	var state stateHeader
+	if err := json.Unmarshal(backup.State, &state); err != nil {
+		return err
+	}
+	return o.writeRestrictions(state, records, backupTime)
+}
+
+// writeRestrictions records the restrictions of state that records lack. The record has the count and the time of state,
+// so it precedes every command that state lacks, and only the restore of an earlier backup repeats it.
+func (o *Operator) writeRestrictions(state stateHeader, records []memberRecord, backupTime time.Time) error {
+	changes := state.listUnrecordedRestrictions(records, backupTime)
+	if len(changes) == 0 {
+		return nil
+	}
+	return writeRecord(o.newRecordPath(), memberRecord{Number: state.CommandCount, Time: backupTime.Add(-time.Nanosecond), Changes: changes})
+}
+
+// listUnrecordedRestrictions returns the operator's revocations and suspensions in s that do not result from the records up to s.
+func (s stateHeader) listUnrecordedRestrictions(records []memberRecord, backupTime time.Time) (changes []protocol.MemberChange) {
+	isRevoked, isSuspended := map[string]bool{}, map[string]bool{}
+	for _, record := range records {
+		if !record.isInBackup(s, backupTime) || !record.isRepeatable() {
+			continue
+		}
+		for _, change := range record.Changes {
+			switch change.Action {
+			case protocol.ActionRevoke, protocol.ActionInvalidateKey:
+				isRevoked[change.Name] = change.Action == protocol.ActionRevoke
+			case protocol.ActionSuspend, protocol.ActionReinstate:
+				isSuspended[change.Name] = change.Action == protocol.ActionSuspend
+			}
+		}
+	}
+	for _, member := range s.Members {
+		isAutomatic := member.SuspensionEnd != 0 || (s.FormatVersion == 1 && strings.Contains(member.StateReason, format1ScreeningReason))
+		change := protocol.MemberChange{Name: member.Name, ContractCount: member.ContractCount, Reason: member.StateReason}
+		switch {
+		case member.State == protocol.MemberRevoked && !isRevoked[member.Name]:
+			change.Action = protocol.ActionRevoke
+		case member.State == protocol.MemberSuspended && !isSuspended[member.Name] && !isAutomatic:
+			change.Action = protocol.ActionSuspend
+		default:
+			continue
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
