@@ -2,6 +2,7 @@
 
 import json
 import math
+import time
 
 import pytest
 import torch
@@ -12,6 +13,9 @@ from tiny_models import create_model
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
 from sparsemerge.training.public_loss import compute_public_loss
+
+# An agent takes a trainer for idle 10 s after the duration of its previous task.
+SILENCE_SECONDS = 15
 
 
 def run_step(model, optimizer):
@@ -63,6 +67,27 @@ def test_member_that_misses_the_finished_task_gets_the_result(consortium, base_d
     finished_run = consortium.run_command("status")["runs"][0]
     assert member.result_version == member.final_task.version == finished_run["version"]
     check_equal_logits(model, load_export(consortium, base_directory, torch.float32))
+
+
+def test_result_awaits_a_trainer_that_evaluates_an_earlier_version(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=1)
+    optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
+    client, states = AgentClient(member_directory), []
+
+    def evaluate():
+        if not states:  # Version 0 is evaluated after the only submission.
+            wait_until(lambda: client.observe_status()["run_state"] == "finished")
+            time.sleep(SILENCE_SECONDS)
+            states.append(client.observe_status()["readiness"])
+        return compute_loss(model)
+
+    with sparsemerge.Member(member_directory) as member:
+        for current_round in member.iterate_rounds(model, evaluate=evaluate):
+            for _ in current_round.iterate_steps():
+                run_step(model, optimizer)
+
+    assert states == ["preparing"]
 
 
 def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, base_directory, monkeypatch):

@@ -123,6 +123,10 @@ class AgentClient:
         """Returns the agent's view of the round, and its counters."""
         return self._send_request("GET", "/v1/status")
 
+    def observe_status(self) -> dict[str, Any]:
+        """Returns what get_status does, without making rounds wait for this trainer."""
+        return self._send_request("GET", "/v1/status", query={"observer": ""})
+
     def get_vector(
         self, name: str, run_id: str, minimum_version: int, is_needed: Callable[[int], bool]
     ) -> Vector | None:

@@ -15,6 +15,7 @@ from peft import PeftModel
 from tqdm import tqdm
 
 from sparsemerge.agent.client import Task
+from sparsemerge.agent.evaluation_announcement import announce_evaluation
 from sparsemerge.agent.prefetch import START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
@@ -158,7 +159,8 @@ class RoundLoop:
             version, values = self._pipeline.take_vectors()[VERSION]
         self._layout.load_values(values)
         self._agent.announce_preparation()  # The cluster then waits for this report before it selects the result.
-        self._evaluator.evaluate_version(version, is_last=True)
+        with self._announce_evaluation():
+            self._evaluator.evaluate_version(version, is_last=True)
         self.final_version = version
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
@@ -297,5 +299,9 @@ class RoundLoop:
     def _evaluate_version(self, version: int, values: torch.Tensor) -> None:
         trained_values = self._layout.get_values()
         self._layout.load_values(values)
-        self._evaluator.evaluate_version(version)
+        with self._announce_evaluation():
+            self._evaluator.evaluate_version(version)
         self._layout.load_values(trained_values)
+
+    def _announce_evaluation(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext() if get_rank() else announce_evaluation(self._agent.get_connection().client)
