@@ -6,6 +6,6 @@
 
 **Cause.** The agent answers `POST /v1/evaluation` after at most 2 s, and the trainer's next request, for the result, made it idle at once.
 
-**Fix.** In a finished run the agent reports `preparing` while it sends a loss, which takes at most 2 minutes.
+**Fix.** In a finished run the agent reports `preparing` while it sends a loss. That took at most 2 minutes, until [that limit was removed](bug-outage-drops-last-loss.md).
 
 **Test.** `TestMemberIsNotIdleBeforeItsLastEvaluationIsDelivered`.

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -65,6 +67,7 @@ type Client struct {
 	viewAddresses sync.Map
 	cache         cacheSelection
 	speeds        *speedMonitor
+	searches      singleflight.Group
 	// requiredLink is the value of protocol.ParameterRequiredLink.
 	requiredLink atomic.Pointer[float64]
 
@@ -118,7 +121,11 @@ func (c *Client) getAddress() string {
 	return c.current
 }
 
-// reportFailure moves on to the next coordinator, unless a concurrent call already has.
+func (c *Client) getFirstStallTimeout() time.Duration {
+	return initialStallTimeout + c.config.ExtraStallTime
+}
+
+// reportFailure moves on to the coordinator that a search has found, or else to the next, unless a concurrent call already has.
 func (c *Client) reportFailure(address string, err error) {
 	c.viewAddresses.Clear()
 	if errors.Is(err, errStalled) { // After a NAT has lost its table, each idle connection would cost another stall timeout.
@@ -129,14 +136,17 @@ func (c *Client) reportFailure(address string, err error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.viewCount = 0; c.current == address {
+	c.viewCount = 0
+	if found, isFound := errors.AsType[*replicaFoundError](err); isFound && slices.Contains(c.coordinators, found.address) {
+		c.current = found.address
+	} else if c.current == address {
 		c.current = c.coordinators[(slices.Index(c.coordinators, address)+1)%len(c.coordinators)]
 	}
 }
 
 // recordTransfer reports whether the client has left the server of path, because its transfers are a stall timeout behind.
 func (c *Client) recordTransfer(path transferPath, added transfer) (hasLeft bool) {
-	if !c.speeds.addTransfer(path, added, initialStallTimeout+c.config.ExtraStallTime) {
+	if !c.speeds.addTransfer(path, added, c.getFirstStallTimeout()) {
 		return false
 	}
 	c.mutex.Lock()
@@ -151,9 +161,9 @@ func (c *Client) recordTransfer(path transferPath, added transfer) (hasLeft bool
 }
 
 // retryAttempts calls attempt until it succeeds or is conclusively refused. The stall timeout doubles after each stall, so that
-// a paused replica is left quickly and a congested link still makes progress.
+// a paused replica is left quickly and a congested link still makes progress. searchDuringSilence ends a long stall after an outage.
 func (c *Client) retryAttempts(ctx context.Context, attempt func(address string, stallTimeout time.Duration) error) error {
-	stallTimeout := initialStallTimeout + c.config.ExtraStallTime
+	stallTimeout := c.getFirstStallTimeout()
 	var lastError error
 	outdated := map[string]bool{}
 	for attemptCount := 1; ; attemptCount++ {
@@ -179,8 +189,12 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 			stallTimeout = min(2*stallTimeout, maximumStallTimeout)
 		}
 		interval := min(time.Duration(attemptCount)*20*time.Millisecond, fastRetryInterval)
-		if attemptCount > fastAttemptCount {
+		// Without an attempt limit, only one attempt of each pass over the replicas is slow, which bounds the time to reach a working one.
+		if attemptCount > fastAttemptCount && (c.config.AttemptLimit > 0 || attemptCount%len(c.GetCoordinators()) == 0) {
 			interval = slowRetryInterval
+		}
+		if _, isFound := errors.AsType[*replicaFoundError](err); isFound && ctx.Err() == nil {
+			continue
 		}
 		if !wait.SleepForDuration(ctx, interval/2+rand.N(interval)) {
 			if lastError == nil {

@@ -80,6 +80,7 @@ func (c *Client) GetRequiredLink() float64 {
 
 func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) request {
 	message := newRequest(protocol.RouteView)
+	message.isView = true
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
 	if mbit := c.GetRequiredLink(); mbit > 0 {
 		message.path += fmt.Sprintf("&%s=%f", protocol.ParameterRequiredLink, mbit)

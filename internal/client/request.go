@@ -27,6 +27,7 @@ type request struct {
 	offset         int64
 	isDownload     bool
 	isForCache     bool
+	isView         bool
 	// onResponse, if set, receives the header of a successful response and the time since the attempt got its connection.
 	onResponse func(header http.Header, duration time.Duration)
 }
@@ -63,11 +64,27 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 	}
 	timer.restartTimeout()
 	defer timer.stopTimeout()
+	searchContext, endSearch := context.WithCancel(ctx)
+	defer endSearch()
+	if stallTimeout > c.getFirstStallTimeout() && c.config.AttemptLimit == 0 && !message.isForCache {
+		go c.searchDuringSilence(searchContext, address, timer)
+	}
 	var connectionTime time.Time
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		TLSHandshakeStart: func() { timer.restartTimeout() },
-		GotConn:           func(httptrace.GotConnInfo) { connectionTime = time.Now(); timer.restartTimeout() },
-		Got1xxResponse:    func(int, textproto.MIMEHeader) error { timer.restartTimeout(); return nil },
+		GotConn: func(httptrace.GotConnInfo) {
+			connectionTime = time.Now()
+			// On a slow link, the first TLS record of a large response takes longer than the view of a search.
+			if timer.restartTimeout(); message.method == http.MethodGet && !message.isView {
+				endSearch()
+			}
+		},
+		Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			if timer.restartTimeout(); message.contentSize > 0 { // An upload cannot resume, so it keeps its whole timeout once it has begun.
+				endSearch()
+			}
+			return nil
+		},
 	})
 	response, err := c.roundTrip(traced, address, message) //nolint:bodyclose // watchedBody closes it.
 	if err != nil {

@@ -48,6 +48,14 @@ func (t *stallTimer) stopTimeout() {
 	t.timer.Stop()
 }
 
+// isSilentFor reports whether the request has received nothing for duration, although no download has delayed it.
+func (t *stallTimer) isSilentFor(duration time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	downloadTime := t.getDownloadTime()
+	return !t.startTime.IsZero() && time.Since(t.startTime) >= duration && (downloadTime == nil || time.Since(*downloadTime) >= duration)
+}
+
 func (t *stallTimer) handleExpiry() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

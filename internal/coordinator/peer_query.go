@@ -28,6 +28,8 @@ type peerState struct {
 	Preparing []uint32 `json:"preparing"`
 	// ServingIDs lists, on the leader only, the replicas that it reaches. No other one can serve members.
 	ServingIDs []uint64 `json:"serving_ids,omitempty"`
+	// IsReconnecting is the result of contactTracker.isReconnecting.
+	IsReconnecting bool `json:"is_reconnecting,omitempty"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -45,7 +47,7 @@ func (c *coordinator) getPeerState() peerState {
 		}
 	})
 	ready, preparing := c.contacts.listMembers(cycle)
-	state := peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing}
+	state := peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing, IsReconnecting: c.contacts.isReconnecting(time.Now())}
 	if status := c.node.GetStatus(); status.Leader == status.ID {
 		for _, voter := range status.Voters {
 			if voter.Reachable {

@@ -80,7 +80,9 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error
 			return err
 		}
 		command, interval := round.RecordResult{Run: id}, time.Since(lastPoll)
-		lastPoll = time.Now()
+		if lastPoll = time.Now(); areMembersReconnecting(peers) { // No timeout of the wait runs meanwhile.
+			interval = 0
+		}
 		var isPending, isOver bool
 		c.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.

@@ -96,6 +96,11 @@ func (c *coordinator) runTask(ctx context.Context, work task) {
 func (c *coordinator) probeQuorum(ctx context.Context) error {
 	err := c.waitForReadIndex(ctx, barrierTimeout)
 	isConnected, isLeader := err == nil, c.node.IsLeader()
+	if isConnected {
+		var hasRun bool
+		c.machine.readState(func(state *round.State) { hasRun = state.GetLastRun() != nil })
+		c.contacts.recordQuorum(time.Now(), len(c.node.GetStatus().Voters), hasRun)
+	}
 	wasConnected, wasLeader := c.isConnected.Swap(isConnected), c.wasLeader.Swap(isLeader)
 	if isConnected != wasConnected || isLeader != wasLeader {
 		c.machine.wakeWatchers()

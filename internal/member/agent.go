@@ -69,6 +69,8 @@ type agent struct {
 	discardCount atomic.Int64
 	// pendingEvaluationCount counts the losses that are being sent to the cluster.
 	pendingEvaluationCount atomic.Int64
+	// isEvaluationCanceled holds from a canceled report until the next loss or request for a result.
+	isEvaluationCanceled atomic.Bool
 
 	// finishedTask is the last task of a finished run that this process has issued.
 	finishedTask atomic.Pointer[Task]
@@ -87,7 +89,7 @@ type agent struct {
 	needsLongerRounds atomic.Bool
 	download          atomic.Pointer[DownloadProgress]
 	changes           wait.Broadcaster
-	// readinessChanges wakes only pollView, so a failing catch-up does not cut its own retry interval short.
+	// readinessChanges wakes only pollView and waitForEvaluations, so a failing catch-up does not cut its own retry interval short.
 	readinessChanges wait.Broadcaster
 
 	// localTime is the time in which downloadView has not waited for the cluster. runMutex guards it and link.

@@ -89,6 +89,9 @@ func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, select
 	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
 		return run, selected, false, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
 	}
+	if err := a.waitForEvaluations(request.Context()); err != nil {
+		return run, selected, false, err
+	}
 	if selected, err = a.cluster.WaitForResult(request.Context(), run); err != nil {
 		return run, selected, false, convertMissingRun(run, err)
 	}

@@ -40,11 +40,8 @@ const (
 	maximumSocketPathLength = 103
 	maximumRequestSize      = 64 << 10
 
-	pollTimeout = 20 * time.Second
-	// The trainer waits for its evaluation's delivery for evaluationReplyTimeout; the agent goes on until evaluationTimeout.
-	evaluationReplyTimeout = 2 * time.Second
-	evaluationTimeout      = 2 * time.Minute
-	shutdownTimeout        = time.Minute
+	pollTimeout     = 20 * time.Second
+	shutdownTimeout = time.Minute
 )
 
 // EvaluationRequest is the trainer's loss for one version of a run.
@@ -240,43 +237,4 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(result) // The trainer repeats a request whose response it did not get.
-}
-
-// forwardEvaluation reports an evaluation to the cluster. Evaluations are recomputable, so they are not stored, and
-// neither an outage nor a refusal by the cluster stops the trainer.
-func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest) error {
-	if err := request.ValidateFields(); err != nil {
-		return err
-	}
-	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
-		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
-	}
-	if view := a.view.Load(); !request.IsPublic && readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired() && (view == nil || !view.Privacy.IsRequired()) {
-		return protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only losses on public text, with is_public")
-	}
-	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
-		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
-	}
-	guardedContext, endGuard := a.guardTransfer(ctx)
-	if a.isHeld() {
-		endGuard(nil)
-		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
-	}
-	done := make(chan struct{})
-	a.pendingEvaluationCount.Add(1)
-	go func() {
-		defer close(done)
-		defer a.pendingEvaluationCount.Add(-1)
-		defer endGuard(nil)
-		reportContext, cancel := context.WithTimeout(guardedContext, evaluationTimeout)
-		defer cancel()
-		if err := a.cluster.ReportEvaluation(reportContext, request.Run, request.Evaluation); err != nil {
-			a.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
-		}
-	}()
-	select {
-	case <-done:
-	case <-time.After(evaluationReplyTimeout):
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 """The requests of all of a member's processes to its one agent."""
 
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import Callable
@@ -12,7 +13,9 @@ from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
 from sparsemerge.agent.progress import show_downloads
 from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME
 from sparsemerge.errors import RevokedError
+from sparsemerge.privacy.withdrawal import DISCARD_REQUEST_FILE_NAME
 from sparsemerge.training.processes import run_on_main
 
 logger = logging.getLogger(__name__)
@@ -44,6 +47,7 @@ class SharedAgent:
         self._connection: AgentConnection | None = None
         self._hold = UpdateHold(member_directory)
         self.monitor: ContractMonitor | None = None
+        self._repeat_last_report: Callable[[], None] | None = None
         run_on_main(self._open_connection)
 
     def close(self) -> None:
@@ -80,8 +84,17 @@ class SharedAgent:
         run_on_main(self._client.announce_preparation)
 
     def wait_for_result(self, run_id: str) -> dict[str, Any]:
-        """Returns the agent's description of the version that a finished run delivers."""
-        return run_on_main(lambda: self._repeat_request(lambda: self._client.get_result(run_id)))
+        """Returns the agent's description of the version that a finished run delivers.
+
+        Each attempt follows the loss of the last version, which a restarted agent has lost and a hold cancels.
+        """
+
+        def send_request() -> dict[str, Any]:
+            if self._repeat_last_report:
+                self._repeat_last_report()
+            return self._client.get_result(run_id)
+
+        return run_on_main(lambda: self._repeat_request(send_request))
 
     def wait_for_next_run(self, final_task: Task) -> None:
         """Waits until `final_task` is not the last task any more."""
@@ -98,6 +111,7 @@ class SharedAgent:
 
     def wait_for_task(self) -> Task:
         """Returns the first task. training.pipeline gets the later ones."""
+        self._repeat_last_report = None  # The caller may have withdrawn a contract since.
         self._hold.release()
         return self._wait_on_main(lambda: self.get_connection().wait_for_task(None, self.resolve_change))
 
@@ -108,10 +122,17 @@ class SharedAgent:
             with contextlib.suppress(ObsoleteTaskError):
                 self._client.report_evaluation(task, loss, base_loss, is_public)
 
+        def repeat_report(restriction_times: list[int | None]) -> None:
+            if self.monitor:
+                self.monitor.check_contracts()
+            if self._list_restriction_times() == restriction_times:
+                send_request()
+
         def check_and_send() -> None:
             if self.monitor:
                 self.monitor.check_contracts()
             if is_awaited:
+                self._repeat_last_report = functools.partial(repeat_report, self._list_restriction_times())
                 send_request()
             else:  # It is not repeated, because a contract could be withdrawn meanwhile.
                 run_in_background(send_request)
@@ -132,6 +153,16 @@ class SharedAgent:
     def _open_connection(self) -> None:
         self._connection = AgentConnection(self._client.member_directory)
         self._hold.acquire()
+
+    def _list_restriction_times(self) -> list[int | None]:
+        """Returns the modification times of the files whose change makes the agent cancel a report."""
+        times: list[int | None] = []
+        for name in (DISCARD_REQUEST_FILE_NAME, EXCLUSIONS_FILE_NAME):
+            try:
+                times.append((self._client.member_directory / name).stat().st_mtime_ns)
+            except FileNotFoundError:
+                times.append(None)
+        return times
 
     def _repeat_request(self, send_request: Callable[[], Result]) -> Result:
         return self.get_connection().repeat_request(send_request)

@@ -1,0 +1,90 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// evaluationReplyTimeout is how long the trainer waits for the delivery of its evaluation.
+const evaluationReplyTimeout = 2 * time.Second
+
+var errHeldOutLossRefused = protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only losses on public text, with is_public")
+
+// forwardEvaluation reports an evaluation to the cluster, and repeats that through an outage of any length. Evaluations are
+// recomputable, so they are not stored, and neither an outage nor a refusal by the cluster stops the trainer.
+func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest) error {
+	if err := request.ValidateFields(); err != nil {
+		return err
+	}
+	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
+		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
+	}
+	needsPrivateRun := !request.IsPublic && readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired()
+	if view := a.view.Load(); needsPrivateRun && view != nil && !view.Privacy.IsRequired() {
+		return errHeldOutLossRefused
+	}
+	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
+	}
+	guardedContext, endGuard := a.guardTransfer(ctx)
+	if a.isHeld() {
+		endGuard(nil)
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
+	}
+	done := make(chan error, 1)
+	a.isEvaluationCanceled.Store(false)
+	a.pendingEvaluationCount.Add(1)
+	go func() {
+		err := a.sendEvaluation(guardedContext, request, needsPrivateRun)
+		if err != nil {
+			a.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
+			if guardedContext.Err() != nil {
+				a.isEvaluationCanceled.Store(true)
+			}
+		}
+		endGuard(nil)
+		a.pendingEvaluationCount.Add(-1)
+		a.readinessChanges.NotifySubscribers()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if errors.Is(err, errHeldOutLossRefused) {
+			return err
+		}
+	case <-time.After(evaluationReplyTimeout):
+	}
+	return nil
+}
+
+// sendEvaluation first waits for a view if needsPrivateRun, because an agent that has started during an outage has none.
+func (a *agent) sendEvaluation(ctx context.Context, request EvaluationRequest, needsPrivateRun bool) error {
+	if needsPrivateRun {
+		if !a.waitUntil(ctx, func() bool { return a.view.Load() != nil }) {
+			return context.Cause(ctx)
+		}
+		if view := a.view.Load(); view.Run != request.Run || !view.Privacy.IsRequired() {
+			return errHeldOutLossRefused
+		}
+	}
+	return a.cluster.ReportEvaluation(ctx, request.Run, request.Evaluation)
+}
+
+// waitForEvaluations precedes a request for a result, which the cluster may take for an abstention. It fails once after a
+// report was canceled, so that the trainer can check its contracts and submit the loss again.
+func (a *agent) waitForEvaluations(ctx context.Context) error {
+	for changed := a.readinessChanges.GetChannel(); a.pendingEvaluationCount.Load() > 0; changed = a.readinessChanges.GetChannel() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if a.isEvaluationCanceled.Swap(false) {
+		return protocol.NewRefusal(protocol.CodeUnavailable, "the last loss was not delivered; submit it again unless a contract was withdrawn, and repeat this request")
+	}
+	return nil
+}

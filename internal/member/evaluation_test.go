@@ -1,0 +1,114 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+)
+
+// outageFixture is an agent in simulated time. Its cluster takes a second to record a loss, and nothing before outageEnd.
+type outageFixture struct {
+	*agent
+	t         *testing.T
+	run       protocol.RunID
+	outageEnd time.Time
+
+	mutex sync.Mutex
+	// requestNames has the last path element of each completed request, except views.
+	requestNames []string
+}
+
+func newOutageFixture(t *testing.T, outage time.Duration) *outageFixture {
+	f := &outageFixture{t: t, run: protocol.NewRunID(), outageEnd: time.Now().Add(outage)}
+	cluster := client.NewClient(client.Config{HTTP: &http.Client{Transport: f}, Coordinators: []string{"coordinator"}})
+	f.agent = &agent{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), cluster: cluster}
+	f.state.Store(&state{Run: runState{ID: f.run, Version: &heldVersion{Number: 1}}})
+	return f
+}
+
+func (f *outageFixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	if time.Now().Before(f.outageEnd) {
+		return nil, syscall.ECONNREFUSED
+	}
+	recorder, name := httptest.NewRecorder(), path.Base(request.URL.Path)
+	if name == "view" {
+		err := json.NewEncoder(recorder).Encode(protocol.View{Run: f.run, RunState: protocol.RunFinished})
+		return recorder.Result(), err
+	}
+	if request.Method == http.MethodPost {
+		time.Sleep(time.Second)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.requestNames = append(f.requestNames, name)
+	_, err := recorder.WriteString("{}")
+	return recorder.Result(), err
+}
+
+func (f *outageFixture) submitLoss() {
+	request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
+	require.NoError(f.t, f.forwardEvaluation(f.t.Context(), request))
+}
+
+func (f *outageFixture) requestResult() error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Hour)
+	defer cancel()
+	_, _, _, err := f.waitForResult(httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/result?run_id="+f.run.String(), nil))
+	return err
+}
+
+func TestLossPrecedesTheRequestForTheResultAfterALongOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newOutageFixture(t, 5*time.Minute)
+		f.submitLoss()
+		require.NoError(t, f.requestResult())
+		require.Equal(t, []string{"evaluations", "result"}, f.requestNames)
+	})
+}
+
+func TestRestrictionCancelsALossAndFailsOneRequestForTheResult(t *testing.T) {
+	for _, name := range []string{pendingScanFileName, discardRequestFileName} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newOutageFixture(t, 5*time.Minute)
+			f.submitLoss()
+			time.Sleep(3 * time.Minute)
+			require.NoError(t, os.WriteFile(filepath.Join(f.directory, name), nil, 0o600))
+			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()), name)
+			require.NoError(t, f.requestResult())
+			require.Equal(t, []string{"result"}, f.requestNames, name)
+		})
+	}
+}
+
+func TestAgentWithoutAViewSendsTheLossOfAMemberWithABudgetOnlyInAPrivateRun(t *testing.T) {
+	for epsilon, expected := range map[float64][]string{0: {"result"}, 8: {"evaluations", "result"}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newOutageFixture(t, 0)
+			ledger := []byte(`{"format_version":2,"budget_source":"member"}`)
+			require.NoError(t, os.WriteFile(filepath.Join(f.directory, privacyLedgerFileName), ledger, 0o600))
+			require.True(t, readPrivacyStatus(f.directory, f.state.Load()).isAlwaysRequired())
+			f.submitLoss()
+			view := &timedView{}
+			view.Run, view.Privacy.Epsilon = f.run, epsilon
+			f.view.Store(view)
+			f.changes.NotifySubscribers()
+			require.NoError(t, f.requestResult())
+			require.Equal(t, expected, f.requestNames)
+		})
+	}
+}
