@@ -21,7 +21,8 @@ const (
 )
 
 // newResultHandler records a result at its first request, so that every evaluation until then counts. The recording
-// outlasts the request, so that a repeated request does not restart its timeouts.
+// outlasts the request, so that a repeated request does not restart its timeouts. It serves all callers, and so does
+// not depend on the first one's key.
 func (c *coordinator) newResultHandler() handler {
 	var recordings singleflight.Group
 	return func(call *apiCall) (any, error) {
@@ -38,7 +39,7 @@ func (c *coordinator) newResultHandler() handler {
 			return nil, err
 		}
 		select {
-		case outcome := <-recordings.DoChan(id.String(), func() (any, error) { return nil, c.recordResult(context.WithoutCancel(ctx), id) }):
+		case outcome := <-recordings.DoChan(id.String(), func() (any, error) { return nil, c.recordResult(context.Background(), id) }):
 			if outcome.Err != nil {
 				return nil, outcome.Err
 			}
