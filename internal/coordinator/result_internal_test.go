@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestEvaluationWaitEnds(t *testing.T) {
@@ -51,4 +53,18 @@ func TestPreparingMemberThatHasSkippedEvaluationIsAwaitedForAMinute(t *testing.T
 func TestPauseOfTheReplicaDoesNotEndTheEvaluationWait(t *testing.T) {
 	wait := newEvaluationWait(1, time.Minute)
 	require.False(t, wait.addPoll(time.Hour, nil, map[uint32]bool{1: true}, 1))
+}
+
+func TestEvaluationWaitOutlastsTheStallTimeoutOfARunningMember(t *testing.T) {
+	checkAbsence := func(absence time.Duration) error {
+		wait := newEvaluationWait(1, 10*time.Minute)
+		for range absence / time.Second {
+			if wait.addPoll(time.Second, nil, map[uint32]bool{1: true}, 1) {
+				return fmt.Errorf("the wait ended after %s, before the only evaluator returned after %s", wait.elapsed, absence)
+			}
+		}
+		return nil
+	}
+	require.NoError(t, checkAbsence(10*time.Second))
+	knownbug.ExpectFailure(t, "A result does not wait for members whose network is down", checkAbsence(time.Minute))
 }
