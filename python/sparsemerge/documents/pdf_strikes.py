@@ -1,63 +1,146 @@
 """Finds the rules, lines and pen strokes that strike through the text of a PDF page."""
 
 import ctypes
+import functools
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy
 from numpy import ndarray
-from pypdfium2 import PdfTextPage, raw
+from pypdfium2 import raw
 
 from sparsemerge.documents.pdf_objects import (
+    OUTWARD,
     PageObjects,
+    PageText,
     call_for_each,
     create_handles,
     get_annotation_name,
+    has_overlap,
     read_for_each,
     rotate_boxes,
 )
 
 # In points. A rule that is higher than THIN_RULE_HEIGHT strikes only text that is high enough.
-THIN_RULE_HEIGHT, MAXIMUM_RULE_HEIGHT, MINIMUM_RULE_WIDTH, MAXIMUM_OVERHANG = 3, 20, 4, 8
-# As fractions of the line height. The heights of a strike are those of its center above the baseline.
-MAXIMUM_RULE_SHARE, MINIMUM_STRIKE_HEIGHT, MAXIMUM_STRIKE_HEIGHT = 0.35, 0.12, 0.5
+THIN_RULE_HEIGHT, MAXIMUM_RULE_HEIGHT, MAXIMUM_OVERHANG = 3, 20, 8
+# In points. The strike of a comma is short, and so are the parts of a chart that precede its labels.
+MINIMUM_RULE_WIDTH, MINIMUM_BACKGROUND_RULE_WIDTH = 2, 4
+# In points. Thin boxes at the same height form one rule, such as a dotted one, if their gaps are at most this wide.
+MAXIMUM_RULE_GAP = 3
+# In units of the font size. An elevation is the height of a rule's center, or a glyph's top, above the baseline.
+MAXIMUM_RULE_SHARE, MINIMUM_GLYPH_ELEVATION = 0.45, 0.06
+MINIMUM_STRIKE_ELEVATION, MAXIMUM_STRIKE_ELEVATION = 0.13, 0.5
+# In units of the font size of their line: the sizes of superscripts and subscripts, and the offset of their baseline.
+MINIMUM_SCRIPT_SIZE, MAXIMUM_SCRIPT_SIZE, MAXIMUM_SCRIPT_OFFSET = 0.4, 0.9, 0.5
+# The height of a capital letter in units of the font size. The size that a Type 3 font states can be far too small.
+CAPITAL_HEIGHT = 0.75
 # In points. A translucent stroke of this width highlights its text.
 MINIMUM_HIGHLIGHTER_WIDTH = 5
 # A path with more segments is a drawing.
 MAXIMUM_SEGMENT_COUNT = 2000
 
 
-def find_struck_areas(
-    objects: PageObjects, text_page: PdfTextPage, direction: complex, strokes: list[ndarray]
-) -> Iterator[ndarray]:
-    """Yields the boxes of the text that rules strike, which begin and end in the middle of a line.
+class Rule(NamedTuple):
+    """A line in the direction of the text, in points. Annotations follow the last object in `object_index`."""
 
-    `direction` is that of the text, and `strokes` has the points of each line that an annotation draws.
+    left: float
+    right: float
+    middle: float
+    height: float
+    object_index: int
+
+
+def select_struck_glyphs(objects: PageObjects, text: PageText, strokes: list[ndarray]) -> ndarray:
+    """Reports which of `text.glyph_indices` a rule strikes. `strokes` has the points of each annotation's lines."""
+    is_struck = numpy.zeros(len(text.glyph_indices), bool)
+    rules, upright_boxes = _list_rules(objects, text.direction, strokes)
+    if not rules:
+        return is_struck
+    boxes, (baselines, sizes) = rotate_boxes(text.glyph_boxes, text.direction), _read_font_metrics(text)
+    centers, find_owners = (boxes[:, 0] + boxes[:, 2]) / 2, functools.cache(lambda: objects.find_owners(text))
+    select_clipped = functools.cache(lambda: numpy.append(objects.select_clipped() & ~objects.is_in_form, False))
+    lower_limits = baselines + MINIMUM_STRIKE_ELEVATION * sizes
+    upper_limits = baselines + MAXIMUM_STRIKE_ELEVATION * sizes
+    # A large operator or bracket of a formula hangs from its baseline, which can be just below a fraction bar.
+    is_above_baseline = boxes[:, 3] > baselines + MINIMUM_GLYPH_ELEVATION * sizes
+    for rule in rules:
+        is_spanned = (rule.left <= centers) & (centers <= rule.right)
+        is_crossed = is_spanned & (lower_limits < rule.middle) & (rule.middle < upper_limits)
+        if not (is_crossed & is_above_baseline).any():
+            continue
+        size, baseline = numpy.median(sizes[is_crossed]), numpy.median(baselines[is_crossed])
+        if rule.height >= max(THIN_RULE_HEIGHT, MAXIMUM_RULE_SHARE * size):
+            continue
+        is_in_line = is_spanned & (abs(baselines - baseline) < MAXIMUM_SCRIPT_OFFSET * numpy.maximum(size, sizes))
+        is_in_line &= (sizes > MINIMUM_SCRIPT_SIZE * size) & (size > MINIMUM_SCRIPT_SIZE * sizes)
+        # An underline crosses a subscript, which follows a larger glyph.
+        previous = max(is_crossed.argmax() - 1, 0)
+        if is_in_line[previous] and baselines[previous] > rule.middle and size < MAXIMUM_SCRIPT_SIZE * sizes[previous]:
+            continue
+        line_boxes = rotate_boxes(objects.boxes[objects.is_text], text.direction)
+        line_boxes = line_boxes[has_overlap(line_boxes, (rule.left, baseline - 0.1, rule.right, rule.middle))]
+        line_boxes, is_clipped = numpy.vstack([boxes[is_crossed], line_boxes]), select_clipped()[rule.object_index]
+        is_annotation = rule.object_index == len(objects.handles)
+        if is_annotation or _fits_text(rule, line_boxes, find_owners()[is_crossed], is_clipped, upright_boxes):
+            is_struck |= is_crossed | (is_in_line & ((baselines < rule.middle) | (sizes < MAXIMUM_SCRIPT_SIZE * size)))
+    return is_struck
+
+
+def _fits_text(rule: Rule, text_boxes: ndarray, owners: ndarray, is_clipped: bool, upright_boxes: ndarray) -> bool:
+    """Reports whether `rule` belongs to the text that it crosses. `text_boxes` include the spaces of that text.
+
+    A rule that is drawn after the text objects `owners` may continue over tabs. The rule of a form precedes the text
+    that is typed on it. A border extends far beyond both ends of the text, or joins two of `upright_boxes`. A clipped
+    rule is a wavy strike, or is not displayed, such as the underline of a line that overflows into the next cell.
     """
-    boxes = [*_list_rule_boxes(objects), *(_enclose_points(points) for points in strokes)]
-    boxes_in_line = rotate_boxes(numpy.array(boxes).reshape(-1, 4), direction)
-    widths, heights = (boxes_in_line[:, 2:] - boxes_in_line[:, :2]).T
-    heights[len(boxes) - len(strokes) :] /= 2  # A hand wavers.
-    is_rule = (widths > numpy.maximum(MINIMUM_RULE_WIDTH, 2 * heights * (heights >= THIN_RULE_HEIGHT))) & (
-        heights < MAXIMUM_RULE_HEIGHT
-    )
-    tolerances = (2 * MAXIMUM_OVERHANG, 2 * THIN_RULE_HEIGHT)[:: 1 if direction.real else -1]
-    x, y = ctypes.c_double(), ctypes.c_double()
-    for (left, bottom, right, top), height in zip(
-        boxes_in_line[is_rule].tolist(), heights[is_rule].tolist(), strict=True
-    ):
-        middle = (bottom + top) / 2
-        for end in (left, right):
-            point = complex(end, middle) * direction
-            index = raw.FPDFText_GetCharIndexAtPos(text_page, point.real, point.imag, *tolerances)
-            if not raw.FPDFText_GetCharOrigin(text_page, index, x, y):
-                break
-            _, line_bottom, _, line_top = rotate_boxes(numpy.array(text_page.get_charbox(index, loose=True)), direction)
-            line_height, elevation = line_top - line_bottom, middle - (complex(x.value, y.value) / direction).imag
-            is_thin = height < max(THIN_RULE_HEIGHT, MAXIMUM_RULE_SHARE * line_height)
-            if not is_thin or not MINIMUM_STRIKE_HEIGHT < elevation / (line_height or 1e-9) < MAXIMUM_STRIKE_HEIGHT:
-                break
+    left, right = text_boxes[:, 0].min(), text_boxes[:, 2].max()
+    shorter_overhang, longer_overhang = sorted((float(left - rule.left), float(rule.right - right)))
+    if longer_overhang <= MAXIMUM_OVERHANG:
+        is_background = rule.object_index < owners.min()
+        return not is_background or (not is_clipped and rule.right - rule.left > MINIMUM_BACKGROUND_RULE_WIDTH)
+    is_attached = shorter_overhang <= MAXIMUM_OVERHANG or shorter_overhang + longer_overhang <= right - left
+    ends = numpy.array([[rule.left, rule.middle] * 2, [rule.right, rule.middle] * 2]) + OUTWARD
+    is_border = all(has_overlap(upright_boxes, end).any() for end in ends)
+    return bool(rule.object_index > owners.max()) and is_attached and not is_clipped and not is_border
+
+
+def _read_font_metrics(text: PageText) -> tuple[ndarray, ndarray]:
+    """Returns the baseline and the font size of each glyph. The size is 0 if the glyph has another direction."""
+    arguments = text.create_arguments(text.glyph_indices)
+    origins = read_for_each(raw.FPDFText_GetCharOrigin, "f8", 2, *arguments) @ [1, 1j] / text.direction
+    matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
+    scales = numpy.array(call_for_each(raw.FPDFText_GetFontSize, *arguments)) / text.direction
+    x_axes, y_axes = matrices[:, :2] @ [1, 1j] * scales, matrices[:, 2:4] @ [1, 1j] * scales
+    _, bottoms, _, tops = rotate_boxes(text.glyph_boxes, text.direction).T
+    sizes = numpy.maximum(abs(y_axes.imag), (tops - bottoms) / CAPITAL_HEIGHT)
+    return origins.imag, numpy.where(abs(x_axes.imag) <= abs(x_axes.real) / 2, sizes, 0)
+
+
+def _list_rules(objects: PageObjects, direction: complex, strokes: list[ndarray]) -> tuple[list[Rule], ndarray]:
+    """Returns the rules, and the boxes of the lines at right angles to them.
+
+    The parts of a rule, which a producer draws separately for each font, tab or dot, are joined.
+    """
+    parts = [*_list_rule_boxes(objects), *((len(objects.handles), _enclose_points(points)) for points in strokes)]
+    boxes = rotate_boxes(numpy.array([box for _, box in parts]).reshape(-1, 4), direction)
+    lefts, bottoms, rights, tops = boxes.T
+    middles, heights = (bottoms + tops) / 2, tops - bottoms
+    heights[len(parts) - len(strokes) :] /= 2  # A hand wavers.
+    is_part = (heights < THIN_RULE_HEIGHT) | ((rights - lefts > 2 * heights) & (heights < MAXIMUM_RULE_HEIGHT))
+    columns = lefts, rights, middles.round(1), heights, numpy.array([index for index, _ in parts])
+    order = numpy.lexsort((lefts, columns[2]))
+    rules: list[Rule] = []
+    for part in map(Rule, *(column[order[is_part[order]]].tolist() for column in columns)):
+        last = rules[-1] if rules else None
+        is_adjacent = last and last.middle == part.middle and part.left - last.right <= MAXIMUM_RULE_GAP
+        if last and is_adjacent and max(last.height, part.height) < THIN_RULE_HEIGHT:
+            rules[-1] = last._replace(
+                right=max(last.right, part.right), object_index=max(last.object_index, part.object_index)
+            )
         else:
-            yield rotate_boxes(numpy.array([left, line_bottom, right, line_top]), direction.conjugate())
+            rules.append(part)
+    rules = [rule for rule in rules if rule.right - rule.left > max(MINIMUM_RULE_WIDTH, rule.height)]
+    return rules, boxes[(rights - lefts < THIN_RULE_HEIGHT) & (heights > THIN_RULE_HEIGHT)]
 
 
 def list_annotation_strokes(annotation: raw.FPDF_ANNOTATION) -> Iterator[ndarray]:
@@ -91,16 +174,17 @@ def _is_highlighter_stroke(handle: raw.FPDF_PAGEOBJECT) -> bool:
     return is_wide and bool(raw.FPDFPageObj_HasTransparency(handle))
 
 
-def _list_rule_boxes(objects: PageObjects) -> Iterator[ndarray]:
-    """Yields the box of each image and of each part of a path."""
-    yield from objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
+def _list_rule_boxes(objects: PageObjects) -> Iterator[tuple[int, ndarray]]:
+    """Yields the object index and the box of each image and of each part of a path."""
+    is_image = objects.kinds == raw.FPDF_PAGEOBJ_IMAGE
+    yield from zip(is_image.nonzero()[0].tolist(), objects.read_boxes(is_image), strict=True)
     is_path = objects.kinds == raw.FPDF_PAGEOBJ_PATH
     handles, boxes = objects.select_handles(is_path), objects.read_boxes(is_path)
     counts = call_for_each(raw.FPDFPath_CountSegments, handles)
     for index, handle, box, count in zip(is_path.nonzero()[0].tolist(), handles, boxes, counts, strict=True):
         sizes = sorted((box[2:] - box[:2]).tolist())
         if sizes[0] < THIN_RULE_HEIGHT:
-            yield box
+            yield index, box
         elif sizes[1] > 2 * THIN_RULE_HEIGHT and 1 < count <= MAXIMUM_SEGMENT_COUNT:
             # The box of a stroke has twice its width, and that of a path includes the gaps between its parts.
             segments = create_handles(call_for_each(raw.FPDFPath_GetPathSegment, [handle] * count, range(count)))
@@ -112,14 +196,14 @@ def _list_rule_boxes(objects: PageObjects) -> Iterator[ndarray]:
             )
             is_curved = raw.FPDF_SEGMENT_BEZIERTO in kinds  # The parts of outlined glyphs are no rules.
             if (is_filled and is_curved) or not numpy.isfinite([*points, *matrix]).all():
-                yield box
+                yield index, box
                 continue
             points, is_start = points @ matrix[:2] + matrix[2], kinds == raw.FPDF_SEGMENT_MOVETO
             width = is_stroked and read_for_each(raw.FPDFPageObj_GetStrokeWidth, "f4", 1, [handle])[0, 0]
             for part in numpy.split(points, is_start[1:].nonzero()[0] + 1):
                 if is_curved and numpy.ptp(part, axis=0).max() < 2 * MAXIMUM_OVERHANG:
                     continue
-                yield _enclose_points(part, width * abs(matrix[:2]).max() / 2)
+                yield index, _enclose_points(part, width * abs(matrix[:2]).max() / 2)
 
 
 def _enclose_points(points: ndarray, margin: float = 0) -> ndarray:

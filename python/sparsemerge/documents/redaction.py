@@ -8,7 +8,7 @@ from pypdfium2 import PdfPage, raw
 from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS
 from sparsemerge.documents.page_layout import Fragment
 from sparsemerge.documents.pdf_objects import OUTWARD, PageObjects, PageText
-from sparsemerge.documents.pdf_strikes import find_struck_areas, list_annotation_strokes
+from sparsemerge.documents.pdf_strikes import list_annotation_strokes, select_struck_glyphs
 from sparsemerge.documents.pdf_visibility import select_invisible_glyphs
 
 # In points.
@@ -37,7 +37,7 @@ def find_hidden_characters(page: PdfPage, objects: PageObjects, text: PageText) 
     undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
     annotations = [box[1:] for _, subtype, box in iterate_annotations(page) if subtype not in undrawn_subtypes]
     is_hidden = text.select_glyphs(area[1:] for area in find_marked_areas(page))
-    is_hidden |= text.select_glyphs(find_struck_areas(objects, text.text_page, text.direction, strokes))
+    is_hidden |= select_struck_glyphs(objects, text, strokes)
     if (numpy.vstack([text.start_boxes, text.end_boxes]) * OUTWARD > page.get_bbox() * OUTWARD).any():
         is_hidden |= ~text.select_glyphs([page.get_bbox()])
     is_hidden |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))

@@ -1,0 +1,94 @@
+"""A rule removes the glyphs that it strikes, whatever is at its ends. Other rules remove nothing."""
+
+import pytest
+from document_files import create_pdf, create_word_file, draw_lines, format_paragraph
+
+from sparsemerge.documents.pdf import extract_pdf_text
+from sparsemerge.documents.renderers import convert_with_libreoffice
+
+KEPT_LINE = draw_lines("Rent", top=780)
+# From 120 to 156 points, on the baseline at 740.
+SECRET = draw_lines("secret", left=120)
+
+
+def draw_script(text, left, baseline):
+    """Returns PDF operators for 6 pt Courier, whose characters are 3.6 pt wide."""
+    return f"BT /C 6 Tf {left} {baseline} Td ({text}) Tj ET "
+
+
+def draw_rule(left, right, middle=742.7):
+    return f"{left} {middle - 0.25} {right - left} 0.5 re f "
+
+
+@pytest.mark.parametrize(
+    "operators",
+    [
+        pytest.param(SECRET + draw_script("st", 156, 744) + draw_rule(120, 163.2), id="superscript"),
+        pytest.param(SECRET + draw_script("2", 156, 737) + draw_rule(120, 159.6), id="subscript"),
+        pytest.param(draw_rule(60, 216) + draw_lines(f"{'secret':^26}"), id="spaces"),
+        pytest.param(SECRET + draw_rule(60, 156), id="leading tab"),
+        pytest.param(SECRET + draw_rule(120, 400), id="trailing tab"),
+        pytest.param(
+            f"{SECRET} q 0 0 165 842 re W n {draw_rule(120, 168)} Q {draw_lines('ly', left=156)}",
+            id="clipped rule between two text objects",
+        ),
+        pytest.param(SECRET + draw_rule(105, 171), id="overhang at both ends"),
+        pytest.param(SECRET + "".join(draw_rule(left, left + 1) for left in range(120, 156, 2)), id="dots"),
+        pytest.param(draw_lines(",") + draw_rule(61.5, 64.5), id="comma"),
+        pytest.param("BT /C 1 Tf 10 0 0 10 120 740 Tm (secret) Tj ET " + draw_rule(60, 156), id="scaled font"),
+    ],
+)
+def test_struck_glyphs_are_skipped_and_reported(operators):
+    extraction = extract_pdf_text(create_pdf(KEPT_LINE + operators))
+    assert (extraction.text, list(extraction.omissions)) == ("Rent", ["partly redacted"])
+
+
+def test_line_annotation_strikes_text_at_any_length():
+    entries = "/Annots[<</Subtype/Line/Rect[20 735 570 750]/L[20 743 570 743]>>]"
+    assert extract_pdf_text(create_pdf(KEPT_LINE + SECRET, page_entries=entries)).text == "Rent"
+
+
+def test_footnote_mark_after_a_strike_is_read():
+    operators = SECRET + draw_rule(120, 156) + draw_script("a", 156, 744)
+    assert extract_pdf_text(create_pdf(KEPT_LINE + operators)).text == "Rent\na"
+
+
+@pytest.mark.parametrize(
+    "operators",
+    [
+        pytest.param(SECRET + draw_script("max", 156, 737) + draw_rule(120, 166.8, 738.8), id="underline"),
+        pytest.param(
+            SECRET + draw_rule(120, 156, 738.8) + draw_script("max", 156, 737) + draw_rule(156, 166.8, 738.8),
+            id="underline in parts",
+        ),
+        pytest.param(draw_rule(118, 300) + SECRET, id="form rule under typed text"),
+        pytest.param(SECRET + draw_rule(118, 300, 745.6), id="signature rule above a name"),
+        pytest.param(SECRET + "".join(draw_rule(left, left + 50) for left in (65, 115, 165)), id="cell borders"),
+        pytest.param(
+            f"{SECRET} {draw_rule(115, 300)} 115 743 0.5 20 re 300 743 0.5 20 re f", id="border of a low cell"
+        ),
+        pytest.param(SECRET + f"q 0 0 9 9 re W n {draw_rule(120, 400)} Q", id="clipped rule"),
+        pytest.param(f"q 0 750 500 9 re W n {draw_rule(120, 156)} Q {SECRET}", id="overflow of the previous cell"),
+        pytest.param(
+            draw_lines("a=", left=108)
+            + draw_lines("x", "y", left=121, top=746)
+            + draw_rule(120, 128)
+            + draw_lines("+b", left=128),
+            id="fraction bar",
+        ),
+    ],
+)
+def test_other_rules_remove_nothing(operators):
+    extraction = extract_pdf_text(create_pdf(KEPT_LINE + operators))
+    assert (extraction.text.startswith("Rent\n"), extraction.omissions) == (True, {})
+
+
+def test_justified_paragraph_of_a_redline_is_skipped():
+    sentences = "The Seller shall indemnify the Buyer, and pay all losses.  No claim may be brought after May.  " * 8
+    body = format_paragraph("Rent") + format_paragraph((sentences, "<w:strike/>"), properties='<w:jc w:val="both"/>')
+    assert extract_pdf_text(convert_with_libreoffice(create_word_file(body), "pdf", "test")).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rule far beyond both ends counts as a table border")
+def test_text_under_a_much_longer_strike_is_skipped():
+    assert extract_pdf_text(create_pdf(KEPT_LINE + SECRET + draw_rule(60, 216))).text == "Rent"
