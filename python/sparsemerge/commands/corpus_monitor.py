@@ -1,7 +1,8 @@
-"""Detects contracts that are removed, changed or excluded while the trainer runs."""
+"""Detects contracts that are removed, changed or excluded while the trainer runs, and missing ones that return."""
 
 import argparse
 import contextlib
+import itertools
 import logging
 import sys
 import threading
@@ -47,7 +48,8 @@ class CorpusMonitor:
     change. Only the trainer's thread scans, because it reads the corpus.
 
     Attributes:
-        file_keys: The files that later scans may read. Other commands change the corpus between two monitors.
+        file_keys: The files that later scans may read, including missing ones. Other commands change the corpus
+            between two monitors.
     """
 
     def __init__(self, arguments: argparse.Namespace, corpus: Corpus, exclusions: list[str], hold: UpdateHold) -> None:
@@ -71,7 +73,11 @@ class CorpusMonitor:
         self._stop_request.clear()
 
     def check_contracts(self) -> None:
-        """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
+        """Checks every file and scans again after a change.
+
+        Raises ContractWithdrawnError if a contract is gone or a file has returned, because the trainer must then
+        choose its held-out sample and its privacy units again. Only the former discards unsent training.
+        """
         if self._find_change(self._corpus):
             self._scan_again()
         self.resolve_change()
@@ -105,8 +111,9 @@ class CorpusMonitor:
     def _scan_again(self) -> None:
         self.close()
         self._hold.begin_scan()
+        returned_file_count = self._corpus.returned_file_count
         self._scan_files()
-        if self.record_scan():
+        if self.record_scan() or self._corpus.returned_file_count > returned_file_count:
             raise ContractWithdrawnError
         self.end_scan()
 
@@ -118,7 +125,7 @@ class CorpusMonitor:
         self.file_keys = self._corpus.list_file_keys()
 
     def _find_change(self, corpus: Corpus) -> bool:
-        for is_changed in corpus.iterate_file_checks():
+        for is_changed in itertools.chain(corpus.iterate_file_checks(), corpus.iterate_return_checks()):
             if is_changed or self._stop_request.is_set():
                 return is_changed
         return self._is_selection_changed()

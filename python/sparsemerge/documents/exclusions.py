@@ -17,9 +17,10 @@ class Exclusion:
         roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
         identities: The permanent identity and the path identity of each file and directory that it has covered,
-            the identities of their copies, and those of documents.pattern_remainders.
+            the identities and traits of their copies, the identities of their originals, and those of
+            documents.pattern_remainders.
         traits: The traits of the files that it has covered, except those that another file already had.
-        name_traits: The name and birth traits of the files that it covered at the last scan, except other files'.
+        name_traits: The name and birth traits of its files and their copies at the last scan, except other files'.
         denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
         other_identities: With `denial_time`, the identities and path identities of all that it has not covered.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.

@@ -73,6 +73,18 @@ def compute_copy_identities(real_path: str, fingerprints: Fingerprints) -> list[
     return [_compute_hash(("copy", identity)) for identity in identities]
 
 
+def compute_file_identity(real_path: str, fingerprints: Fingerprints) -> int:
+    """Identifies a file with traits across mounts. Without birth times, that takes both its path and its inode."""
+    if fingerprints.is_permanent:
+        return fingerprints.identity
+    return _compute_hash(("file", real_path, fingerprints.traits[-1]))
+
+
+def compute_original_identity(file_identity: int, trait: int) -> int:
+    """Identifies a file that had `trait` before an exclusion recorded it, so that `trait` does not make it a copy."""
+    return _compute_hash(("original", file_identity, trait))
+
+
 def _get_birth_time(path: str) -> int:
     """Returns nanoseconds, or 0 if the file system does not report them."""
     buffer = ctypes.create_string_buffer(STATX_SIZE)

@@ -5,11 +5,12 @@ import collections
 import dataclasses
 import errno
 import functools
+import itertools
 import logging
 import os
 import re
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy
@@ -22,8 +23,10 @@ from sparsemerge.documents.fingerprints import (
     Fingerprints,
     compute_birth_trait,
     compute_copy_identities,
+    compute_file_identity,
     compute_fingerprints,
     compute_name_trait,
+    compute_original_identity,
     compute_path_identity,
 )
 from sparsemerge.documents.pattern_remainders import RemainderMatcher
@@ -179,17 +182,16 @@ class _Walker:
 
     def find_covered_files(self) -> list[str]:
         """Adds all that the exclusions cover now to them. Returns the reasons for which no file may be read."""
-        known_traits = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.traits}
-        known_names = {trait: exclusion for exclusion in self._exclusions for trait in exclusion.name_traits}
+        known_traits = {exclusion: exclusion.traits.copy() for exclusion in self._exclusions}
         covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
         covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
-        other_traits = array.array("q")  # Pairs of an identity and a trait.
+        other_traits = array.array("q")  # Triples of an identity, a file identity and a trait.
         other_identities = array.array("q")  # Pairs of an identity and a path identity.
         snapshot_identities = collections.defaultdict[tuple[Exclusion, int], set[int]](set)  # The int is the device.
         other_devices = set[int]()
         start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
         suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
-        suspect_traits = known_names | known_traits
+        suspect_traits = set[int]().union(*known_traits.values(), *(item.name_traits for item in self._exclusions))
         for entry in self.walk_entries(visits_all_routes=True):
             matched |= entry.matches
             denied.update(entry.covers if entry.is_denied else ())
@@ -217,41 +219,62 @@ class _Walker:
             elif not entry.problem:
                 other_devices.add(fingerprints.device)
                 other_identities.extend([fingerprints.identity, *path_identities])
-                other_traits.extend(value for trait in traits for value in (fingerprints.identity, trait))
+                file_identity = compute_file_identity(entry.real_path, fingerprints) if traits else 0
+                other_traits.extend(item for trait in traits for item in (fingerprints.identity, file_identity, trait))
                 class_matches = self._matcher.match_character_classes(entry.route)
-                if class_matches or not suspect_traits.keys().isdisjoint(traits) or self._get_copy_covers(entry):
+                is_copy = bool(self._get_copy_covers(entry))
+                covered_traits.update(name_traits if is_copy else [])
+                if class_matches or is_copy or not suspect_traits.isdisjoint(traits):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
         for (exclusion, device), recorded in snapshot_identities.items():
             # A covered snapshot does not cover the current versions of its entries. A second mount has the same device.
             if device not in other_devices:
                 recorded.difference_update(other_identities, self._root_identities)
-            exclusion.identities |= recorded
-            self._add_covers(recorded, {exclusion})
+            self._record_identities(exclusion, recorded)
         for identity, path_identity in zip(other_identities[::2], other_identities[1::2], strict=True):
             for exclusion in self._covers.get(identity, ()):  # A later route has covered it.
                 exclusion.identities.add(path_identity)
         errors: dict[Exclusion, str] = {}
+        copy_traits = {exclusion: set[int]() for exclusion in self._exclusions}
+        copy_identities, returned_traits = set[int](), set[int]()
         for entry, fingerprints, traits, class_matches in suspects:
             if fingerprints.identity in self._covers:  # A later route has covered it.
                 continue
             for exclusion in class_matches:
                 errors.setdefault(exclusion, _describe_character_class(exclusion, entry.path))
             copied = self._get_copy_covers(entry)
-            for trait in suspect_traits.keys() & traits:
-                if trait not in covered_traits:  # The rest of a moved directory would be read.
-                    errors.setdefault(suspect_traits[trait], _describe_moved_file(suspect_traits[trait], entry.path))
-                elif trait in known_traits:
-                    copied.add(known_traits[trait])
+            original_traits = set[int]()
+            for trait, exclusion in itertools.product(suspect_traits.intersection(traits), self._exclusions):
+                if exclusion in self._get_sparing_exclusions(entry.real_path, fingerprints, trait):
+                    original_traits.add(trait)
+                elif trait in covered_traits:
+                    copied.update([exclusion] if trait in known_traits[exclusion] else [])
+                elif trait in known_traits[exclusion] or trait in exclusion.name_traits:
+                    # The rest of a moved directory would be read.
+                    errors.setdefault(exclusion, _describe_moved_file(exclusion, entry.path))
+            returned_traits.update([] if copied else original_traits)
             for exclusion in copied:
-                exclusion.identities.update(copy_identities := compute_copy_identities(entry.real_path, fingerprints))
-                self._add_covers(copy_identities, {exclusion})
-        identities, trait_values = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 2).T
-        is_other = numpy.isin(identities, numpy.fromiter(self._covers, numpy.int64), invert=True)
-        shared_traits = (covered_traits | retained_traits).intersection(
-            map(int, trait_values[is_other])
-        ) - known_traits.keys()
+                self._record_identities(exclusion, compute_copy_identities(entry.real_path, fingerprints))
+                copy_identities.add(fingerprints.identity)
+                copy_traits[exclusion].update(fingerprints.traits)
+                name_traits = list(traits[len(fingerprints.traits) :])
+                covered_names[exclusion].update(name_traits[: 1 if fingerprints.birth_time > start_time else None])
+        # A scan that missed an original has recorded its traits. They are shared again once it returns.
+        reserved_traits = set[int]().union(*known_traits.values()) - (set() if errors else returned_traits)
+        seen_traits = covered_traits.union(
+            retained_traits, returned_traits, *copy_traits.values(), *covered_names.values()
+        )
+        rows = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 3)
+        is_shared = numpy.isin(rows[:, 2], numpy.fromiter(seen_traits - reserved_traits, numpy.int64))
+        is_shared &= numpy.isin(rows[:, 0], numpy.fromiter([*self._covers, *copy_identities], numpy.int64), invert=True)
+        originals = rows[is_shared, 1:]
+        shared_traits = set(originals[:, 1].tolist())
         for exclusion in self._exclusions:
+            own_traits = shared_traits & exclusion.traits.union(copy_traits[exclusion], covered_names[exclusion])
+            own_originals = originals[numpy.isin(originals[:, 1], numpy.fromiter(own_traits, numpy.int64))]
+            self._record_identities(exclusion, [compute_original_identity(*row.tolist()) for row in own_originals])
+            self._record_identities(exclusion, copy_traits[exclusion] - shared_traits - exclusion.traits)
             exclusion.traits -= shared_traits
             if exclusion in matched:
                 exclusion.may_have_character_class &= exclusion in errors
@@ -387,7 +410,19 @@ class _Walker:
         if not (entry.fingerprints and entry.fingerprints.traits):
             return set()
         identities = compute_copy_identities(entry.real_path, entry.fingerprints)
-        return {exclusion for identity in identities for exclusion in self._covers.get(identity, ())}
+        exclusions = {exclusion for identity in identities for exclusion in self._covers.get(identity, ())}
+        for trait in filter(self._covers.__contains__, entry.fingerprints.traits):
+            exclusions |= self._covers[trait] - self._get_sparing_exclusions(entry.real_path, entry.fingerprints, trait)
+        return exclusions
+
+    def _get_sparing_exclusions(self, real_path: str, fingerprints: Fingerprints, trait: int) -> frozenset[Exclusion]:
+        """Returns the exclusions for which the file is an original with `trait`. For others it can be a copy."""
+        identity = compute_original_identity(compute_file_identity(real_path, fingerprints), trait)
+        return self._covers.get(identity, frozenset())
+
+    def _record_identities(self, exclusion: Exclusion, identities: Collection[int]) -> None:
+        exclusion.identities.update(identities)
+        self._add_covers(identities, {exclusion})
 
     def _add_covers(self, identities: Iterable[int], exclusions: set[Exclusion]) -> None:
         added = frozenset(exclusions)
