@@ -1,14 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -23,6 +21,15 @@ type StagedBlob struct {
 // GetStatus returns the status of the cluster. It needs a quorum; see GetReplicaReport.
 func (c *Client) GetStatus(ctx context.Context) (protocol.Status, error) {
 	return callJSON[protocol.Status](ctx, c, newRequest(protocol.RouteStatus), nil)
+}
+
+// IsUpgraded reports whether the replicated state has the format of release 0.5.0, the first that counts commands.
+func (c *Client) IsUpgraded(ctx context.Context) (bool, error) {
+	count, err := callJSON[uint64](ctx, c, newRequest(protocol.RouteCommandCount), nil)
+	if errors.Is(err, ErrUnknownRoute) {
+		return false, nil
+	}
+	return count > 0, err
 }
 
 // GetReplicaReport asks the replica at address about itself, once. It needs no quorum.
@@ -61,36 +68,6 @@ func (c *Client) CreateRun(ctx context.Context, runRequest protocol.RunRequest, 
 // RestoreBackup loads a backup into an empty cluster. blobs are those that backup lists.
 func (c *Client) RestoreBackup(ctx context.Context, backup protocol.Backup, blobs ...StagedBlob) error {
 	return c.postWithBlobs(ctx, newCommand(protocol.RouteRestore), backup, blobs)
-}
-
-// postWithBlobs stages blobs on one replica and sends the command to the same replica.
-func (c *Client) postWithBlobs(ctx context.Context, command request, input any, blobs []StagedBlob) error {
-	const attemptsPerReplica = 3
-	return c.retryAttempts(ctx, func(address string, _ time.Duration) error {
-		replica := c.SelectReplica(address, attemptsPerReplica)
-		if err := replica.stageBlobs(ctx, blobs); err != nil {
-			return err
-		}
-		return replica.sendCommand(ctx, command, input, true)
-	})
-}
-
-// stageBlobs uploads several blobs at a time, because a restore has one small blob per version, and each costs an fsync.
-func (c *Client) stageBlobs(ctx context.Context, blobs []StagedBlob) error {
-	const concurrency = 16
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for _, staged := range blobs {
-		if groupContext.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			message := newRequest(protocol.RoutePutBlob, staged.Digest)
-			message.content, message.contentSize = staged.Content, staged.Size
-			return c.postMessage(groupContext, message, nil)
-		})
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // ControlRun pauses, resumes or stops run.

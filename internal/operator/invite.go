@@ -33,6 +33,11 @@ type Invitation struct {
 
 // InviteMembers registers an invitation for every invitee, or for none.
 func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, options InvitationOptions) ([]Invitation, error) {
+	if options.Reinvite {
+		if err := o.checkReinvitation(ctx, invitees); err != nil {
+			return nil, err
+		}
+	}
 	expiry := identity.GetWallTime().Add(options.Lifetime).Truncate(time.Second)
 	invitations := make([]Invitation, len(invitees))
 	requests := make([]protocol.InvitationRequest, len(invitees))
@@ -60,4 +65,23 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 		return nil, err
 	}
 	return invitations, nil
+}
+
+// checkReinvitation refuses a suspended invitee until the upgrade is complete, because the earlier state format would end
+// the suspension. Other invitees are accepted, so that a stolen key can be replaced during an upgrade.
+func (o *Operator) checkReinvitation(ctx context.Context, invitees []Invitee) error {
+	if isUpgraded, err := o.Client.IsUpgraded(ctx); err != nil || isUpgraded {
+		return err
+	}
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, invitee := range invitees {
+		if member, err := findMember(status.Members, invitee.Name); err == nil && member.State == protocol.MemberSuspended {
+			return protocol.NewRefusal(protocol.CodeConflict, "member %q is suspended, and a reinvitation would end the suspension until every "+
+				"coordinator runs the new release; complete the upgrade, and repeat the command", invitee.Name)
+		}
+	}
+	return nil
 }

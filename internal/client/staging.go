@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// uploadConcurrency exceeds 1 because a restore has one small blob per version, and each costs an fsync.
+	uploadConcurrency = 16
+	// uploadSlotSize is how many bytes count as one of the concurrent uploads after a failure. Large blobs then go one at
+	// a time, so that each needs the link only for its own transfer time.
+	uploadSlotSize = 16 << 10
+)
+
+type blobLocation struct {
+	address string
+	name    digest.Digest
+}
+
+// blobStaging is the state of one command's uploads that outlasts a failed attempt.
+type blobStaging struct {
+	blobs []StagedBlob
+	// stallTimeout only grows, so that uploads, which cannot resume, outlast an outage that recurs.
+	stallTimeout time.Duration
+	hasFailed    bool
+	// isStaged has a key for each upload that has ever finished. The value is false if the replica may have lost the blob.
+	isStaged map[blobLocation]bool
+}
+
+// postWithBlobs stages blobs on one replica and sends the command to the same replica.
+func (c *Client) postWithBlobs(ctx context.Context, command request, input any, blobs []StagedBlob) error {
+	const attemptsPerReplica = 3
+	staging := &blobStaging{blobs: blobs, isStaged: map[blobLocation]bool{}}
+	return staging.retryWhileProgressing(ctx, c, func(address string) error {
+		replica := c.SelectReplica(address, attemptsPerReplica)
+		if err := staging.retryWhileProgressing(ctx, replica, func(string) error { return staging.uploadBlobs(ctx, replica, address) }); err != nil {
+			return err
+		}
+		replica.config.ExtraStallTime = staging.stallTimeout - initialStallTimeout
+		err := replica.sendCommand(ctx, command, input, true)
+		if protocol.GetCode(err) != "" { // The replica may have restarted, or its pins may have expired.
+			for location := range staging.isStaged {
+				if location.address == address {
+					staging.isStaged[location] = false
+				}
+			}
+		}
+		return err
+	})
+}
+
+// retryWhileProgressing is c.retryAttempts, which starts again after a network failure if a new upload has finished.
+func (s *blobStaging) retryWhileProgressing(ctx context.Context, c *Client, attempt func(address string) error) error {
+	for {
+		finishedCount := len(s.isStaged)
+		err := c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+			s.stallTimeout = max(s.stallTimeout, stallTimeout)
+			return attempt(address)
+		})
+		if !errors.Is(err, ErrUnreachable) || protocol.GetCode(err) != "" || ctx.Err() != nil || len(s.isStaged) == finishedCount {
+			return err
+		}
+	}
+}
+
+// uploadBlobs makes one attempt for each blob that the replica at address lacks. A failure starts no further upload,
+// and lets those in progress finish.
+func (s *blobStaging) uploadBlobs(ctx context.Context, replica *Client, address string) error {
+	var pending []StagedBlob
+	for _, blob := range s.blobs {
+		if !s.isStaged[blobLocation{address, blob.Digest}] {
+			pending = append(pending, blob)
+		}
+	}
+	var mutex sync.Mutex
+	slots := semaphore.NewWeighted(uploadConcurrency)
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, blob := range pending {
+		slotCount := int64(1)
+		if s.hasFailed {
+			slotCount = min(1+blob.Size/uploadSlotSize, uploadConcurrency)
+		}
+		if slots.Acquire(groupContext, slotCount) != nil {
+			break
+		}
+		group.Go(func() error {
+			message := newRequest(protocol.RoutePutBlob, blob.Digest)
+			message.content, message.contentSize = blob.Content, blob.Size
+			if err := replica.callReplica(ctx, address, s.stallTimeout, message, func([]byte) error { return nil }); err != nil {
+				return err // The slots stay taken, so no upload starts before groupContext ends.
+			}
+			defer slots.Release(slotCount)
+			mutex.Lock()
+			defer mutex.Unlock()
+			s.isStaged[blobLocation{address, blob.Digest}] = true
+			return nil
+		})
+	}
+	err := cmp.Or(group.Wait(), ctx.Err())
+	if s.hasFailed = s.hasFailed || err != nil; errors.Is(err, errStalled) {
+		s.stallTimeout = min(2*s.stallTimeout, maximumStallTimeout)
+	}
+	return err
+}
