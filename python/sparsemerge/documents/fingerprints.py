@@ -85,6 +85,11 @@ def compute_original_identity(file_identity: int, trait: int) -> int:
     return _compute_hash(("original", file_identity, trait))
 
 
+def compute_state_hash(real_path: str, fingerprints: Fingerprints) -> int:
+    """Changes with the path, birth time, size or modification time, but not with a mount or a permission."""
+    return _compute_hash(("state", real_path, fingerprints.birth_time, fingerprints.traits[:2]))
+
+
 def _get_birth_time(path: str) -> int:
     """Returns nanoseconds, or 0 if the file system does not report them."""
     buffer = ctypes.create_string_buffer(STATX_SIZE)

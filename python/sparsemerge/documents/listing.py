@@ -28,6 +28,7 @@ from sparsemerge.documents.fingerprints import (
     compute_name_trait,
     compute_original_identity,
     compute_path_identity,
+    compute_state_hash,
 )
 from sparsemerge.documents.pattern_remainders import RemainderMatcher
 from sparsemerge.errors import SparsemergeError
@@ -55,6 +56,9 @@ METADATA_FILE = compile_patterns(
 )
 METADATA_DIRECTORY = compile_patterns(
     ["__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"]
+)
+UNCHECKED_FILE_DETAIL = (
+    "it appeared or changed after this scan applied the exclusions; the next start reads it unless they cover it"
 )
 MAXIMUM_LINK_COUNT = 40  # As in Linux.
 PROGRESS_INTERVAL_SECONDS = 10
@@ -98,6 +102,7 @@ def select_files(
 ) -> Iterator[Path | Problem]:
     """Returns the items of list_files without the member's `own_directory` and all that `patterns` have covered.
 
+    With `patterns`, a file that appears or changes after this call is a Problem, because they were not applied to it.
     A review writes nothing, and gives paths below `root` as it is spelled instead of below its real path.
     Raises SparsemergeError if a pattern has never matched, or if a file may be one that a pattern has covered.
     """
@@ -165,6 +170,7 @@ class _Walker:
         self._exclusions, self._matcher = exclusions, PathMatcher(self._directory, exclusions)
         self._remainders = RemainderMatcher(self._matcher.forms)
         self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
+        self._checked_states = numpy.empty(0, numpy.int64)  # Sorted. Of the files that find_covered_files has compared.
         for exclusion in exclusions:
             self._add_covers(exclusion.identities, {exclusion})
 
@@ -177,6 +183,8 @@ class _Walker:
             elif not entry.problem and (exclusions := self._get_copy_covers(entry)):
                 pattern = min(exclusion.pattern for exclusion in exclusions)
                 yield Problem(str(entry.path), "excluded", f"it may be a copy of what --exclude {pattern!r} covers")
+            elif self._exclusions and not (entry.problem or entry.is_directory or self._is_checked(entry)):
+                yield Problem(str(entry.path), "skipped", UNCHECKED_FILE_DETAIL)
             elif entry.problem or not entry.is_directory:
                 yield entry.problem or entry.path
 
@@ -188,7 +196,7 @@ class _Walker:
         other_traits = array.array("q")  # Triples of an identity, a file identity and a trait.
         other_identities = array.array("q")  # Pairs of an identity and a path identity.
         snapshot_identities = collections.defaultdict[tuple[Exclusion, int], set[int]](set)  # The int is the device.
-        other_devices = set[int]()
+        other_devices, checked_states = set[int](), array.array("q")
         start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
         suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
         suspect_traits = set[int]().union(*known_traits.values(), *(item.name_traits for item in self._exclusions))
@@ -217,6 +225,7 @@ class _Walker:
                     exclusion.traits.update(fingerprints.traits)
                     covered_names[exclusion].update([] if entry.is_retained else name_traits)
             elif not entry.problem:
+                checked_states.append(compute_state_hash(entry.real_path, fingerprints))
                 other_devices.add(fingerprints.device)
                 other_identities.extend([fingerprints.identity, *path_identities])
                 file_identity = compute_file_identity(entry.real_path, fingerprints) if traits else 0
@@ -227,6 +236,7 @@ class _Walker:
                 if class_matches or is_copy or not suspect_traits.isdisjoint(traits):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
+        self._checked_states = numpy.sort(checked_states)
         for (exclusion, device), recorded in snapshot_identities.items():
             # A covered snapshot does not cover the current versions of its entries. A second mount has the same device.
             if device not in other_devices:
@@ -405,6 +415,13 @@ class _Walker:
             return True
         depth = len(Path(entry.route).relative_to(self._real_root).parts)
         return any(_get_skip_reason(str(path)) for path in [entry.route, *Path(entry.route).parents][:depth])
+
+    def _is_checked(self, entry: _Entry) -> bool:
+        """Reports whether find_covered_files has compared the file, in its current state, with the exclusions."""
+        if not entry.fingerprints:
+            return False
+        state = compute_state_hash(entry.real_path, entry.fingerprints)
+        return bool(self._checked_states.searchsorted(state, "right") > self._checked_states.searchsorted(state))
 
     def _get_copy_covers(self, entry: _Entry) -> set[Exclusion]:
         if not (entry.fingerprints and entry.fingerprints.traits):
