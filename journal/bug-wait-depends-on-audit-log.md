@@ -22,7 +22,7 @@ Also, the restore of a backup of 0.5.0 ignored the record of a revocation that a
 **Rejected.** A timeout for each page of the log: a lost archive and an outage both answer `unavailable`, so either a fallback or a blocked restart would remain.
 
 **Cost.** One more round of probes in each wait. A wait that finds a restriction without a record downloads the state, which pins its blobs as a backup does.
-A restriction that returned through a restore by an earlier release, or from another copy of the cluster directory, counts as current, so it outlasts the restore of a newer backup that had ended it.
+A restriction that returned through a restore by an earlier release, or from another copy of the cluster directory, counts as current, so it [outlasts the restore of a newer backup](bug-unrecorded-restore-outlasts-newer-backup.md) that had ended it.
 
 **Tests.** `TestWaitChecksTheNodesAfterUpdatingTheClusterDirectory`, `TestInterruptedWaitFailsAndRecordsNoRestriction`, `TestRecordOfAWaitPrecedesACommandDuringThatWait`,
 `TestUnrecordedRestrictionsOutlastTheRestoreOfACountingBackup`. `TestAutomaticSuspensionGetsNoRecord` replaces the unit test of the deleted reader.

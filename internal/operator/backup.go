@@ -216,13 +216,23 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 		}
 		backup.KeyRecords.AddRecords(records)
 	}
+	recordPath, commandCount := o.newRecordPath(), backup.CommandCount
 	ctx = client.WithCommandObserver(ctx, func(number uint64) { // The next restore must continue above this one's count.
-		if err := writeRecord(o.newRecordPath(), memberRecord{Number: max(backup.CommandCount, number)}); err != nil {
+		commandCount = max(commandCount, number)
+		if err := writeRecord(recordPath, memberRecord{Number: commandCount}); err != nil {
 			slog.Warn("the restore is not recorded in the cluster directory; after it, make a new backup and restore no earlier one", "error", err)
 		}
 	})
-	summary := RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: changeCount}
-	return summary, o.Client.RestoreBackup(ctx, backup, blobs[1:]...)
+	if err := o.Client.RestoreBackup(ctx, backup, blobs[1:]...); err != nil {
+		if protocol.IsConclusive(err) {
+			_ = os.Remove(recordPath) // A remaining record only raises the next restore's count.
+		}
+		return RestoreSummary{}, err
+	}
+	if err := o.recordRestoredRestrictions(state, index.Time); err != nil {
+		slog.Warn("the backup's revocations and suspensions are not recorded in the cluster directory", "error", err)
+	}
+	return RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: changeCount}, nil
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a

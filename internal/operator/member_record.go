@@ -143,10 +143,6 @@ func (o *Operator) addRecordedChanges(backup *protocol.Backup, backupTime time.T
 	if err != nil {
 		return 0, err
 	}
-	// Otherwise `cluster wait` would record the restored restrictions as later than a newer backup, which may have their end.
-	if err := o.writeRestrictions(state, records, backupTime); err != nil {
-		slog.Warn("the backup's revocations and suspensions are not recorded in the cluster directory", "error", err)
-	}
 	backup.RunSettings, backup.CommandCount = map[protocol.RunID]protocol.RunSettings{}, state.CommandCount+restoreCountStep
 	contractCounts := map[string]uint32{}
 	for _, record := range records {

@@ -4,16 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"math"
-	"strings"
+	"regexp"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
 
-// format1ScreeningReason is in the reason of each automatic suspension of state format 1, which has no SuspensionEnd.
-// The coordinators' upgrade of that format applies the same test.
-const format1ScreeningReason = " in several rounds: the last has "
+// format1ScreeningReason matches the whole reason of each automatic suspension of state format 1, which has no SuspensionEnd.
+// Any other text, also one that quotes such a reason, is the operator's.
+var format1ScreeningReason = regexp.MustCompile(`^updates (were empty or nearly empty|repeated those of other members|opposed those of the other members)` +
+	` in several rounds: the last has \d+ sampled entries \(median \d+\) and sign agreement -?[\d.]+ \(median -?[\d.]+\)$`)
 
 // recordRestrictions records the cluster's revocations and suspensions that have no record, such as those of 0.4.0.
 func (o *Operator) recordRestrictions(ctx context.Context) error {
@@ -37,6 +38,20 @@ func (o *Operator) recordRestrictions(ctx context.Context) error {
 	}
 	var state stateHeader
 	if err := json.Unmarshal(backup.State, &state); err != nil {
+		return err
+	}
+	return o.writeRestrictions(state, records, backupTime)
+}
+
+// recordRestoredRestrictions records the restrictions of encodedState, whose restore the cluster has confirmed.
+// Otherwise `cluster wait` would record them as later than a newer backup, which may have their end.
+func (o *Operator) recordRestoredRestrictions(encodedState []byte, backupTime time.Time) error {
+	var state stateHeader
+	if err := json.Unmarshal(encodedState, &state); err != nil {
+		return err
+	}
+	records, err := o.readRecords()
+	if err != nil {
 		return err
 	}
 	return o.writeRestrictions(state, records, backupTime)
@@ -69,7 +84,7 @@ func (s stateHeader) listUnrecordedRestrictions(records []memberRecord, backupTi
 		}
 	}
 	for _, member := range s.Members {
-		isAutomatic := member.SuspensionEnd != 0 || (s.FormatVersion == 1 && strings.Contains(member.StateReason, format1ScreeningReason))
+		isAutomatic := member.SuspensionEnd != 0 || (s.FormatVersion == 1 && format1ScreeningReason.MatchString(member.StateReason))
 		change := protocol.MemberChange{Name: member.Name, ContractCount: member.ContractCount, Reason: member.StateReason}
 		switch {
 		case member.State == protocol.MemberRevoked && !isRevoked[member.Name]:
