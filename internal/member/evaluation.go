@@ -22,17 +22,11 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
 		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
 	}
-	needsPrivateRun := !request.IsPublic && readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired()
-	if view := a.view.Load(); needsPrivateRun && view != nil && !view.Privacy.IsRequired() {
-		return errHeldOutLossRefused
-	}
-	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
-		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
-	}
 	guardedContext, endGuard := a.guardTransfer(ctx)
-	if a.isHeld() {
+	needsPrivateRun := !request.IsPublic && readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired()
+	if err := a.checkEvaluation(needsPrivateRun); err != nil {
 		endGuard(nil)
-		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
+		return err
 	}
 	done := make(chan error, 1)
 	a.isEvaluationCanceled.Store(false)
@@ -60,6 +54,21 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	return nil
 }
 
+// checkEvaluation refuses a loss that a restriction or a hold keeps from being sent.
+func (a *agent) checkEvaluation(needsPrivateRun bool) error {
+	if view := a.view.Load(); needsPrivateRun && view != nil && !view.Privacy.IsRequired() {
+		return errHeldOutLossRefused
+	}
+	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
+	}
+	if a.isHeld() {
+		a.isEvaluationCanceled.Store(true)
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
+	}
+	return nil
+}
+
 // sendEvaluation first waits for a view if needsPrivateRun, because an agent that has started during an outage has none.
 func (a *agent) sendEvaluation(ctx context.Context, request EvaluationRequest, needsPrivateRun bool) error {
 	if needsPrivateRun {
@@ -74,7 +83,7 @@ func (a *agent) sendEvaluation(ctx context.Context, request EvaluationRequest, n
 }
 
 // waitForEvaluations precedes a request for a result, which the cluster may take for an abstention. It fails once after a
-// report was canceled, so that the trainer can check its contracts and submit the loss again.
+// report was canceled or met a hold, so that the trainer can check its contracts and submit the loss again.
 func (a *agent) waitForEvaluations(ctx context.Context) error {
 	for changed := a.readinessChanges.GetChannel(); a.pendingEvaluationCount.Load() > 0; changed = a.readinessChanges.GetChannel() {
 		select {
@@ -84,6 +93,7 @@ func (a *agent) waitForEvaluations(ctx context.Context) error {
 		}
 	}
 	if a.isEvaluationCanceled.Swap(false) {
+		a.trainer.recordRunRequest() // The result waits for the trainer until it repeats this request.
 		return protocol.NewRefusal(protocol.CodeUnavailable, "the last loss was not delivered; submit it again unless a contract was withdrawn, and repeat this request")
 	}
 	return nil

@@ -112,3 +112,49 @@ func TestAgentWithoutAViewSendsTheLossOfAMemberWithABudgetOnlyInAPrivateRun(t *t
 		})
 	}
 }
+
+func (f *outageFixture) writeFile(name, content string) {
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, name), []byte(content), 0o600))
+}
+
+func TestOnlyANewRestrictionCancelsALossWhileADiscardIsDue(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileName, content string
+		expected          []string
+	}{
+		"no restriction":     {"unrelated", "", []string{"evaluations"}},
+		"a pattern":          {exclusionsFileName, "first\nsecond\n", nil},
+		"a budget":           {privacyLedgerFileName, `{"format_version":2,"budget_source":"member"}`, nil},
+		"a lost ledger":      {privacyLedgerFileName, "", nil},
+		"another withdrawal": {discardRequestFileName, "", nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newOutageFixture(t, time.Minute)
+			f.writeFile(exclusionsFileName, "first\n")
+			f.writeFile(discardRequestFileName, "")
+			require.NoError(t, os.Chtimes(filepath.Join(f.directory, discardRequestFileName), time.Time{}, time.Unix(1, 0)))
+			f.submitLoss()
+			f.writeFile(test.fileName, test.content)
+			require.Equal(t, test.expected == nil, f.waitForEvaluations(t.Context()) != nil, name)
+			require.Equal(t, test.expected, f.requestNames, name)
+		})
+	}
+}
+
+func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newOutageFixture(t, 0)
+		f.writeFile(pendingScanFileName, "")
+		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
+		for range 3 {
+			require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
+			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()))
+			require.Equal(t, protocol.ReadinessPreparing, f.getReadiness())
+		}
+		require.NoError(t, os.Remove(filepath.Join(f.directory, pendingScanFileName)))
+		f.submitLoss()
+		require.NoError(t, f.requestResult())
+		require.Equal(t, []string{"evaluations", "result"}, f.requestNames)
+		require.Equal(t, protocol.ReadinessIdle, f.getReadiness())
+	})
+}

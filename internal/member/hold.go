@@ -95,19 +95,39 @@ func (a *agent) convertAbandonedScan() error {
 	return durable.SyncDirectory(a.directory)
 }
 
+// restrictionState changes with each new restriction, also while the discard for an earlier one is due.
+type restrictionState struct {
+	addedCount                       uint64
+	discardCount, discardRequestTime int64
+	isLost, requiresPrivacy          bool
+}
+
+func (a *agent) readRestrictionState() restrictionState {
+	current := a.state.Load()
+	history, err := checkExclusions(a.directory, current)
+	result := restrictionState{
+		addedCount: history.AddedCount, isLost: err != nil, requiresPrivacy: readPrivacyStatus(a.directory, current).isAlwaysRequired(),
+	}
+	if info, err := os.Stat(filepath.Join(a.directory, discardRequestFileName)); err == nil {
+		result.discardRequestTime = info.ModTime().UnixNano()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		result.isLost = true
+	}
+	result.discardCount = a.discardCount.Load() // A discard increments it before it deletes the request.
+	return result
+}
+
 // guardTransfer returns a context that ends at a hold or a new restriction. A transfer is repeated through an outage,
 // so a check at its start is not enough. Call it before that check.
 func (a *agent) guardTransfer(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	guarded, cancel := context.WithCancelCause(ctx)
-	discardCount, wasWithheld := a.discardCount.Load(), isOutboxWithheld(a.directory, a.state.Load())
+	initial := a.readRestrictionState()
 	go func() {
 		for guarded.Err() == nil {
 			changed := a.changes.GetChannel()
-			isHeld, isWithheld := a.isHeld(), isOutboxWithheld(a.directory, a.state.Load())
-			if isHeld || (isWithheld && !wasWithheld) || a.discardCount.Load() != discardCount {
+			if a.isHeld() || a.readRestrictionState() != initial {
 				cancel(errSendingBlocked)
 			}
-			wasWithheld = isWithheld
 			select {
 			case <-changed:
 			case <-time.After(restrictionPollInterval):
