@@ -25,8 +25,7 @@ Agents of 0.4.0 do not search. So after an outage, the timeouts of the wait for 
 **Cost.** After an outage, a result whose trainers are down takes up to one more minute, or two with five coordinators. During an outage an agent makes one more view request per replica
 every few seconds, with a new handshake beside a silent replica, and repeats a refused call once per replica instead of once in about 3 s. The peer state has one more optional field.
 
-**Not fixed.** If the coordinators keep their quorum but are unreachable, they see no outage. An agent of 0.4.0, or one whose link delays exceed the first stall timeout, can then return too late.
-`TestEvaluationWaitOutlastsTheStallTimeoutOfARunningMember` is expected to fail.
+**Not fixed.** If the coordinators keep their quorum but are unreachable, they see no outage. That affected all agents, and has [its own fix](bug-silence-ends-evaluation-wait.md).
 Operator commands have an attempt limit and do not search, which only delays them.
 
 **Test.** `TestCallsSucceedSoonAfterAnOutageOfAnyLength`, `TestResultAwaitsAMemberThatReturnsLateFromAnOutage`, `TestReconnectionOutlastsTheStallTimeoutsOfAnOutage`. For slow links:

@@ -57,6 +57,7 @@ type coordinator struct {
 	wasLeader    atomic.Bool
 	members      memberTracker
 	contacts     contactTracker
+	lastPolls    pollTracker
 	uploads      *uploadSlots
 	gate         quorumGate
 	counts       refusalCounts

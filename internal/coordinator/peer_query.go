@@ -30,6 +30,8 @@ type peerState struct {
 	ServingIDs []uint64 `json:"serving_ids,omitempty"`
 	// IsReconnecting is the result of contactTracker.isReconnecting.
 	IsReconnecting bool `json:"is_reconnecting,omitempty"`
+	// LastPolls has each member's last long poll of the replica, while a result is pending.
+	LastPolls map[uint32]lastPoll `json:"last_polls,omitempty"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -41,13 +43,19 @@ type peerResponse struct {
 
 func (c *coordinator) getPeerState() peerState {
 	var cycle time.Duration
+	var isResultPending bool
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Round != nil {
+		run := state.GetLastRun()
+		if run != nil && run.Round != nil {
 			cycle = run.Round.Reservations.Until
 		}
+		isResultPending = run != nil && state.IsResultPending(run)
 	})
 	ready, preparing := c.contacts.listMembers(cycle)
 	state := peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing, IsReconnecting: c.contacts.isReconnecting(time.Now())}
+	if isResultPending {
+		state.LastPolls = c.lastPolls.listPolls(time.Now())
+	}
 	if status := c.node.GetStatus(); status.Leader == status.ID {
 		for _, voter := range status.Voters {
 			if voter.Reachable {

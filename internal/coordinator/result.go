@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -15,7 +16,7 @@ const (
 	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter, and always for those
 	// that have skipped evaluation. Their readiness is the same whether they evaluate or only wait for the next run.
 	minimumEvaluationTimeout = time.Minute
-	// evaluatorAbsenceDelay is how long an awaited trainer may be out of contact. It outlasts a failover and an election.
+	// evaluatorAbsenceDelay is how long an awaited trainer may be idle. It outlasts a restart of its agent.
 	evaluatorAbsenceDelay  = 15 * time.Second
 	evaluationPollInterval = 200 * time.Millisecond
 )
@@ -95,6 +96,7 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error
 			}
 			awaited, requiredCount := run.ListAwaitedVoters()
 			wait.removeNonEvaluators(awaited, run.HasSkippedEvaluation)
+			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), estimateFinishAge(state.Audit.Pending))
 			if !hasAllContacts(peers) { // An awaited member may be evaluating, in contact with a replica that has not answered.
 				for member := range awaited {
 					readiness[member] = protocol.ReadinessPreparing
@@ -133,6 +135,32 @@ func (w *evaluationWait) removeNonEvaluators(awaited map[uint32]bool, hasSkipped
 	if w.elapsed >= minimumEvaluationTimeout {
 		maps.DeleteFunc(awaited, func(member uint32, _ bool) bool { return hasSkippedEvaluation(member) })
 	}
+}
+
+// addSilentMembers gives each awaited member that is out of contact the readiness of its last poll, because silence does
+// not show that a trainer has stopped. That readiness expires after the timeout. If no replica has a poll of an evaluator,
+// they have lost it, and it counts as preparing at the end of the run.
+func (w *evaluationWait) addSilentMembers(readiness map[uint32]protocol.Readiness, awaited map[uint32]bool, polls map[uint32]lastPoll, finishAge time.Duration) {
+	for member, isEvaluator := range awaited {
+		poll, isKnown := polls[member]
+		if !isKnown {
+			poll = lastPoll{Readiness: protocol.ReadinessPreparing, Age: finishAge}
+		}
+		isActive := (isKnown || isEvaluator) && poll.Readiness != protocol.ReadinessIdle
+		if _, isInContact := readiness[member]; !isInContact && isActive && poll.Age < viewTimeout+w.timeout {
+			readiness[member] = poll.Readiness
+		}
+	}
+}
+
+// estimateFinishAge returns a lower bound of the time since the last run finished, which only the audit log records.
+func estimateFinishAge(pending []protocol.AuditRecord) (age time.Duration) {
+	for _, record := range slices.Backward(pending) {
+		if age = time.Since(record.Time); record.Event == protocol.EventRunFinished {
+			break
+		}
+	}
+	return age
 }
 
 // addPoll takes the results of round.Run.ListAwaitedVoters, and returns whether the wait is over.

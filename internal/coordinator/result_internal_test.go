@@ -56,15 +56,62 @@ func TestPauseOfTheReplicaDoesNotEndTheEvaluationWait(t *testing.T) {
 }
 
 func TestEvaluationWaitOutlastsTheStallTimeoutOfARunningMember(t *testing.T) {
-	checkAbsence := func(absence time.Duration) error {
-		wait := newEvaluationWait(1, 10*time.Minute)
-		for range absence / time.Second {
-			if wait.addPoll(time.Second, nil, map[uint32]bool{1: true}, 1) {
-				return fmt.Errorf("the wait ended after %s, before the only evaluator returned after %s", wait.elapsed, absence)
+	const idle, preparing, ready = protocol.ReadinessIdle, protocol.ReadinessPreparing, protocol.ReadinessReady
+	for name, test := range map[string]struct {
+		isEvaluator bool
+		// polls has the last poll of each replica at the start of the wait. The member is silent from then on.
+		polls          []lastPoll
+		finishAge      time.Duration
+		expectedSecond int
+	}{
+		"evaluating":                     {true, []lastPoll{{preparing, 0}}, time.Hour, 600},
+		"training":                       {true, []lastPoll{{ready, 0}}, time.Hour, 600},
+		"evaluating for the first time":  {false, []lastPoll{{preparing, 0}}, time.Hour, 600},
+		"never evaluating":               {false, []lastPoll{{ready, 0}}, 0, 3},
+		"stopped after a failover":       {true, []lastPoll{{idle, 0}, {preparing, time.Second}}, 0, 15},
+		"started after a failover":       {true, []lastPoll{{idle, time.Second}, {preparing, 0}}, 0, 600},
+		"silent for long":                {true, []lastPoll{{preparing, time.Hour}}, 0, 15},
+		"unknown soon after the run":     {true, nil, 0, 600},
+		"unknown long after the run":     {true, nil, time.Hour, 15},
+		"unknown and without any report": {false, nil, 0, 3},
+	} {
+		wait, second, awaited := newEvaluationWait(1, 10*time.Minute), 0, map[uint32]bool{1: test.isEvaluator}
+		for isOver := false; !isOver; second++ {
+			peers, readiness := make([]peerResponse, len(test.polls)), map[uint32]protocol.Readiness{}
+			for index, poll := range test.polls {
+				peers[index].LastPolls = map[uint32]lastPoll{1: {poll.Readiness, poll.Age + wait.elapsed}}
+			}
+			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), test.finishAge+wait.elapsed)
+			isOver = wait.addPoll(time.Second, readiness, awaited, 1)
+		}
+		require.Equal(t, test.expectedSecond, second, name)
+	}
+}
+
+func TestFinishAgeIsALowerBound(t *testing.T) {
+	createRecord := func(event string, age time.Duration) protocol.AuditRecord {
+		return protocol.AuditRecord{Event: event, Time: time.Now().Add(-age)}
+	}
+	records := []protocol.AuditRecord{
+		createRecord(protocol.EventRunFinished, 3*time.Hour), createRecord(protocol.EventRunFinished, 2*time.Hour), createRecord(protocol.EventRefused, time.Hour),
+	}
+	for archivedCount, expected := range []time.Duration{2 * time.Hour, 2 * time.Hour, time.Hour, 0} {
+		require.Equal(t, expected, estimateFinishAge(records[archivedCount:]).Truncate(time.Hour))
+	}
+}
+
+func TestResultThatIsFirstRequestedLateInAnOutageAwaitsARunningMember(t *testing.T) {
+	checkOutage := func(outage time.Duration) error {
+		wait, awaited := newEvaluationWait(1, 10*time.Minute), map[uint32]bool{1: true}
+		for age := outage - time.Minute; age < outage; age += time.Second {
+			readiness := map[uint32]protocol.Readiness{}
+			wait.addSilentMembers(readiness, awaited, map[uint32]lastPoll{1: {protocol.ReadinessPreparing, age}}, age)
+			if wait.addPoll(time.Second, readiness, awaited, 1) {
+				return fmt.Errorf("the wait ended after %s of an outage of %s", age, outage)
 			}
 		}
 		return nil
 	}
-	require.NoError(t, checkAbsence(10*time.Second))
-	knownbug.ExpectFailure(t, "A result does not wait for members whose network is down", checkAbsence(time.Minute))
+	require.NoError(t, checkOutage(10*time.Minute))
+	knownbug.ExpectFailure(t, "A result does not wait for members whose network is down", checkOutage(time.Hour))
 }

@@ -69,7 +69,7 @@ type agent struct {
 	discardCount atomic.Int64
 	// pendingEvaluationCount counts the losses that are being sent to the cluster.
 	pendingEvaluationCount atomic.Int64
-	// isEvaluationCanceled holds from a canceled report until the next loss or request for a result.
+	// isEvaluationCanceled holds from a report that was canceled or met a hold until the next loss or request for a result.
 	isEvaluationCanceled atomic.Bool
 
 	// finishedTask is the last task of a finished run that this process has issued.
@@ -152,6 +152,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	stop(a.serveTrainer(agentContext, options.OnListen))
 	group.Wait()
 	if ctx.Err() != nil {
+		a.announceStop(ctx)
 		return nil
 	}
 	return context.Cause(agentContext)

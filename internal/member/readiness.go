@@ -16,6 +16,8 @@ const (
 	readinessCheckInterval = time.Second
 	// deltaTimeout is how long an attached trainer counts as training after its last task or delta.
 	deltaTimeout = 10 * time.Minute
+	// stopAnnouncementTimeout bounds the delay of a stop during an outage.
+	stopAnnouncementTimeout = 3 * time.Second
 )
 
 // trainerProfile is stored with the state, because a trainer's step outlasts a restart of the agent.
@@ -200,4 +202,14 @@ func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
 			return view, err
 		}
 	}
+}
+
+// announceStop replaces the readiness of the last long poll, which the cluster would retain for a silent member.
+func (a *agent) announceStop(ctx context.Context) {
+	if a.view.Load() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopAnnouncementTimeout)
+	defer cancel()
+	_, _ = a.cluster.PollView(ctx, "stopped", protocol.ReadinessIdle) // No view has this tag, so the answer is immediate.
 }

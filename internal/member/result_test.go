@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -179,4 +180,26 @@ func TestMemberIsNotIdleBeforeItsLastEvaluationIsDelivered(t *testing.T) {
 	require.Equal(t, protocol.ReadinessPreparing, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).Readiness)
 	proxy.isDisconnected.Store(false)
 	m.waitForStatus("the trainer is idle", func(status member.Status) bool { return status.Readiness == protocol.ReadinessIdle })
+}
+
+// A member that falls silent while it evaluates is awaited until the deadline.
+func TestResultDoesNotAwaitAStoppedAgent(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Rounds, settings.DeadlineSeconds = 1, 3600 })
+	m.startAgent()
+	m.trainRounds(1)
+	require.Equal(t, member.TaskFinished, m.waitForTask().State)
+	_, err := m.trainer.GetRun(t.Context(), protocol.RunID{})
+	require.NoError(t, err)
+	waitUntil(t, "the cluster awaits the member", func() bool {
+		status, err := cluster.Operator.Client.GetStatus(t.Context())
+		return err == nil && status.Members[0].Readiness == protocol.ReadinessPreparing
+	})
+	require.NoError(t, m.agent.StopProcess())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	_, err = cluster.Operator.Client.WaitForResult(ctx, cluster.run)
+	require.NoError(t, err)
 }
