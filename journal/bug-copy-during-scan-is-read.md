@@ -19,7 +19,7 @@ The rules that recognize copies and moves are unchanged, and nothing new is stor
 | The change time, inode or device in the hash | A change of permissions or a new mount would withdraw every contract. |
 
 **Cost.** 8 bytes of memory and two hashes per file. With an exclusion, an ordinary file that is added, moved or edited during a scan waits for the next start.
-A running trainer reads one of its own files again at once.
+That includes the files of a running trainer, which [no longer reads a skipped file again](bug-returned-path-is-read.md).
 
 **Limit.** A file can still be overwritten between its listing in the second walk and its read. That is immediate for a document, but a JSON Lines file waits for up to 32 files per core.
 The trainer detects the change and scans again before it trains. `sparsemerge-adapt` and `--print-text` do not.

@@ -30,4 +30,4 @@ class RunReplacedBeforeTrainingError(RunReplacedError):
 
 
 class ContractWithdrawnError(SparsemergeError):
-    """A contract was withdrawn or has returned, so the model and the optimizer's state must be dropped."""
+    """A contract was withdrawn during training, so the model and the optimizer's state must be dropped."""

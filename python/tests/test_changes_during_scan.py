@@ -82,14 +82,15 @@ def test_other_file_that_changes_during_a_scan_is_read_by_the_next_one(changes, 
     assert scan_texts() == PUBLIC | {"revised", "data/new.txt"}
 
 
-def test_running_trainer_reads_its_file_again_after_an_edit_during_a_scan(arguments, changes):
+def test_file_of_a_running_trainer_that_is_edited_during_a_scan_is_read_at_the_next_start(arguments, changes):
     arguments.exclude = ["Litigation"]
     with open_corpus(arguments) as corpus:
         changes.append(lambda: Path(ORIGINAL).write_text("revised"))
-        for expected_texts, is_awaited in [(PUBLIC, True), (PUBLIC | {"revised"}, False)]:
+        for _ in range(2):
             corpus.scan_files(arguments.data, arguments.exclude, corpus.list_file_keys())
-            assert list_texts(corpus) == expected_texts
-            assert any(corpus.iterate_return_checks()) == is_awaited
+            assert list_texts(corpus) == PUBLIC
+            assert any("a.txt" in message and "next start" in message for message in corpus.list_problems())
+    assert scan_texts() == PUBLIC | {"revised"}
 
 
 @pytest.mark.parametrize(

@@ -154,26 +154,28 @@ def expect_restart(monitor):
 
 
 @pytest.mark.parametrize("has_other_scan", [False, True])
-def test_running_trainer_reports_its_missing_files_and_reads_them_when_they_return(arguments, has_other_scan):
+@pytest.mark.parametrize("is_new_run", [False, True])
+def test_running_trainer_reports_its_missing_files_until_a_restart(arguments, has_other_scan, is_new_run, caplog):
     hold, outage = UpdateHold(arguments.directory), contextlib.ExitStack()
     with monitor_corpus(arguments, hold, None) as monitor:
         outage.enter_context(unmount_share())
         expect_restart(monitor)
     assert ORIGINAL not in list_stored_texts()
-    Path("member/discard-residual").unlink()
     if has_other_scan:
         with open_corpus(arguments):
             pass
-    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
-        monitor.check_contracts()
-        assert re.search("Share/a.txt.*it is missing", PROBLEMS_PATH.read_text())
-        write_files("unmounted Share/new.txt")
-        outage.close()
-        expect_restart(monitor)
-    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+    for _ in range(2):
+        caplog.clear()
+        file_keys = None if is_new_run else monitor.file_keys
+        with monitor_corpus(arguments, hold, file_keys, monitor.used_file_keys) as monitor:
+            assert re.fullmatch(r".*Share/a.txt.*missing.*restart the trainer.*\n", PROBLEMS_PATH.read_text())
+            assert re.search("WARNING.*missing.*Share/a.txt.*restart the trainer", caplog.text)
+    with monitor_corpus(arguments, hold, None):
+        assert not PROBLEMS_PATH.read_text()
+    outage.close()
+    with monitor_corpus(arguments, hold, None, monitor.used_file_keys) as monitor:
         assert list_texts(monitor._corpus) == PUBLIC | {ORIGINAL}
-    assert "a.txt" not in PROBLEMS_PATH.read_text()
-    assert not Path("member/discard-residual").exists()
+    assert not PROBLEMS_PATH.read_text()
 
 
 def list_stored_texts():
@@ -181,35 +183,75 @@ def list_stored_texts():
         return "\n".join(text for (text,) in database.execute("SELECT text FROM samples"))
 
 
-def test_file_that_is_missing_after_the_second_scan_returns(arguments):
-    with open_corpus(arguments) as corpus:
-        corpus.scan_files(arguments.data, [], corpus.list_file_keys())
-        with unmount_share():
-            assert corpus.drop_changed_files()
-        assert any(corpus.iterate_return_checks())
-        corpus.scan_files(arguments.data, [], corpus.list_file_keys())
-        assert list_texts(corpus) == PUBLIC | {ORIGINAL}
+def list_texts_after_absence(arguments, remove_file, restore_file):
+    """Returns the texts of a running trainer that scans once without ORIGINAL and once with it."""
+    hold = UpdateHold(arguments.directory)
+    with monitor_corpus(arguments, hold, None) as monitor:
+        remove_file()
+        expect_restart(monitor)
+    restore_file()
+    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+        return list_texts(monitor._corpus)
 
 
-@pytest.mark.parametrize("cause", ["empty", "directory", "excluded"])
-def test_returned_file_that_cannot_be_used_causes_one_scan(arguments, cause):
-    with open_corpus(arguments) as corpus:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a path does not identify a withdrawn file")
+def test_running_trainer_reads_its_missing_files_when_they_return(arguments):
+    outage = contextlib.ExitStack()
+    texts = list_texts_after_absence(arguments, lambda: outage.enter_context(unmount_share()), outage.close)
+    assert texts == PUBLIC | {ORIGINAL}
+
+
+def test_running_trainer_does_not_read_a_withdrawn_file_that_is_saved_at_its_old_path(arguments):
+    write_files("data/Litigation/other.txt")
+    arguments.exclude, path = ["Litigation"], Path(ORIGINAL)
+    texts = list_texts_after_absence(
+        arguments, lambda: path.rename("data/Litigation/a.txt"), lambda: path.write_text("a privileged revision")
+    )
+    assert texts == PUBLIC
+    assert re.search("Share/a.txt.*next start", PROBLEMS_PATH.read_text())
+
+
+def test_file_that_repeatedly_disappears_interrupts_the_trainer_once(arguments):
+    hold = UpdateHold(arguments.directory)
+    with monitor_corpus(arguments, hold, None) as monitor:
         Path(ORIGINAL).unlink()
-        corpus.scan_files(arguments.data, [], corpus.list_file_keys())
-        Path(ORIGINAL).mkdir() if cause == "directory" else Path(ORIGINAL).write_text("text" * (cause != "empty"))
-        assert any(corpus.iterate_return_checks())
-        corpus.scan_files(arguments.data, ["Share"] * (cause == "excluded"), corpus.list_file_keys())
-        assert not any(corpus.iterate_return_checks())
-        assert list_texts(corpus) == PUBLIC
+        expect_restart(monitor)
+    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+        for _ in range(2):
+            write_files(ORIGINAL)
+            monitor.check_contracts()
+            Path(ORIGINAL).unlink()
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == PUBLIC
+
+
+def test_draft_stays_with_its_contract_at_the_path_of_a_removed_one():
+    def list_sides():
+        corpus.scan_files(Path("data/Share"))
+        return [{corpus.get_record(key)["text"].split()[0] for key in corpus.list_passages(side)} for side in (0, 1)]
+
+    Path("data/Share").mkdir()
+    for index in range(120):
+        Path(f"data/Share/{index}.txt").write_text(f"{index} {generate_text(index)}")
+    with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+        training, held_out = list_sides()
+        removed = [min(training), min(held_out)]
+        for number in removed:
+            Path(f"data/Share/{number}.txt").unlink()
+        expected = list_sides()
+        for number, source in zip(removed, [max(held_out), max(training)], strict=True):
+            Path(f"data/Share/{number}.txt").write_text(Path(f"data/Share/{source}.txt").read_text() + " Signed.")
+        assert list_sides() == expected
 
 
 @pytest.mark.parametrize("pattern", ["Share", "a.txt"])
 def test_excluded_file_does_not_return_to_a_running_trainer_that_loses_the_pattern(arguments, pattern):
     with open_corpus(arguments) as corpus:
+        file_keys = corpus.list_file_keys()
         for patterns in ([pattern], []):
             corpus.scan_files(arguments.data, patterns, corpus.list_file_keys())
             assert list_texts(corpus) == PUBLIC
-            assert not any("missing" in message for message in corpus.list_problems())
+            assert not list(corpus.iterate_missing_paths(file_keys))
 
 
 @pytest.mark.parametrize("change", ["edit before", "edit during", "edit before and rename", "draft in JSON Lines"])
@@ -297,5 +339,5 @@ def test_no_sequence_of_copies_and_outages_reveals_excluded_text_or_loses_an_ori
             except SparsemergeError as error:
                 remedies = re.findall(r"(/[^;]+) may be a file", str(error))
                 assert remedies and all("/secret" in path for path in remedies), history
-        are_originals_known = "Share" not in outages if adds_files else are_originals_known
-        assert texts == (expected_texts if are_originals_known and "Share" not in outages else PUBLIC), history
+        are_originals_known = "Share" not in outages and (adds_files or are_originals_known)
+        assert texts == (expected_texts if are_originals_known else PUBLIC), history

@@ -1,17 +1,19 @@
-"""Detects contracts that are removed, changed or excluded while the trainer runs, and missing ones that return."""
+"""Detects contracts that are removed, changed or excluded while the trainer runs."""
 
 import argparse
 import contextlib
-import itertools
 import logging
 import sys
 import threading
 import time
 from collections.abc import Iterator
 
+import numpy
+
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
 from sparsemerge.documents.corpus import Corpus, FileKeys
+from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import resolve_data_directory
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
@@ -20,15 +22,17 @@ logger = logging.getLogger(__name__)
 
 # The thread pauses for this multiple of its last check's duration, which bounds the load on the file server.
 PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
+MISSING_FILE_DETAIL = "it was missing at the last scan; if it returns, restart the trainer to read it"
 
 
 @contextlib.contextmanager
 def monitor_corpus(
-    arguments: argparse.Namespace, hold: UpdateHold, file_keys: FileKeys | None
+    arguments: argparse.Namespace, hold: UpdateHold, file_keys: FileKeys | None, used_file_keys: FileKeys | None = None
 ) -> Iterator["CorpusMonitor"]:
     """Scans the contracts and records withdrawals. The corpus stays locked and monitored until the context ends.
 
     `file_keys` are those of an earlier monitor of the same run, or None to read all files.
+    `used_file_keys` are those of the previous monitor of any run.
     """
     hold.begin_scan()
     exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
@@ -36,6 +40,8 @@ def monitor_corpus(
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
         contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, hold)) as monitor,
     ):
+        if used_file_keys is not None:
+            monitor.used_file_keys = numpy.union1d(monitor.used_file_keys, used_file_keys)
         monitor.record_scan()
         monitor.end_scan()
         yield monitor
@@ -48,8 +54,8 @@ class CorpusMonitor:
     change. Only the trainer's thread scans, because it reads the corpus.
 
     Attributes:
-        file_keys: The files that later scans may read, including missing ones. Other commands change the corpus
-            between two monitors.
+        file_keys: The files that later scans may read. Other commands change the corpus between two monitors.
+        used_file_keys: The files that this process has ever read. Those that are missing are reported.
     """
 
     def __init__(self, arguments: argparse.Namespace, corpus: Corpus, exclusions: list[str], hold: UpdateHold) -> None:
@@ -57,7 +63,7 @@ class CorpusMonitor:
         self._corpus = corpus
         self._exclusions = exclusions
         self._hold = hold
-        self.file_keys = corpus.list_file_keys()
+        self.file_keys = self.used_file_keys = corpus.list_file_keys()
         self._thread: threading.Thread | None = None
         self._stop_request = threading.Event()
 
@@ -73,11 +79,7 @@ class CorpusMonitor:
         self._stop_request.clear()
 
     def check_contracts(self) -> None:
-        """Checks every file and scans again after a change.
-
-        Raises ContractWithdrawnError if a contract is gone or a file has returned, because the trainer must then
-        choose its held-out sample and its privacy units again. Only the former discards unsent training.
-        """
+        """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
         if self._find_change(self._corpus):
             self._scan_again()
         self.resolve_change()
@@ -99,7 +101,9 @@ class CorpusMonitor:
             if self._corpus.drop_changed_files():
                 self.file_keys = self._corpus.list_file_keys()
                 report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
-        return record_contracts(directory, self._corpus.list_digests())
+        is_withdrawn = record_contracts(directory, self._corpus.list_digests())
+        self._report_missing_files()
+        return is_withdrawn
 
     def end_scan(self) -> None:
         """Follows record_scan. Ends the hold, unless a pattern or the link of --data is new, and starts the thread."""
@@ -111,9 +115,8 @@ class CorpusMonitor:
     def _scan_again(self) -> None:
         self.close()
         self._hold.begin_scan()
-        returned_file_count = self._corpus.returned_file_count
         self._scan_files()
-        if self.record_scan() or self._corpus.returned_file_count > returned_file_count:
+        if self.record_scan():
             raise ContractWithdrawnError
         self.end_scan()
 
@@ -124,8 +127,17 @@ class CorpusMonitor:
         scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
         self.file_keys = self._corpus.list_file_keys()
 
+    def _report_missing_files(self) -> None:
+        """Appends to the report of the last scan, which names only the files that it has listed."""
+        problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
+        if paths := list(self._corpus.iterate_missing_paths(self.used_file_keys)):
+            with problems_path.open("a", encoding="utf-8") as file:
+                file.writelines(f"{Problem(path, 'skipped', MISSING_FILE_DETAIL)}\n" for path in paths)
+            message = "%d files are missing, such as %r (all are named in %s); if they return, restart the trainer"
+            logger.warning(message, len(paths), paths[0], problems_path)
+
     def _find_change(self, corpus: Corpus) -> bool:
-        for is_changed in itertools.chain(corpus.iterate_file_checks(), corpus.iterate_return_checks()):
+        for is_changed in corpus.iterate_file_checks():
             if is_changed or self._stop_request.is_set():
                 return is_changed
         return self._is_selection_changed()

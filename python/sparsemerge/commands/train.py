@@ -145,9 +145,12 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
             member.announce_preparation()
             adds_files = not run_id or member.get_status().get("run_id", run_id) != run_id
             file_keys = monitors[0].file_keys if monitors and not adds_files else None
+            used_file_keys = monitors[0].used_file_keys if monitors else None
             monitors.clear()
             processes.run_on_main(
-                lambda: monitors.append(resources.enter_context(monitor_corpus(arguments, hold, file_keys)))
+                lambda: monitors.append(
+                    resources.enter_context(monitor_corpus(arguments, hold, file_keys, used_file_keys))
+                )
             )
             run = member.get_run()
             if not processes.run_on_main(lambda: selections[0].join_run(run)):

@@ -49,8 +49,7 @@ FILE_CHECKS_PER_QUERY = 1000
 # "contract" field, or else its own digest. `unit` is the `group_key` of the group's representative draft. The first
 # row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
 # `dependencies` lists the files on which the contracts of a file depend: itself, and what a web page links.
-# `absent_files` and `absent_contracts` keep the sides of what the corpus no longer holds, without any text. A running
-# trainer scans again when a file with `is_awaited` exists.
+# `absent_files` and `absent_contracts` keep the sides of removed or replaced files and contracts, without any text.
 SCHEMA = f"""
 BEGIN;
 CREATE TABLE files (id INTEGER PRIMARY KEY, path BLOB UNIQUE, signature TEXT, contract_count INTEGER, scan INTEGER);
@@ -63,7 +62,7 @@ CREATE TABLE copies (
     file INTEGER REFERENCES files ON DELETE CASCADE, contract INTEGER, PRIMARY KEY (file, contract)) WITHOUT ROWID;
 CREATE TABLE sketches (
     contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, checksum INTEGER, sketch BLOB);
-CREATE TABLE absent_files (path BLOB UNIQUE, is_held_out INTEGER, is_awaited INTEGER);
+CREATE TABLE absent_files (path BLOB UNIQUE, is_held_out INTEGER);
 CREATE TABLE absent_contracts (digest INTEGER PRIMARY KEY, is_held_out INTEGER);
 CREATE TABLE grouping (checksum INTEGER);
 CREATE TABLE samples (
@@ -95,13 +94,21 @@ INSERT INTO drafts SELECT group_key, 1, 0 FROM (
 WHERE rank > 1
 """
 INSERT_ABSENT_FILES = """
-REPLACE INTO absent_files SELECT path, (SELECT max(is_held_out) FROM copies JOIN contracts ON contracts.id = contract
-    WHERE file = files.id AND contract_count = 1), 1 FROM files WHERE contract_count AND {}
+REPLACE INTO absent_files (path, is_held_out) SELECT path, (
+    SELECT max(is_held_out) FROM copies JOIN contracts ON contracts.id = contract
+    WHERE file = files.id AND contract_count = 1) FROM files WHERE contract_count AND {}
 """
 INSERT_ABSENT_CONTRACTS = """
 REPLACE INTO absent_contracts SELECT digest, is_held_out FROM contracts WHERE id NOT IN (SELECT contract FROM copies)
 """
-MISSING_FILE_DETAIL = "it is missing; the running trainer reads it again if it returns"
+# The side of a removed file applies only to a unit without one, because an unrelated contract can reuse its path.
+ASSIGN_SIDES = f"""
+UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY unit HAVING coalesce(
+    max(is_held_out),
+    max((SELECT max(absent_files.is_held_out) FROM copies CROSS JOIN files ON files.id = file
+        CROSS JOIN absent_files USING (path) WHERE contract = contracts.id AND contract_count = 1)),
+    unit % {HELD_OUT_PERIOD} = 0) AND count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE}) WHERE is_held_out IS NULL
+"""
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
@@ -139,8 +146,6 @@ class Corpus:
     def __init__(self, database_path: Path) -> None:
         self._path, self.directory = database_path, database_path.parent
         self.data_directory = ""  # The real path of the last scan's root.
-        self.returned_file_count = 0  # The absent files that scans of this object have read again.
-        self._file_keys: FileKeys | None = None
         try:
             self._database = _open_database(database_path)
         except sqlite3.DatabaseError as error:
@@ -155,30 +160,19 @@ class Corpus:
     ) -> CorpusSummary:
         """Reads new and changed files, and forgets removed and excluded ones. An interrupted scan resumes.
 
-        With `file_keys`, a result of list_file_keys, all other files are reported instead of read, and those of them
-        that are missing are reported and awaited.
+        With `file_keys`, a result of list_file_keys, all other files are reported instead of read.
         """
         with self._update_contracts():
             scan = self._query_number("SELECT max(scan) FROM files") + 1
-            self.data_directory, self._file_keys = resolve_data_directory(root), file_keys
-            # Before the listing, so a file that returns during it causes one more scan, and an unusable one none.
-            for row_id, path in self._iterate_absent_files("is_awaited"):
-                if file_keys is None or _get_signature(path):
-                    self._set_awaited(row_id, False)
+            self.data_directory = resolve_data_directory(root)
             items = select_files(root, exclusions, self.directory, is_review=False)
             self._add_files(self._list_changed_files(items, scan, file_keys), scan)
             self._database.execute(INSERT_ABSENT_FILES.format("scan != ?"), [scan])
             self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
-            self._await_missing_files(scan)
         return self.compute_summary()
 
     def list_file_keys(self) -> FileKeys:
-        """Identifies the files with contracts by their paths below the root, which can be a link that changes.
-
-        After a scan with `file_keys`, returns those instead, without the files that were excluded or dropped.
-        """
-        if self._file_keys is not None:
-            return self._file_keys
+        """Identifies the files with contracts by their paths below the root, which can be a link that changes."""
         rows = self._database.execute("SELECT path FROM files WHERE contract_count")
         return numpy.sort(numpy.fromiter((self._compute_file_key(path) for (path,) in rows), numpy.int64))
 
@@ -196,23 +190,27 @@ class Corpus:
         """Yields for each file on which a contract depends whether it was changed or removed since the last scan."""
         return (is_changed for _, is_changed in self._check_dependencies())
 
-    def iterate_return_checks(self) -> Iterator[bool]:
-        """Yields for each file that the last scan awaits whether it exists."""
-        return (bool(_get_signature(path)) for _, path in self._iterate_absent_files("is_awaited"))
+    def iterate_missing_paths(self, file_keys: FileKeys) -> Iterator[str]:
+        """Yields the files among `file_keys` that the last scan has not listed, unless their directory is excluded."""
+        query = "SELECT count(*) FROM files JOIN problems ON file = id WHERE path = ? AND kind = 'excluded'"
+
+        @functools.lru_cache
+        def is_excluded(path: bytes) -> bool:
+            return bool(path) and (bool(self._query_number(query, path)) or is_excluded(path.rpartition(b"/")[0]))
+
+        rows = self._database.execute("SELECT path FROM absent_files WHERE path NOT IN (SELECT path FROM files)")
+        for (path,) in rows:
+            if _has_key(file_keys, self._compute_file_key(path)) and not is_excluded(path):
+                yield os.fsdecode(path)
 
     def drop_changed_files(self) -> bool:
         """Reports the files that have changed since the last scan as skipped. Returns whether there are any."""
         query = "SELECT path, scan FROM files WHERE id = ?"
         file_ids = sorted({file_id for file_id, is_changed in self._check_dependencies() if is_changed})
         with self._update_contracts() if file_ids else contextlib.nullcontext():
-            dropped_paths = []
             for path, scan in [self._database.execute(query, [file_id]).fetchone() for file_id in file_ids]:
-                if _get_signature(path):
-                    self._add_skipped_file(path, scan, "it changed during a scan, and is read at the next start")
-                    dropped_paths.append(path)
-                else:
-                    self._add_skipped_file(path, scan, MISSING_FILE_DETAIL)
-            self._remove_file_keys(dropped_paths)
+                detail = "it changed during a scan, and is read at the next start"
+                self._add_file(Path(os.fsdecode(path)), None, scan, [Problem(os.fsdecode(path), "skipped", detail)])
         return bool(file_ids)
 
     def list_problems(self) -> Iterator[str]:
@@ -308,43 +306,6 @@ class Corpus:
             for _, file_id, path, signature in rows:
                 yield file_id, _get_signature(path, resolve_directory) != signature
 
-    def _iterate_absent_files(self, condition: str) -> Iterator[tuple[int, bytes]]:
-        query = f"SELECT rowid, path FROM absent_files WHERE rowid > ? AND {condition} ORDER BY rowid LIMIT ?"
-        row_id = 0
-        while rows := self._database.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
-            row_id = rows[-1][0]
-            yield from rows
-
-    def _set_awaited(self, row_id: int, is_awaited: bool) -> None:
-        self._database.execute("UPDATE absent_files SET is_awaited = ? WHERE rowid = ?", [is_awaited, row_id])
-
-    def _await_missing_files(self, scan: int) -> None:
-        """Reports and awaits the running trainer's files that `scan` has missed. An excluded one never returns."""
-        query = "SELECT count(*) FROM files JOIN problems ON file = id WHERE path = ? AND kind = 'excluded'"
-
-        @functools.lru_cache
-        def is_excluded(path: bytes) -> bool:
-            return bool(path) and (bool(self._query_number(query, path)) or is_excluded(path.rpartition(b"/")[0]))
-
-        excluded_paths = []
-        for row_id, path in self._iterate_absent_files("is_awaited" if self._file_keys is None else "1"):
-            if self._file_keys is None or not _has_key(self._file_keys, self._compute_file_key(path)):
-                self._set_awaited(row_id, False)
-            elif is_excluded(path):
-                excluded_paths.append(path)
-            else:
-                if not _get_signature(path):
-                    self._set_awaited(row_id, True)
-                if not self._query_number("SELECT count(*) FROM files WHERE path = ?", path):
-                    self._add_skipped_file(path, scan, MISSING_FILE_DETAIL)
-        self._remove_file_keys(excluded_paths)
-
-    def _remove_file_keys(self, paths: Sequence[bytes]) -> None:
-        query = "UPDATE absent_files SET is_awaited = 0 WHERE path = ?"
-        self._database.executemany(query, ([path] for path in paths))
-        if self._file_keys is not None and paths:
-            self._file_keys = numpy.setdiff1d(self._file_keys, list(map(self._compute_file_key, paths)))
-
     def _compute_file_key(self, path: bytes) -> int:
         return _compute_key(ascii(path.removeprefix(os.fsencode(self.data_directory)).lstrip(b"/")), "path")
 
@@ -389,9 +350,6 @@ class Corpus:
                 self._database.commit()
                 commit_time = time.monotonic()
 
-    def _add_skipped_file(self, path: bytes, scan: int, detail: str) -> None:
-        self._add_file(Path(os.fsdecode(path)), None, scan, [Problem(os.fsdecode(path), "skipped", detail)])
-
     def _add_file(
         self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
     ) -> None:
@@ -409,11 +367,9 @@ class Corpus:
                 linked_paths.update(map(os.fsencode, result.contract.linked_paths))
                 execute("REPLACE INTO copies VALUES (?, ?)", [file_id, contract_id])
         if contract_count:
-            deleted_count = execute("DELETE FROM absent_files WHERE path = ?", [encoded_path]).rowcount
-            self.returned_file_count += 0 if had_contracts else deleted_count
             rows = [(encoded_path, signature), *((linked, _get_signature(linked)) for linked in sorted(linked_paths))]
             self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
-        if contract_count == 1 and was_held_out is not None:  # An edited document stays on its side of the split.
+        if contract_count == 1 and had_contracts:  # An edited document stays on its side of the split.
             query = "UPDATE contracts SET is_held_out = ? WHERE id = ? AND is_held_out IS NULL"
             execute(query, [was_held_out, contract_id])
         # Without a signature, each scan reads the file again.
@@ -452,9 +408,7 @@ class Corpus:
                 execute(
                     "UPDATE contracts SET unit = ? WHERE objective = ? AND group_key = ?", [unit, objective, group_key]
                 )
-        execute(f"""UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY unit
-            HAVING coalesce(max(is_held_out), unit % {HELD_OUT_PERIOD} = 0)
-            AND count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE}) WHERE is_held_out IS NULL""")
+        execute(ASSIGN_SIDES)
         for objective in objectives:
             if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
                 execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
