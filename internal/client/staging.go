@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// uploadSlotSize is how many bytes count as one of the concurrent uploads after a failure. Large blobs then go one at
 	// a time, so that each needs the link only for its own transfer time.
 	uploadSlotSize = 16 << 10
+	// stalledAttemptLimit exceeds the count of coordinators. Each such attempt takes up to three minutes.
+	stalledAttemptLimit = 6
 )
 
 type blobLocation struct {
@@ -43,7 +46,7 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 	staging := &blobStaging{blobs: blobs, isStaged: map[blobLocation]bool{}}
 	return staging.retryWhileProgressing(ctx, c, func(address string) error {
 		replica := c.SelectReplica(address, attemptsPerReplica)
-		if err := staging.retryWhileProgressing(ctx, replica, func(string) error { return staging.uploadBlobs(ctx, replica, address) }); err != nil {
+		if err := replica.retryAttempts(ctx, func(string, time.Duration) error { return staging.uploadBlobs(ctx, replica, address) }); err != nil {
 			return err
 		}
 		replica.config.ExtraStallTime = staging.stallTimeout - initialStallTimeout
@@ -60,13 +63,28 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 }
 
 // retryWhileProgressing is c.retryAttempts, which starts again after a network failure if a new upload has finished.
+// It ends after stalledAttemptLimit stalled attempts without such an upload.
 func (s *blobStaging) retryWhileProgressing(ctx context.Context, c *Client, attempt func(address string) error) error {
-	for {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for stalledCount := 0; ; {
 		finishedCount := len(s.isStaged)
 		err := c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 			s.stallTimeout = max(s.stallTimeout, stallTimeout)
-			return attempt(address)
+			previousCount := len(s.isStaged)
+			err := attempt(address)
+			if len(s.isStaged) > previousCount {
+				stalledCount = 0
+			} else if errors.Is(err, errStalled) {
+				if stalledCount++; stalledCount == stalledAttemptLimit {
+					cancel()
+				}
+			}
+			return err
 		})
+		if stalledCount == stalledAttemptLimit {
+			return fmt.Errorf("%w: %d attempts finished no upload: %w", ErrUnreachable, stalledCount, errStalled)
+		}
 		if !errors.Is(err, ErrUnreachable) || protocol.GetCode(err) != "" || ctx.Err() != nil || len(s.isStaged) == finishedCount {
 			return err
 		}

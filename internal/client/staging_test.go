@@ -38,6 +38,9 @@ type intermittentLink struct {
 	resetsConnections bool
 	// losesBlobs makes the replicas lose their staged blobs before the first command.
 	losesBlobs bool
+	// pausesReplica makes the replica that gets the first request answer no later one.
+	pausesReplica bool
+	pausedHost    atomic.Pointer[string]
 
 	startTime    time.Time
 	blobCount    int
@@ -66,6 +69,10 @@ func (l *intermittentLink) transferBody(request *http.Request) error {
 }
 
 func (l *intermittentLink) RoundTrip(request *http.Request) (*http.Response, error) {
+	if l.pausesReplica && !l.pausedHost.CompareAndSwap(nil, &request.Host) && *l.pausedHost.Load() == request.Host {
+		<-request.Context().Done()
+		return nil, context.Cause(request.Context())
+	}
 	if err := l.transferBody(request); err != nil {
 		return nil, err
 	}
@@ -131,6 +138,24 @@ func TestBlobsAreUploadedAgainToAReplicaThatHasLostThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.NoError(t, (&intermittentLink{losesBlobs: true}).restoreBlobs(t, 3, 1000, "only"))
 	})
+}
+
+func TestUploadLeavesAReplicaThatPausesAfterTheFirstBlob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &intermittentLink{pausesReplica: true}
+		require.NoError(t, link.restoreBlobs(t, 3, 1000, "first", "second", "third"))
+		require.Less(t, time.Since(link.startTime), 20*time.Second)
+	})
+}
+
+func TestUploadEndsDuringALastingSilentOutage(t *testing.T) {
+	for _, addresses := range [][]string{{"only"}, {"first", "second", "third"}} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &intermittentLink{outage: linkPeriod}
+			require.ErrorIs(t, link.restoreBlobs(t, 3, 1000, addresses...), client.ErrUnreachable)
+			require.Less(t, time.Since(link.startTime), 15*time.Minute)
+		})
+	}
 }
 
 func TestUploadOfOneBlobResumesAfterAConnectionReset(t *testing.T) {
