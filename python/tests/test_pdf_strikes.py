@@ -34,6 +34,7 @@ def draw_rule(left, right, middle=742.7):
         ),
         pytest.param(SECRET + draw_rule(105, 171), id="overhang at both ends"),
         pytest.param(SECRET + "".join(draw_rule(left, left + 1) for left in range(120, 156, 2)), id="dots"),
+        pytest.param(SECRET + "".join(draw_rule(left, left + 3) for left in range(120, 157, 5)), id="dashes"),
         pytest.param(draw_lines(",") + draw_rule(61.5, 64.5), id="comma"),
         pytest.param("BT /C 1 Tf 10 0 0 10 120 740 Tm (secret) Tj ET " + draw_rule(60, 156), id="scaled font"),
     ],
@@ -46,6 +47,20 @@ def test_struck_glyphs_are_skipped_and_reported(operators):
 def test_line_annotation_strikes_text_at_any_length():
     entries = "/Annots[<</Subtype/Line/Rect[20 735 570 750]/L[20 743 570 743]>>]"
     assert extract_pdf_text(create_pdf(KEPT_LINE + SECRET, page_entries=entries)).text == "Rent"
+
+
+def test_line_annotation_strikes_the_upper_half_of_capitals():
+    entries = "/Annots[<</Subtype/Line/Rect[115 735 160 750]/L[120 745.4 156 745.4]>>]"
+    assert extract_pdf_text(create_pdf(KEPT_LINE + draw_lines("SECRET", left=120), page_entries=entries)).text == "Rent"
+
+
+def test_narrow_glyphs_between_two_strikes_are_read():
+    parts = ["Article ", "X", "I", "V", " has the rate 2", "5", ".", "7", "5%"]
+    body = format_paragraph(
+        *((part, '<w:sz w:val="20"/>' + "<w:strike/>" * (index % 2)) for index, part in enumerate(parts))
+    )
+    text = extract_pdf_text(convert_with_libreoffice(create_word_file(body), "pdf", "test")).text
+    assert text.replace(" ", "") == "ArticleIhastherate2.5%"
 
 
 def test_footnote_mark_after_a_strike_is_read():
@@ -61,8 +76,16 @@ def test_footnote_mark_after_a_strike_is_read():
             SECRET + draw_rule(120, 156, 738.8) + draw_script("max", 156, 737) + draw_rule(156, 166.8, 738.8),
             id="underline in parts",
         ),
+        pytest.param(
+            draw_script("max", 109.2, 737) + SECRET + draw_rule(109.2, 156, 738.8), id="underline from a subscript"
+        ),
         pytest.param(draw_rule(118, 300) + SECRET, id="form rule under typed text"),
         pytest.param(SECRET + draw_rule(118, 300, 745.6), id="signature rule above a name"),
+        pytest.param(draw_lines("Jo|CEO", left=120) + draw_rule(118, 300, 745.3), id="signature rule and tall glyphs"),
+        pytest.param(
+            f"q .6 g BT /C 110 Tf .707 .707 -.707 .707 130 500 Tm (DRAFT) Tj ET Q {draw_rule(118, 300)} {SECRET}",
+            id="form rule and watermark",
+        ),
         pytest.param(SECRET + "".join(draw_rule(left, left + 50) for left in (65, 115, 165)), id="cell borders"),
         pytest.param(
             f"{SECRET} {draw_rule(115, 300)} 115 743 0.5 20 re 300 743 0.5 20 re f", id="border of a low cell"
@@ -92,3 +115,14 @@ def test_justified_paragraph_of_a_redline_is_skipped():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rule far beyond both ends counts as a table border")
 def test_text_under_a_much_longer_strike_is_skipped():
     assert extract_pdf_text(create_pdf(KEPT_LINE + SECRET + draw_rule(60, 216))).text == "Rent"
+
+
+def test_strike_before_its_text_under_a_curved_clipping_path_is_skipped():
+    clip = "20 20 m 570 20 l 570 800 l 570 820 570 820 550 820 c 20 820 l h W n"
+    assert extract_pdf_text(create_pdf(f"{KEPT_LINE} q {clip} {draw_rule(120, 156)} {SECRET} Q")).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the underline has the position of a strike")
+def test_underlined_subscript_without_an_underlined_base_is_read():
+    operators = draw_lines("CO", left=108) + draw_script("max", 120, 737) + draw_rule(120, 130.8, 738.8)
+    assert "max" in extract_pdf_text(create_pdf(KEPT_LINE + operators)).text

@@ -7,7 +7,7 @@ from lxml import etree
 
 from sparsemerge.documents.binary_word import is_saved_by_libreoffice
 from sparsemerge.documents.package import Package, remove_elements
-from sparsemerge.documents.pdf import iterate_words
+from sparsemerge.documents.pdf import read_characters
 from sparsemerge.documents.renderers import convert_with_libreoffice
 
 NAMESPACES = {name: f"urn:oasis:names:tc:opendocument:xmlns:{name}:1.0" for name in ("text", "style", "drawing")}
@@ -81,5 +81,5 @@ def _find_hidden_sections(package: Package, root: etree._Element) -> list[etree.
     for index, section in enumerate(CONDITIONAL_SECTIONS(marked_root := copy.deepcopy(root))):
         etree.SubElement(section, f"{TEXT}p").text = f"Q{index}Q"
     content = package.replace_parts({"content.xml": etree.tostring(marked_root)})
-    markers = {word for word, _ in iterate_words(convert_with_libreoffice(content, "pdf", "lay it out"), r"Q\d+Q")}
-    return [section for index, section in enumerate(sections) if f"Q{index}Q" not in markers]
+    text, _, _ = read_characters(convert_with_libreoffice(content, "pdf", "lay it out"))
+    return [section for index, section in enumerate(sections) if f"Q{index}Q" not in text]

@@ -17,6 +17,7 @@ from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remov
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
 from sparsemerge.documents.pdf_forms import FlattenedForm, FormDocument, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
+from sparsemerge.documents.pdf_strikes import select_strike_formatted_glyphs
 from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
@@ -82,15 +83,22 @@ def extract_pdf_text(content: bytes) -> Extraction:
     return Extraction(join_hyphenated_words(body), omissions)
 
 
-def iterate_words(content: bytes, pattern: str) -> Iterator[tuple[str, bool]]:
-    """Yields the matches of `pattern` in drawing order, and whether each has a character that a reader cannot see."""
+def read_characters(content: bytes) -> tuple[str, set[int], set[int]]:
+    """Returns the text of LibreOffice's export in drawing order, and two sets of indices into it.
+
+    The first has the characters that a reader cannot see, and the second those with strike formatting.
+    """
+    characters, hidden_indices, struck_indices = "", set[int](), set[int]()
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         for page in document:
             with contextlib.closing(page):
                 objects, text = _load_page(page)
-                hidden_indices = find_hidden_characters(page, objects, text)
-            for match in re.finditer(pattern, text.text):
-                yield match[0], not hidden_indices.isdisjoint(range(*match.span()))
+                if indices := find_hidden_characters(page, objects, text):
+                    hidden_indices.update(len(characters) + index for index in indices)
+                    is_struck = select_strike_formatted_glyphs(objects, text)
+                    struck_indices.update((len(characters) + text.glyph_indices[is_struck]).tolist())
+            characters += f"{text.text}\n"
+    return characters, hidden_indices, struck_indices
 
 
 def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText]:

@@ -173,6 +173,15 @@ class PageObjects:
             return self.boxes[mask]
         return read_for_each(raw.FPDFPageObj_GetBounds, "f4", 4, self.select_handles(mask))
 
+    def shares_clipping_path(self, index: int, other_index: int) -> bool:
+        """Reports whether two objects have the same innermost clipping path."""
+        clips = create_handles(
+            call_for_each(raw.FPDFPageObj_GetClipPath, [self.handles[index], self.handles[other_index]])
+        )
+        last_paths = [count - 1 for count in call_for_each(raw.FPDFClipPath_CountPaths, clips)]
+        first, second = call_for_each(raw.FPDFClipPath_GetPathSegment, clips, last_paths, itertools.repeat(0))
+        return bool(first == second)
+
     def select_clipped(self) -> ndarray:
         """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""
         clips = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, self.handles))

@@ -25,15 +25,17 @@ from sparsemerge.documents.pdf_objects import (
 THIN_RULE_HEIGHT, MAXIMUM_RULE_HEIGHT, MAXIMUM_OVERHANG = 3, 20, 8
 # In points. The strike of a comma is short, and so are the parts of a chart that precede its labels.
 MINIMUM_RULE_WIDTH, MINIMUM_BACKGROUND_RULE_WIDTH = 2, 4
-# In points. Thin boxes at the same height form one rule, such as a dotted one, if their gaps are at most this wide.
-MAXIMUM_RULE_GAP = 3
+# In points. Thin boxes at the same height form one rule. Only the gap between two dashes can be as wide as a period.
+MAXIMUM_RULE_GAP, MAXIMUM_DASH_GAP, MAXIMUM_DASH_WIDTH = 0.5, 3, 4
 # In units of the font size. An elevation is the height of a rule's center, or a glyph's top, above the baseline.
 MAXIMUM_RULE_SHARE, MINIMUM_GLYPH_ELEVATION = 0.45, 0.06
-MINIMUM_STRIKE_ELEVATION, MAXIMUM_STRIKE_ELEVATION = 0.13, 0.5
+MINIMUM_STRIKE_ELEVATION, MAXIMUM_STRIKE_ELEVATION, MAXIMUM_ANNOTATION_ELEVATION = 0.13, 0.5, 0.6
 # In units of the font size of their line: the sizes of superscripts and subscripts, and the offset of their baseline.
 MINIMUM_SCRIPT_SIZE, MAXIMUM_SCRIPT_SIZE, MAXIMUM_SCRIPT_OFFSET = 0.4, 0.9, 0.5
-# The height of a capital letter in units of the font size. The size that a Type 3 font states can be far too small.
-CAPITAL_HEIGHT = 0.75
+# In units of the font size. A glyph above MAXIMUM_GLYPH_HEIGHT shows that a Type 3 font states too small a size.
+CAPITAL_HEIGHT, MAXIMUM_GLYPH_HEIGHT = 0.75, 1.2
+# In units of the font size. A higher text object is not part of the line, but is a watermark, for example.
+MAXIMUM_LINE_HEIGHT = 3
 # In points. A translucent stroke of this width highlights its text.
 MINIMUM_HIGHLIGHTER_WIDTH = 5
 # A path with more segments is a drawing.
@@ -52,18 +54,34 @@ class Rule(NamedTuple):
 
 def select_struck_glyphs(objects: PageObjects, text: PageText, strokes: list[ndarray]) -> ndarray:
     """Reports which of `text.glyph_indices` a rule strikes. `strokes` has the points of each annotation's lines."""
+    parts = [*_list_rule_boxes(objects), *((len(objects.handles), _enclose_points(points)) for points in strokes)]
+    return _select_crossed_glyphs(objects, text, *_list_rules(parts, len(strokes), text.direction))
+
+
+def select_strike_formatted_glyphs(objects: PageObjects, text: PageText) -> ndarray:
+    """Reports which of `text.glyph_indices` have strike formatting in a PDF file that LibreOffice has exported.
+
+    LibreOffice translates the origin to the text for such a rule, and uses page coordinates for shapes and borders.
+    """
+    matrices = read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, objects.handles)
+    is_formatting = (objects.kinds == raw.FPDF_PAGEOBJ_PATH) & matrices[:, 4:].any(axis=1)
+    parts = [(index, box) for index, box in _list_rule_boxes(objects) if is_formatting[index]]
+    return _select_crossed_glyphs(objects, text, *_list_rules(parts, 0, text.direction))
+
+
+def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rule], upright_boxes: ndarray) -> ndarray:
     is_struck = numpy.zeros(len(text.glyph_indices), bool)
-    rules, upright_boxes = _list_rules(objects, text.direction, strokes)
     if not rules:
         return is_struck
     boxes, (baselines, sizes) = rotate_boxes(text.glyph_boxes, text.direction), _read_font_metrics(text)
     centers, find_owners = (boxes[:, 0] + boxes[:, 2]) / 2, functools.cache(lambda: objects.find_owners(text))
     select_clipped = functools.cache(lambda: numpy.append(objects.select_clipped() & ~objects.is_in_form, False))
     lower_limits = baselines + MINIMUM_STRIKE_ELEVATION * sizes
-    upper_limits = baselines + MAXIMUM_STRIKE_ELEVATION * sizes
     # A large operator or bracket of a formula hangs from its baseline, which can be just below a fraction bar.
     is_above_baseline = boxes[:, 3] > baselines + MINIMUM_GLYPH_ELEVATION * sizes
     for rule in rules:
+        is_annotation = rule.object_index == len(objects.handles)
+        upper_limits = baselines + (MAXIMUM_ANNOTATION_ELEVATION if is_annotation else MAXIMUM_STRIKE_ELEVATION) * sizes
         is_spanned = (rule.left <= centers) & (centers <= rule.right)
         is_crossed = is_spanned & (lower_limits < rule.middle) & (rule.middle < upper_limits)
         if not (is_crossed & is_above_baseline).any():
@@ -73,15 +91,20 @@ def select_struck_glyphs(objects: PageObjects, text: PageText, strokes: list[nda
             continue
         is_in_line = is_spanned & (abs(baselines - baseline) < MAXIMUM_SCRIPT_OFFSET * numpy.maximum(size, sizes))
         is_in_line &= (sizes > MINIMUM_SCRIPT_SIZE * size) & (size > MINIMUM_SCRIPT_SIZE * sizes)
-        # An underline crosses a subscript, which follows a larger glyph.
-        previous = max(is_crossed.argmax() - 1, 0)
-        if is_in_line[previous] and baselines[previous] > rule.middle and size < MAXIMUM_SCRIPT_SIZE * sizes[previous]:
+        # An underline crosses a subscript, and continues under the larger glyph before or after it.
+        neighbors = (is_crossed.nonzero()[0][[0, -1]] + [-1, 1]).clip(0, len(sizes) - 1)
+        is_underlined = is_in_line[neighbors] & (baselines[neighbors] > rule.middle)
+        if (is_underlined & (size < MAXIMUM_SCRIPT_SIZE * sizes[neighbors])).any():
             continue
         line_boxes = rotate_boxes(objects.boxes[objects.is_text], text.direction)
         line_boxes = line_boxes[has_overlap(line_boxes, (rule.left, baseline - 0.1, rule.right, rule.middle))]
-        line_boxes, is_clipped = numpy.vstack([boxes[is_crossed], line_boxes]), select_clipped()[rule.object_index]
-        is_annotation = rule.object_index == len(objects.handles)
-        if is_annotation or _fits_text(rule, line_boxes, find_owners()[is_crossed], is_clipped, upright_boxes):
+        line_boxes = line_boxes[line_boxes[:, 3] - line_boxes[:, 1] < MAXIMUM_LINE_HEIGHT * size]
+        line_boxes, owners = numpy.vstack([boxes[is_crossed], line_boxes]), find_owners()[is_crossed]
+        # A rule with the clipping path of its text is displayed wherever that text is.
+        is_clipped = select_clipped()[rule.object_index] and not objects.shares_clipping_path(
+            rule.object_index, owners[0]
+        )
+        if is_annotation or _fits_text(rule, line_boxes, owners, is_clipped, upright_boxes):
             is_struck |= is_crossed | (is_in_line & ((baselines < rule.middle) | (sizes < MAXIMUM_SCRIPT_SIZE * size)))
     return is_struck
 
@@ -112,27 +135,31 @@ def _read_font_metrics(text: PageText) -> tuple[ndarray, ndarray]:
     scales = numpy.array(call_for_each(raw.FPDFText_GetFontSize, *arguments)) / text.direction
     x_axes, y_axes = matrices[:, :2] @ [1, 1j] * scales, matrices[:, 2:4] @ [1, 1j] * scales
     _, bottoms, _, tops = rotate_boxes(text.glyph_boxes, text.direction).T
-    sizes = numpy.maximum(abs(y_axes.imag), (tops - bottoms) / CAPITAL_HEIGHT)
+    heights, sizes = tops - bottoms, abs(y_axes.imag)
+    sizes = numpy.where(heights > MAXIMUM_GLYPH_HEIGHT * sizes, heights / CAPITAL_HEIGHT, sizes)
     return origins.imag, numpy.where(abs(x_axes.imag) <= abs(x_axes.real) / 2, sizes, 0)
 
 
-def _list_rules(objects: PageObjects, direction: complex, strokes: list[ndarray]) -> tuple[list[Rule], ndarray]:
+def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, direction: complex) -> tuple[list[Rule], ndarray]:
     """Returns the rules, and the boxes of the lines at right angles to them.
 
-    The parts of a rule, which a producer draws separately for each font, tab or dot, are joined.
+    `parts` has object indices and boxes, and ends with `stroke_count` strokes of annotations. The parts of a rule,
+    which a producer draws separately for each font, tab or dot, are joined.
     """
-    parts = [*_list_rule_boxes(objects), *((len(objects.handles), _enclose_points(points)) for points in strokes)]
     boxes = rotate_boxes(numpy.array([box for _, box in parts]).reshape(-1, 4), direction)
     lefts, bottoms, rights, tops = boxes.T
     middles, heights = (bottoms + tops) / 2, tops - bottoms
-    heights[len(parts) - len(strokes) :] /= 2  # A hand wavers.
+    heights[len(parts) - stroke_count :] /= 2  # A hand wavers.
     is_part = (heights < THIN_RULE_HEIGHT) | ((rights - lefts > 2 * heights) & (heights < MAXIMUM_RULE_HEIGHT))
     columns = lefts, rights, middles.round(1), heights, numpy.array([index for index, _ in parts])
     order = numpy.lexsort((lefts, columns[2]))
     rules: list[Rule] = []
+    is_dash = False
     for part in map(Rule, *(column[order[is_part[order]]].tolist() for column in columns)):
         last = rules[-1] if rules else None
-        is_adjacent = last and last.middle == part.middle and part.left - last.right <= MAXIMUM_RULE_GAP
+        follows_dash, is_dash = is_dash, part.right - part.left <= MAXIMUM_DASH_WIDTH
+        maximum_gap = MAXIMUM_DASH_GAP if is_dash and follows_dash else MAXIMUM_RULE_GAP
+        is_adjacent = last and last.middle == part.middle and part.left - last.right <= maximum_gap
         if last and is_adjacent and max(last.height, part.height) < THIN_RULE_HEIGHT:
             rules[-1] = last._replace(
                 right=max(last.right, part.right), object_index=max(last.object_index, part.object_index)

@@ -84,6 +84,7 @@ class WordReader:
         self._has_balanced_fields = functools.cache(_has_balanced_fields)
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
+        self._omitted_runs: list[str] = []
 
     def extract_text(self, original: bytes | None = None) -> Extraction:
         """Returns the visible body and notes. `original` is the file before its conversion, which moves drawings."""
@@ -91,7 +92,9 @@ class WordReader:
         for kind in ("footnote", "endnote"):
             notes = {(kind, note.get(f"{W}id")): note for note in self._parse_part(f"{kind}s")}
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
-        visible_text = self._render_layout(original).remove_hidden_words(text) if self._needs_layout and text else text
+        visible_text = text
+        if self._needs_layout and text:
+            visible_text = self._render_layout(original).remove_hidden_words(text, "".join(self._omitted_runs))
         omissions = describe_hidden_text(self._hidden_count + len(text) - len(visible_text))
         if FIGURES(self._root, width_points=280 if text else 0):  # Narrower pictures are usually logos or signatures.
             omissions["partly unsupported" if text else "scanned"] = "any text in its pictures or objects needs OCR"
@@ -213,6 +216,7 @@ class WordReader:
                 is_hidden |= is_decided
                 self._needs_layout |= not is_hidden
         self._hidden_count += len(text) * is_hidden
+        self._omitted_runs += [text] * is_hidden
         return "" if is_hidden else text
 
 

@@ -2,6 +2,7 @@
 
 import bisect
 import copy
+import itertools
 import re
 import unicodedata
 
@@ -10,7 +11,7 @@ from lxml import etree
 from numpy.lib.stride_tricks import sliding_window_view
 
 from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, compile_xpath, remove_elements
-from sparsemerge.documents.pdf import iterate_words
+from sparsemerge.documents.pdf import read_characters
 from sparsemerge.documents.renderers import convert_with_libreoffice
 
 # The PDF omits the lines that overflow a text box, or a row or frame of fixed height, and a text box outside the page.
@@ -25,6 +26,7 @@ DELETED_ELEMENTS = compile_xpath("//w:tr[w:trPr/w:del] | //w:del | //w:moveFrom 
 JOINED_PARAGRAPHS = compile_xpath("//w:p[w:pPr/w:rPr[w:del or w:moveFrom]][following-sibling::*[1]/self::w:p]")
 # A tiny marker ends each container. It proves that all text fits, also in a script whose glyphs PDFium cannot decode.
 MARKER_RUN = '<r xmlns="{0}" xmlns:w="{0}"><rPr><sz w:val="2"/></rPr><t xml:space="preserve"> .Q{1}Q</t></r>'
+MARKER = re.compile(r"Q\d+Q")
 # Each character of Thai, Chinese and Japanese is a word, because a line can end after any of them.
 UNSPACED_SCRIPTS = "\u0e00-\u0eff\u2e80-\ud7ff"
 WORD = re.compile(rf"\d+|[{UNSPACED_SCRIPTS}]|[^\W\d_{UNSPACED_SCRIPTS}]+")
@@ -43,11 +45,12 @@ class Layout:
                 paragraph.append(etree.XML(MARKER_RUN.format(WORD_NAMESPACE, index)))
         _accept_changes(root)
         content = original or package.replace_parts({part_name: etree.tostring(root)})
-        words = list(iterate_words(convert_with_libreoffice(content, "pdf", "lay it out"), rf"Q\d+Q|{WORD.pattern}"))
-        self._markers = {word for word, _ in words if not WORD.fullmatch(word)}
-        self._words = [word for word, _ in words if word not in self._markers]
-        self._is_hidden = numpy.array([is_hidden for word, is_hidden in words if word not in self._markers], bool)
-        self._text = _normalize_text("".join(self._words))
+        rendering = convert_with_libreoffice(content, "pdf", "lay it out")
+        self._characters, self._hidden_indices, self._struck_indices = read_characters(rendering)
+        self._markers = set(MARKER.findall(self._characters))
+        self._characters = MARKER.sub(lambda marker: " " * len(marker[0]), self._characters)
+        characters = (item for index, item in enumerate(self._characters) if index not in self._struck_indices)
+        self._text = _normalize_text("".join(characters))
 
     def remove_overflow(self, text: str, container_index: int) -> str:
         """Returns the longest prefix of a container's `text` that is rendered."""
@@ -57,19 +60,20 @@ class Layout:
         index = bisect.bisect(words, False, key=lambda word: _normalize_text(text[: word.end()]) not in self._text)
         return text if index == len(words) else f"{text[: words[index].start()]}\n"
 
-    def remove_hidden_words(self, text: str) -> str:
-        """Returns `text` without the words that fail the PDF visibility check.
+    def remove_hidden_words(self, text: str, omitted_text: str) -> str:
+        """Returns `text` without the words that fail the PDF visibility check. `text` already lacks `omitted_text`.
 
         The PDF adds headers and orders text boxes and notes differently. The counterpart of a word is therefore the
         occurrence in the PDF with the most similar context. A word that the PDF spells differently, because it wraps
         or because its script has ligatures, is found by its context alone.
         """
         text = text.replace("\N{SOFT HYPHEN}", "")
-        hashes, rendered_hashes = _compute_hashes(WORD.findall(text)), _compute_hashes(self._words)
+        rendered_words, is_word_hidden = self._list_words(_normalize_text(omitted_text))
+        hashes, rendered_hashes = _compute_hashes(WORD.findall(text)), _compute_hashes(rendered_words)
         contexts, positions = _list_contexts(hashes, rendered_hashes)
         rendered_contexts, rendered_positions = _list_contexts(rendered_hashes, hashes)
         is_rendered_hidden = numpy.zeros(len(rendered_contexts), bool)
-        is_rendered_hidden[rendered_positions[self._is_hidden]] = True
+        is_rendered_hidden[rendered_positions[is_word_hidden]] = True
         rendered_hashes, is_hidden = rendered_contexts[:, CONTEXT_WORD_COUNT], numpy.zeros(len(contexts), bool)
         for position in numpy.isin(contexts[:, CONTEXT_WORD_COUNT], rendered_hashes[is_rendered_hidden]).nonzero()[0]:
             word_hash = contexts[position, CONTEXT_WORD_COUNT]
@@ -87,6 +91,21 @@ class Layout:
             )
 
         return re.sub(rf"(?:{WORD.pattern})([^\w\s]*)", filter_word, text)
+
+    def _list_words(self, omitted_text: str) -> tuple[list[str], numpy.ndarray]:
+        """Returns the rendered words, and which of them are hidden.
+
+        Characters with strike formatting that the markup's text lacks are skipped, or they would become the
+        counterparts of visible words. Those that are not in `omitted_text` remain as hidden ones.
+        """
+        indices: list[int] = []
+        for is_struck, group in itertools.groupby(range(len(self._characters)), self._struck_indices.__contains__):
+            run = list(group)
+            if not (is_struck and _normalize_text(self._characters[run[0] : run[-1] + 1]) in omitted_text):
+                indices += run
+        words = list(WORD.finditer("".join(self._characters[index] for index in indices)))
+        is_hidden = [not self._hidden_indices.isdisjoint(indices[word.start() : word.end()]) for word in words]
+        return [word[0] for word in words], numpy.array(is_hidden, bool)
 
 
 def _accept_changes(root: etree._Element) -> None:
