@@ -1,6 +1,6 @@
 # The test of each glyph for a PDF strike had regressions
 
-- **Found by:** an independent model that tested [that change](bug-pdf-redline-struck-lines-read.md). No release has the lost text.
+- **Found by:** an independent model that tested [that change](bug-pdf-redline-struck-lines-read.md).
 - **Test:** `test_pdf_strikes.py`
 
 | Symptom | Cause | Fix |
