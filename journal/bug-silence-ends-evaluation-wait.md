@@ -25,3 +25,5 @@ So it does if the coordinators restart within that time of the run's end while t
 A replica that fails loses its polls, so an older `idle` on another replica can count for a member that falls silent at the same time.
 
 **Test.** `TestEvaluationWaitOutlastsTheStallTimeoutOfARunningMember`, `TestResultAwaitsASilentMemberWhoseLastPollWasPreparing`, `TestResultDoesNotAwaitAStoppedAgent`.
+
+**Second reader.** An independent model found the changed `TestEvaluationWaitOutlastsTheStallTimeoutOfARunningMember` stricter than before; it caught 3 of 3 mutations.

@@ -26,3 +26,6 @@ A restriction that returned through a restore by an earlier release, or from ano
 
 **Tests.** `TestWaitChecksTheNodesAfterUpdatingTheClusterDirectory`, `TestInterruptedWaitFailsAndRecordsNoRestriction`, `TestRecordOfAWaitPrecedesACommandDuringThatWait`,
 `TestUnrecordedRestrictionsOutlastTheRestoreOfACountingBackup`. `TestAutomaticSuspensionGetsNoRecord` replaces the unit test of the deleted reader.
+An independent model found its first version weaker. Another found the extended one as strict as the deleted test; it caught 3 of 3 mutations.
+
+The first of them also confirmed that the finder's `restart` scenario now fails wrongly, because the command ends before its fault, and showed the fix with a blocked read instead.

@@ -7,6 +7,8 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+var processStartTime = time.Now()
+
 // lastPoll is the readiness in a member's newest view request with a tag, and the time since the start of that request.
 type lastPoll struct {
 	Readiness protocol.Readiness `json:"readiness"`
@@ -54,4 +56,14 @@ func mergeLastPolls(peers []peerResponse) map[uint32]lastPoll {
 		}
 	}
 	return polls
+}
+
+// getShortestUptime returns a lower bound of the silence of a member without a poll. It is 0 if a replica has not stated its uptime.
+func getShortestUptime(peers []peerResponse) (shortest time.Duration) {
+	for index, peer := range peers {
+		if index == 0 || peer.Uptime < shortest {
+			shortest = peer.Uptime
+		}
+	}
+	return shortest
 }

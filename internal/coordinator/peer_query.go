@@ -32,6 +32,8 @@ type peerState struct {
 	IsReconnecting bool `json:"is_reconnecting,omitempty"`
 	// LastPolls has each member's last long poll of the replica, while a result is pending.
 	LastPolls map[uint32]lastPoll `json:"last_polls,omitempty"`
+	// Uptime is the time that LastPolls covers.
+	Uptime time.Duration `json:"uptime_nanoseconds,omitempty"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -54,7 +56,7 @@ func (c *coordinator) getPeerState() peerState {
 	ready, preparing := c.contacts.listMembers(cycle)
 	state := peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing, IsReconnecting: c.contacts.isReconnecting(time.Now())}
 	if isResultPending {
-		state.LastPolls = c.lastPolls.listPolls(time.Now())
+		state.LastPolls, state.Uptime = c.lastPolls.listPolls(time.Now()), time.Since(processStartTime)
 	}
 	if status := c.node.GetStatus(); status.Leader == status.ID {
 		for _, voter := range status.Voters {

@@ -96,7 +96,7 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error
 			}
 			awaited, requiredCount := run.ListAwaitedVoters()
 			wait.removeNonEvaluators(awaited, run.HasSkippedEvaluation)
-			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), estimateFinishAge(state.Audit.Pending))
+			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), max(estimateFinishAge(state.Audit.Pending), getShortestUptime(peers)))
 			if !hasAllContacts(peers) { // An awaited member may be evaluating, in contact with a replica that has not answered.
 				for member := range awaited {
 					readiness[member] = protocol.ReadinessPreparing
@@ -139,12 +139,12 @@ func (w *evaluationWait) removeNonEvaluators(awaited map[uint32]bool, hasSkipped
 
 // addSilentMembers gives each awaited member that is out of contact the readiness of its last poll, because silence does
 // not show that a trainer has stopped. That readiness expires after the timeout. If no replica has a poll of an evaluator,
-// they have lost it, and it counts as preparing at the end of the run.
-func (w *evaluationWait) addSilentMembers(readiness map[uint32]protocol.Readiness, awaited map[uint32]bool, polls map[uint32]lastPoll, finishAge time.Duration) {
+// they have lost it, and it counts as preparing unknownAge ago.
+func (w *evaluationWait) addSilentMembers(readiness map[uint32]protocol.Readiness, awaited map[uint32]bool, polls map[uint32]lastPoll, unknownAge time.Duration) {
 	for member, isEvaluator := range awaited {
 		poll, isKnown := polls[member]
 		if !isKnown {
-			poll = lastPoll{Readiness: protocol.ReadinessPreparing, Age: finishAge}
+			poll = lastPoll{Readiness: protocol.ReadinessPreparing, Age: unknownAge}
 		}
 		isActive := (isKnown || isEvaluator) && poll.Readiness != protocol.ReadinessIdle
 		if _, isInContact := readiness[member]; !isInContact && isActive && poll.Age < viewTimeout+w.timeout {

@@ -115,3 +115,13 @@ func TestResultThatIsFirstRequestedLateInAnOutageAwaitsARunningMember(t *testing
 	require.NoError(t, checkOutage(10*time.Minute))
 	knownbug.ExpectFailure(t, "A result does not wait for members whose network is down", checkOutage(time.Hour))
 }
+
+func TestMemberWithoutAPollIsAwaitedOnlyAfterARecentRestart(t *testing.T) {
+	for uptime, isAwaited := range map[time.Duration]bool{0: true, time.Minute: true, time.Hour: false} {
+		peers := make([]peerResponse, 3)
+		peers[0].Uptime, peers[1].Uptime, peers[2].Uptime = 2*time.Hour, uptime, 2*time.Hour
+		wait, readiness := newEvaluationWait(1, 10*time.Minute), map[uint32]protocol.Readiness{}
+		wait.addSilentMembers(readiness, map[uint32]bool{1: true}, nil, getShortestUptime(peers))
+		require.Equal(t, isAwaited, readiness[1] == protocol.ReadinessPreparing, "uptime %s", uptime)
+	}
+}

@@ -141,17 +141,31 @@ func TestOnlyANewRestrictionCancelsALossWhileADiscardIsDue(t *testing.T) {
 	}
 }
 
-func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
+func TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newOutageFixture(t, 0)
 		f.writeFile(pendingScanFileName, "")
+		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
+		require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
+		require.NoError(t, f.requestResult())
+		require.Equal(t, []string{"result"}, f.requestNames)
+	})
+}
+
+func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newOutageFixture(t, 0)
+		lock, err := os.Create(filepath.Join(f.directory, holdLockFileName))
+		require.NoError(t, err)
+		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
 		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
 		for range 3 {
 			require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
 			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()))
 			require.Equal(t, protocol.ReadinessPreparing, f.getReadiness())
 		}
-		require.NoError(t, os.Remove(filepath.Join(f.directory, pendingScanFileName)))
+		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
+		require.NoError(t, lock.Close())
 		f.submitLoss()
 		require.NoError(t, f.requestResult())
 		require.Equal(t, []string{"evaluations", "result"}, f.requestNames)
