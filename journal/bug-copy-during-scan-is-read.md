@@ -21,7 +21,6 @@ The rules that recognize copies and moves are unchanged, and nothing new is stor
 **Cost.** 8 bytes of memory and two hashes per file. With an exclusion, an ordinary file that is added, moved or edited during a scan waits for the next start.
 That includes the files of a running trainer, which [no longer reads a skipped file again](bug-returned-path-is-read.md).
 
-**Limit.** A file can still be overwritten between its listing in the second walk and its read. That is immediate for a document, but a JSON Lines file waits for up to 32 files per core.
-The trainer detects the change and scans again before it trains. `sparsemerge-adapt` and `--print-text` do not.
+**Limit.** A file could still be [overwritten between its listing in the second walk and its read](bug-overwrite-before-read.md).
 
-**Tests.** `python/tests/test_changes_during_scan.py`. Its last test has the limit as an expected failure.
+**Tests.** `python/tests/test_changes_during_scan.py`.

@@ -1,5 +1,6 @@
 """A file that appears or changes after a scan has applied the exclusions is reported and not read."""
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -11,7 +12,7 @@ from test_share_outages import ORIGINAL, PROBLEMS_PATH, arguments, has_birth_tim
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.corpus_monitor import monitor_corpus
-from sparsemerge.commands.scan import open_corpus
+from sparsemerge.commands.scan import open_corpus, run_scan
 from sparsemerge.documents import listing, parallel_reading
 from sparsemerge.documents.contracts import read_file
 from sparsemerge.documents.extraction import Problem
@@ -93,15 +94,7 @@ def test_file_of_a_running_trainer_that_is_edited_during_a_scan_is_read_at_the_n
     assert scan_texts() == PUBLIC | {"revised"}
 
 
-@pytest.mark.parametrize(
-    "command",
-    [
-        "train",
-        pytest.param(
-            "adapt", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not scan again")
-        ),
-    ],
-)
+@pytest.mark.parametrize("command", ["train", "adapt"])
 def test_file_that_is_overwritten_between_its_listing_and_its_read_is_not_used(command, arguments, monkeypatch):
     def overwrite_and_read(path):
         if path.name == "a.txt":
@@ -117,3 +110,54 @@ def test_file_that_is_overwritten_between_its_listing_and_its_read_is_not_used(c
     else:
         with open_corpus(arguments) as corpus:
             assert list_texts(corpus) == PUBLIC
+
+
+@pytest.mark.parametrize("suffix", [".txt", ".jsonl"])
+@pytest.mark.parametrize("replace_file", [shutil.copy2, os.link, os.symlink])
+def test_review_omits_a_file_that_is_replaced_just_before_its_read(
+    suffix, replace_file, arguments, has_birth_times, monkeypatch, capfd, caplog
+):
+    def replace_and_read(path):
+        if path.name == target.name:
+            path.unlink()
+            replace_file(secret.absolute(), path)
+        return read_file(path)
+
+    secret, target = Path(f"data/Litigation/secret{suffix}"), Path(f"data/Sales/target{suffix}")
+    secret.parent.mkdir()
+    secret.write_text('{"text": "privileged"}')
+    target.write_text('{"text": "ordinary"}')
+    arguments.exclude, arguments.print_text = ["Litigation"], True
+    monkeypatch.setattr(parallel_reading, "read_file", replace_and_read)
+    run_scan(arguments)
+    assert {json.loads(line)["text"] for line in capfd.readouterr().out.splitlines()} == PUBLIC | {ORIGINAL}
+    assert f"{target.name}' is unreadable: it changed or disappeared during its read" in caplog.text
+
+
+def test_json_lines_file_that_is_overwritten_during_its_read_keeps_only_the_earlier_records(monkeypatch):
+    def read_and_overwrite(path):
+        for index, result in enumerate(read_file(path)):
+            if index == 1:
+                shutil.copy(SECRET, path)
+            yield result
+
+    write_files(SECRET)
+    Path(SECRET).write_text('{"text": "withheld"}\n' * 2000)
+    Path("data/records.jsonl").write_text('{"text": "ordinary"}\n' * 1000)
+    monkeypatch.setattr(parallel_reading, "read_file", read_and_overwrite)
+    assert scan_texts("Litigation") == PUBLIC | {"ordinary"}
+
+
+def test_file_whose_share_is_unmounted_during_its_read_is_read_by_the_next_scan(monkeypatch):
+    def read_and_unmount(path):
+        results = list(read_file(path))
+        if path.parent.name == "Share":
+            path.parent.rename("unmounted")
+        return results
+
+    write_files(SECRET, "data/Share/b.txt")
+    with monkeypatch.context() as patch:
+        patch.setattr(parallel_reading, "read_file", read_and_unmount)
+        assert scan_texts("Litigation") == PUBLIC
+    Path("unmounted").rename("data/Share")
+    assert scan_texts() == PUBLIC | {"data/Share/b.txt"}

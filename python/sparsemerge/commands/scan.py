@@ -170,10 +170,11 @@ def _read_unless_output(path: Path, results: Iterable[Result]) -> Iterator[Resul
 
 def _print_contracts(arguments: argparse.Namespace) -> None:
     contract_count = 0
-    items = select_files(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
+    selection = select_files(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     try:
-        for path, results in read_files(items, _get_record):
-            for result in _read_unless_output(path, results) if is_json_lines(path) else results:
+        for path, results in read_files(selection, _get_record):
+            records = _read_unless_output(path, results) if is_json_lines(path) else results
+            for result in selection.verify_results(path, records):
                 if isinstance(result, Problem):
                     logger.warning("%s", result)
                     continue

@@ -26,7 +26,7 @@ from numpy.typing import NDArray
 
 from sparsemerge.documents.contracts import Contract, decode_record
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import resolve_data_directory, select_files
+from sparsemerge.documents.listing import FileSelection, resolve_data_directory, select_files
 from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
@@ -165,8 +165,7 @@ class Corpus:
         with self._update_contracts():
             scan = self._query_number("SELECT max(scan) FROM files") + 1
             self.data_directory = resolve_data_directory(root)
-            items = select_files(root, exclusions, self.directory, is_review=False)
-            self._add_files(self._list_changed_files(items, scan, file_keys), scan)
+            self._add_files(select_files(root, exclusions, self.directory, is_review=False), scan, file_keys)
             self._database.execute(INSERT_ABSENT_FILES.format("scan != ?"), [scan])
             self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
         return self.compute_summary()
@@ -335,7 +334,8 @@ class Corpus:
             else:
                 self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
 
-    def _add_files(self, items: Iterable[Path | Problem], scan: int) -> None:
+    def _add_files(self, selection: FileSelection, scan: int, file_keys: FileKeys | None) -> None:
+        items = self._list_changed_files(selection, scan, file_keys)
         signatures: collections.deque[str | None] = collections.deque()
 
         def record_signature(item: Path | Problem) -> Path | Problem:
@@ -345,7 +345,7 @@ class Corpus:
 
         commit_time = time.monotonic()
         for path, results in read_files(map(record_signature, items), _index_contract):
-            self._add_file(path, signatures.popleft(), scan, results)
+            self._add_file(path, signatures.popleft(), scan, selection.verify_results(path, results))
             if time.monotonic() - commit_time > COMMIT_INTERVAL_SECONDS:
                 self._database.commit()
                 commit_time = time.monotonic()

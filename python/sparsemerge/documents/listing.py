@@ -12,6 +12,7 @@ import re
 import time
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import numpy
 from tqdm import tqdm
@@ -65,6 +66,8 @@ PROGRESS_INTERVAL_SECONDS = 10
 # A file that is created after a scan has begun can have a birth time this much earlier.
 TIMESTAMP_RESOLUTION_NANOSECONDS = 2 * 10**9
 
+Result = TypeVar("Result")
+
 
 @dataclasses.dataclass
 class _Entry:
@@ -89,6 +92,26 @@ class _Entry:
     may_be_snapshot: bool = False
 
 
+class FileSelection(Iterator[Path | Problem]):
+    """The files to read and the problems of the others. What is read from a file must pass verify_results."""
+
+    def __init__(self, walker: "_Walker") -> None:
+        self._walker, self._items = walker, _report_progress(walker)
+
+    def __next__(self) -> Path | Problem:
+        """Continues the walk."""
+        return next(self._items)
+
+    def verify_results(self, path: Path, results: Iterable[Result | Problem]) -> Iterator[Result | Problem]:
+        """Ends `results` once `path` differs from the file to which the exclusions were applied."""
+        for result in results:
+            if not (isinstance(result, Problem) or self._walker.is_unchanged(path)):
+                # Each scan tries an unreadable file again, also if it returns with the same signature.
+                yield Problem(str(path), "unreadable", "it changed or disappeared during its read")
+                return
+            yield result
+
+
 def list_files(root: Path) -> Iterator[Path | Problem]:
     """Yields `root` if it is a file, or else the files below it in sorted order. Each directory is visited once.
 
@@ -97,9 +120,7 @@ def list_files(root: Path) -> Iterator[Path | Problem]:
     return _Walker(root, [], None).list_files()
 
 
-def select_files(
-    root: Path, patterns: Sequence[str], own_directory: Path, *, is_review: bool
-) -> Iterator[Path | Problem]:
+def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is_review: bool) -> FileSelection:
     """Returns the items of list_files without the member's `own_directory` and all that `patterns` have covered.
 
     With `patterns`, a file that appears or changes after this call is a Problem, because they were not applied to it.
@@ -114,7 +135,7 @@ def select_files(
             save_exclusions(own_directory, exclusions)
         if errors:
             raise SparsemergeError("; ".join(errors))
-    return _report_progress(walker)
+    return FileSelection(walker)
 
 
 def resolve_data_directory(root: Path) -> str:
@@ -183,10 +204,22 @@ class _Walker:
             elif not entry.problem and (exclusions := self._get_copy_covers(entry)):
                 pattern = min(exclusion.pattern for exclusion in exclusions)
                 yield Problem(str(entry.path), "excluded", f"it may be a copy of what --exclude {pattern!r} covers")
-            elif self._exclusions and not (entry.problem or entry.is_directory or self._is_checked(entry)):
+            elif self._exclusions and not (
+                entry.problem or entry.is_directory or self._is_checked(entry.real_path, entry.fingerprints)
+            ):
                 yield Problem(str(entry.path), "skipped", UNCHECKED_FILE_DETAIL)
             elif entry.problem or not entry.is_directory:
                 yield entry.problem or entry.path
+
+    def is_unchanged(self, path: Path) -> bool:
+        """Reports whether `path` leads to a file that find_covered_files has compared. True without exclusions."""
+        if not self._exclusions:
+            return True
+        try:
+            real_path = os.path.realpath(path)
+            return self._is_checked(real_path, compute_fingerprints(real_path))
+        except OSError:
+            return False
 
     def find_covered_files(self) -> list[str]:
         """Adds all that the exclusions cover now to them. Returns the reasons for which no file may be read."""
@@ -416,11 +449,11 @@ class _Walker:
         depth = len(Path(entry.route).relative_to(self._real_root).parts)
         return any(_get_skip_reason(str(path)) for path in [entry.route, *Path(entry.route).parents][:depth])
 
-    def _is_checked(self, entry: _Entry) -> bool:
+    def _is_checked(self, real_path: str, fingerprints: Fingerprints | None) -> bool:
         """Reports whether find_covered_files has compared the file, in its current state, with the exclusions."""
-        if not entry.fingerprints:
+        if not fingerprints:
             return False
-        state = compute_state_hash(entry.real_path, entry.fingerprints)
+        state = compute_state_hash(real_path, fingerprints)
         return bool(self._checked_states.searchsorted(state, "right") > self._checked_states.searchsorted(state))
 
     def _get_copy_covers(self, entry: _Entry) -> set[Exclusion]:
