@@ -6,6 +6,10 @@
 
 **Cause.** The agent was in the trainer's process group. It got the terminal's signal and then the trainer's, and a second signal ends it before it announces its stop.
 
-**Fix.** The agent has its own session. It still exits when the trainer does. Ctrl-Z no longer pauses it.
+**Failed attempt.** The agent got its own session. Then [Ctrl-Z no longer paused it](bug-agent-outlasts-paused-trainer.md), and [Ctrl-C of a simulation took minutes](bug-simulator-stops-agents-slowly.md).
 
-**Test.** `test_agent_is_outside_the_process_group_of_the_trainer_and_exits_with_it`.
+**Fix.** With `--exit-with-stdin`, a second SIGTERM, SIGHUP and SIGPIPE do not end a process. Its parent's exit stops it, and the parent kills it after a timeout. A second Ctrl-C still ends it at once.
+
+**Rejected** without an attempt: closing the agent's input instead of sending SIGTERM, because the trainer's forked processes share that pipe.
+
+**Test.** `TestSignalsDoNotInterruptTheStopOfASupervisedAgent`.

@@ -97,7 +97,10 @@ func reduceHeapGrowth(*cobra.Command, []string) {
 }
 
 // withStdinCancellation returns a context that also ends when standard input closes, as it does when the parent dies.
+// The parent sends SIGTERM after a signal that both processes may have received, and SIGKILL after its own timeout.
+// So a second SIGTERM, a closed terminal or a closed output pipe must not end the process in the middle of its stop.
 func withStdinCancellation(ctx context.Context) context.Context {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()

@@ -203,3 +203,19 @@ func TestResultDoesNotAwaitAStoppedAgent(t *testing.T) {
 	_, err = cluster.Operator.Client.WaitForResult(ctx, cluster.run)
 	require.NoError(t, err)
 }
+
+// A terminal or a service manager signals both the agent and its trainer, which then signals the agent again.
+func TestSignalsDoNotInterruptTheStopOfASupervisedAgent(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.createRun(func(*protocol.RunSettings) {})
+	m.startAgent()
+	m.waitForTask()
+	proxy.dropConnections() // The announcement of the stop then lasts until its timeout.
+	require.NoError(t, m.agent.SendSignal(syscall.SIGINT))
+	waitUntil(t, "the agent has exited", func() bool {
+		return errors.Join(m.agent.SendSignal(syscall.SIGTERM), m.agent.SendSignal(syscall.SIGHUP)) != nil && !m.agent.IsRunning()
+	})
+	require.True(t, m.agent.GetExitState().Success(), "%v", m.agent.GetExitState())
+}

@@ -1,11 +1,11 @@
-"""A terminal's signals reach only the trainer, which stops its agent with one signal."""
+"""Ctrl-Z must pause the agent together with the trainer, which then checks no contracts."""
 
 import os
 
 from sparsemerge.agent.client import start_agent
 
 
-def test_agent_is_outside_the_process_group_of_the_trainer_and_exits_with_it(consortium):
+def test_agent_is_in_the_process_group_of_the_trainer_and_exits_with_it(consortium):
     with start_agent(consortium.enroll_member("firm")) as agent:
-        assert os.getpgid(agent.pid) != os.getpgrp()
+        assert os.getpgid(agent.pid) == os.getpgrp()
     assert agent.returncode == 0

@@ -49,3 +49,18 @@ def test_loss_is_not_repeated_after_the_monitor_has_found_a_withdrawal(reported)
     reported.agent.wait_for_task()
     reported.agent.wait_for_result("run")
     reported.requests.report_evaluation.assert_not_called()
+
+
+@pytest.mark.parametrize(("file_name", "expected_count"), [("exclusions.txt", 2), ("discard-residual", 0)])
+def test_loss_is_repeated_only_after_a_restriction_that_the_monitor_has_checked(reported, file_name, expected_count):
+    reported.agent.monitor = mock.Mock()
+    (reported.directory / file_name).write_text("pattern")
+    reported.agent.wait_for_result("run")
+    assert reported.requests.report_evaluation.call_count == expected_count
+
+
+def test_loss_is_not_repeated_after_a_pattern_that_follows_the_check(reported):
+    reported.requests.get_result.side_effect = [{}]
+    reported.agent.monitor = mock.Mock(check_contracts=(reported.directory / "exclusions.txt").touch)
+    reported.agent.wait_for_result("run")
+    reported.requests.report_evaluation.assert_not_called()

@@ -88,8 +88,7 @@ def start_agent(member_directory: Path, log_file: IO[bytes] | None = None) -> su
     command = [find_binary(), "member", "agent", "--directory", str(member_directory), "--exit-with-stdin"]
     if log_file is None:
         command.append("--log-level=warn")
-    # A signal from the terminal would end the agent before it has told the cluster that it stops.
-    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file, start_new_session=True)
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file)
 
 
 class AgentClient:

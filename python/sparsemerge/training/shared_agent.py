@@ -122,8 +122,9 @@ class SharedAgent:
             with contextlib.suppress(ObsoleteTaskError):
                 self._client.report_evaluation(task, loss, base_loss, is_public)
 
-        def repeat_report(restriction_times: list[int | None]) -> None:
-            if self.monitor:
+        def repeat_report(restriction_times: dict[str, int | None]) -> None:
+            if self.monitor:  # Its check covers every pattern so far.
+                restriction_times[EXCLUSIONS_FILE_NAME] = self._list_restriction_times()[EXCLUSIONS_FILE_NAME]
                 self.monitor.check_contracts()
             if self._list_restriction_times() == restriction_times:
                 send_request()
@@ -154,14 +155,14 @@ class SharedAgent:
         self._connection = AgentConnection(self._client.member_directory)
         self._hold.acquire()
 
-    def _list_restriction_times(self) -> list[int | None]:
+    def _list_restriction_times(self) -> dict[str, int | None]:
         """Returns the modification times of the files whose change makes the agent cancel a report."""
-        times: list[int | None] = []
+        times: dict[str, int | None] = {}
         for name in (DISCARD_REQUEST_FILE_NAME, EXCLUSIONS_FILE_NAME):
             try:
-                times.append((self._client.member_directory / name).stat().st_mtime_ns)
+                times[name] = (self._client.member_directory / name).stat().st_mtime_ns
             except FileNotFoundError:
-                times.append(None)
+                times[name] = None
         return times
 
     def _repeat_request(self, send_request: Callable[[], Result]) -> Result:
