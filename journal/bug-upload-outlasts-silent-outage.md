@@ -6,6 +6,9 @@
 
 **Cause.** The uploads keep their longest stall timeout, so each of the command's 60 attempts took three minutes.
 
-**Fix.** The command ends after six stalled attempts without a finished upload.
+**Fix.** The command ends after six attempts that time out without a finished upload.
 
-**Test.** `TestUploadEndsDuringALastingSilentOutage`.
+**Failed attempt.** At first only the stall timeout counted. Another independent model dropped all packets on a real link, and the command still ran after 10 minutes:
+from the second attempt on, the dial timeout of 30 s comes first. The test had no dialer.
+
+**Tests.** `TestUploadEndsDuringALastingSilentOutage` and `TestUploadEndsIfNoConnectionCanBeOpened`.

@@ -52,6 +52,9 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if run, err = cluster.FindRun(ctx, run.ID.String()); err != nil { // Reports have arrived during the wait.
+				return err
+			}
 			*version, run.ResultVersion, run.Version, run.IsLastUnconfirmed = result.Version, result.Version, result.LastVersion, result.IsLastUnconfirmed
 		case *version > run.Version:
 			return protocol.NewRefusal(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -46,7 +47,7 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 	staging := &blobStaging{blobs: blobs, isStaged: map[blobLocation]bool{}}
 	return staging.retryWhileProgressing(ctx, c, func(address string) error {
 		replica := c.SelectReplica(address, attemptsPerReplica)
-		if err := replica.retryAttempts(ctx, func(string, time.Duration) error { return staging.uploadBlobs(ctx, replica, address) }); err != nil {
+		if err := staging.uploadWhileProgressing(ctx, replica, address); err != nil {
 			return err
 		}
 		replica.config.ExtraStallTime = staging.stallTimeout - initialStallTimeout
@@ -75,7 +76,7 @@ func (s *blobStaging) retryWhileProgressing(ctx context.Context, c *Client, atte
 			err := attempt(address)
 			if len(s.isStaged) > previousCount {
 				stalledCount = 0
-			} else if errors.Is(err, errStalled) {
+			} else if isTimeout(err) {
 				if stalledCount++; stalledCount == stalledAttemptLimit {
 					cancel()
 				}
@@ -85,10 +86,36 @@ func (s *blobStaging) retryWhileProgressing(ctx context.Context, c *Client, atte
 		if stalledCount == stalledAttemptLimit {
 			return fmt.Errorf("%w: %d attempts finished no upload: %w", ErrUnreachable, stalledCount, errStalled)
 		}
-		if !errors.Is(err, ErrUnreachable) || protocol.GetCode(err) != "" || ctx.Err() != nil || len(s.isStaged) == finishedCount {
+		if !s.isRetryable(ctx, err, finishedCount) {
 			return err
 		}
 	}
+}
+
+// uploadWhileProgressing exceeds the attempt limit of replica while its last attempt finishes an upload, because
+// another replica would need every blob again.
+func (s *blobStaging) uploadWhileProgressing(ctx context.Context, replica *Client, address string) error {
+	for {
+		var finishedCount int
+		err := replica.retryAttempts(ctx, func(string, time.Duration) error {
+			finishedCount = len(s.isStaged)
+			return s.uploadBlobs(ctx, replica, address)
+		})
+		if !s.isRetryable(ctx, err, finishedCount) {
+			return err
+		}
+	}
+}
+
+// isRetryable reports whether err is a network failure that followed more than finishedCount finished uploads.
+func (s *blobStaging) isRetryable(ctx context.Context, err error, finishedCount int) bool {
+	return errors.Is(err, ErrUnreachable) && protocol.GetCode(err) == "" && ctx.Err() == nil && len(s.isStaged) > finishedCount
+}
+
+// isTimeout includes the timeouts of a dial and a TLS handshake, which precede a long stall timeout.
+func isTimeout(err error) bool {
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	return errors.Is(err, errStalled) || (isNetworkError && networkError.Timeout())
 }
 
 // uploadBlobs makes one attempt for each blob that the replica at address lacks. A failure starts no further upload,

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"os"
 	"path"
 	"sync"
 	"sync/atomic"
@@ -36,6 +38,8 @@ type intermittentLink struct {
 	outage time.Duration
 	// resetsConnections makes an outage fail each request instead of delaying it.
 	resetsConnections bool
+	// dialTimeout, unless it is 0, ends each request as a dialer does that gets no answer.
+	dialTimeout time.Duration
 	// losesBlobs makes the replicas lose their staged blobs before the first command.
 	losesBlobs bool
 	// pausesReplica makes the replica that gets the first request answer no later one.
@@ -72,6 +76,9 @@ func (l *intermittentLink) RoundTrip(request *http.Request) (*http.Response, err
 	if l.pausesReplica && !l.pausedHost.CompareAndSwap(nil, &request.Host) && *l.pausedHost.Load() == request.Host {
 		<-request.Context().Done()
 		return nil, context.Cause(request.Context())
+	}
+	if l.dialTimeout > 0 && wait.SleepForDuration(request.Context(), l.dialTimeout) {
+		return nil, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
 	}
 	if err := l.transferBody(request); err != nil {
 		return nil, err
@@ -164,5 +171,21 @@ func TestUploadOfOneBlobResumesAfterAConnectionReset(t *testing.T) {
 		err := link.restoreBlobs(t, 1, 30<<20, "first", "second", "third")
 		require.NotErrorIs(t, err, context.DeadlineExceeded, "the attempt limit ends a restore without progress")
 		knownbug.ExpectFailure(t, "The upload of one file does not resume", err)
+	})
+}
+
+func TestUploadStaysWithAReplicaThatProgressesBetweenConnectionResets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &intermittentLink{outage: linkTick, resetsConnections: true}
+		require.NoError(t, link.restoreBlobs(t, 60, 2<<20, "first", "second", "third"))
+		require.Len(t, link.staged, 1, "replicas that received a blob")
+	})
+}
+
+func TestUploadEndsIfNoConnectionCanBeOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &intermittentLink{dialTimeout: 30 * time.Second}
+		require.ErrorIs(t, link.restoreBlobs(t, 3, 1000, "first", "second", "third"), client.ErrUnreachable)
+		require.Less(t, time.Since(link.startTime), 15*time.Minute)
 	})
 }

@@ -269,3 +269,37 @@ func TestRefusedContinuationDoesNotStopTheRun(t *testing.T) {
 	c.expectError(4, "needs every coordinator to run the new release", "run", "continue")
 	require.Equal(t, protocol.RunWaiting, c.getRun().State)
 }
+
+func TestExportDescribesTheReportsThatItHasAwaited(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	task := c.waitForTask(firms[0], c.trainWithLosses(firms, 3))
+	outputs := make(chan string, 1)
+	go func() {
+		defer close(outputs)
+		outputs <- c.runCommand("export", "result")
+	}()
+	time.Sleep(2 * time.Second) // The command reads the run before the report.
+	c.submitLoss(firms[0], task, 2)
+	require.Regexp(t, `^Exported version 1 .*\n$`, <-outputs)
+}
+
+func TestRestoredRunDeliversNoVersionThatItsBackupHasNotConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=2")
+	c.trainWithLosses(firms, 3.5)
+	run := c.trainWithLosses(firms, 3)
+	c.runCommand("cluster", "backup", "backup")
+	c.submitLoss(firms[0], c.waitForTask(firms[0], run), 5)
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "original").Version)
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "restored").Version)
+}

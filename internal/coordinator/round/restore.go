@@ -44,6 +44,9 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
 				run.uncountSavedUpdates()
 			}
+			if s.IsResultPending(run) && run.Losses.Votes != nil { // No further report can arrive.
+				run.recordFinalResult()
+			}
 			run.Ending, run.Round = protocol.RunRestored, nil
 			if settings, isUpdated := c.RunSettings[run.ID]; isUpdated && s.HasFormat(ResultFormatVersion) {
 				run.Settings = settings

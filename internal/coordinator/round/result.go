@@ -178,12 +178,17 @@ func (c *RecordResult) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	return newEffect(func(auditor) {
-		version := c.Version
 		if run.Losses.Votes != nil {
-			version, run.Losses.IsLastUnconfirmed = run.selectFinalResult()
+			run.recordFinalResult()
+		} else {
+			run.Losses.Result = new(c.Version)
 		}
-		run.Losses.Result = &version
 	}), nil
+}
+
+func (r *Run) recordFinalResult() {
+	version, isLastUnconfirmed := r.selectFinalResult()
+	r.Losses.Result, r.Losses.IsLastUnconfirmed = &version, isLastUnconfirmed
 }
 
 // IsResultPending reports whether run has finished and needs RecordResult.
