@@ -1,10 +1,12 @@
 """A rule removes the glyphs that it strikes, whatever is at its ends. Other rules remove nothing."""
 
+import itertools
+
 import pytest
 from document_files import create_pdf, create_word_file, draw_lines, format_paragraph
 
 from sparsemerge.documents.pdf import extract_pdf_text
-from sparsemerge.documents.renderers import convert_with_libreoffice
+from sparsemerge.documents.renderers import convert_with_libreoffice, print_with_chromium
 
 KEPT_LINE = draw_lines("Rent", top=780)
 # From 120 to 156 points, on the baseline at 740.
@@ -126,3 +128,103 @@ def test_strike_before_its_text_under_a_curved_clipping_path_is_skipped():
 def test_underlined_subscript_without_an_underlined_base_is_read():
     operators = draw_lines("CO", left=108) + draw_script("max", 120, 737) + draw_rule(120, 130.8, 738.8)
     assert "max" in extract_pdf_text(create_pdf(KEPT_LINE + operators)).text
+
+
+def draw_redline(*lines, left=60, top=740):
+    """Returns PDF operators for `lines`, with a strike through the text between each pair of bars."""
+    operators = draw_lines(*(line.replace("|", "") for line in lines), left=left, top=top)
+    for index, line in enumerate(lines):
+        ends = [left + 6 * count for count in itertools.accumulate(map(len, line.split("|")))]
+        for start, end in zip(ends[::2], ends[1::2], strict=False):
+            operators += draw_rule(start, end, top + 2.7 - 13 * index)
+    return operators
+
+
+def list_unstruck_words(lines):
+    return [word for line in lines for word in "".join(line.split("|")[::2]).split()]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        pytest.param(
+            [
+                "This lease may |under no terms| not be assigned without",
+                "consent of the |first or the| other party to it.",
+            ],
+            id="strikes inside the lines",
+        ),
+        pytest.param(
+            [
+                "This lease may |under no terms at any time|",
+                "|be sold to a third party or| not be assigned",
+                "without the consent |in writing or by mail|",
+                "|of the agent or the lender| of the other party.",
+            ],
+            id="strikes at the ends of the lines",
+        ),
+    ],
+)
+def test_strikes_on_adjacent_lines_keep_the_word_order(lines):
+    assert extract_pdf_text(create_pdf(draw_redline(*lines))).text.split() == list_unstruck_words(lines)
+
+
+def test_strikes_at_a_gutter_do_not_join_the_columns():
+    left_lines = ["The tenant shall pay |all of|", "the rent on the first |weekday|", "day of each month."]
+    right_lines = ["|Only| The landlord shall repair", "|all of| the roof and all of", "the outer walls."]
+    operators = "".join(
+        draw_redline(left_line, top=740 - 13 * index) + draw_redline(right_line, left=270, top=740 - 13 * index)
+        for index, (left_line, right_line) in enumerate(zip(left_lines, right_lines, strict=True))
+    )
+    assert extract_pdf_text(create_pdf(operators)).text.split() == list_unstruck_words(left_lines + right_lines)
+
+
+@pytest.mark.parametrize("line", ["|ninety days or| 45 |days from today|", "45 |ninety days or days from today|"])
+def test_number_in_a_struck_line_is_no_page_number(line):
+    lines = ["The notice period, in days, is", line, "after the delivery."]
+    assert extract_pdf_text(create_pdf(draw_redline(*lines, left=200))).text.split() == list_unstruck_words(lines)
+
+
+def test_page_number_after_a_struck_one_is_skipped():
+    assert extract_pdf_text(create_pdf(KEPT_LINE + draw_redline("|11|12", left=285, top=40))).text == "Rent"
+
+
+def test_strike_of_a_table_row_continues_across_the_cell_spacing():
+    cells = draw_lines("secret hosting service") + draw_lines("Acme", left=240) + draw_lines("3000", left=310)
+    rules = draw_rule(56, 196) + draw_rule(197.5, 304.5) + draw_rule(306, 338)
+    assert extract_pdf_text(create_pdf(KEPT_LINE + cells + rules)).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a strike that consists of glyphs is no rule")
+@pytest.mark.parametrize("character", "/X")
+def test_text_under_a_strike_of_characters_is_skipped(character):
+    operators = draw_lines("secret sum", left=120) + draw_lines(character * 10, left=120)
+    assert extract_pdf_text(create_pdf(KEPT_LINE + operators)).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rule is too high, too short or clipped")
+@pytest.mark.parametrize(
+    "style",
+    [
+        pytest.param("font-size:11px;text-decoration:line-through wavy", id="wavy"),
+        pytest.param("text-decoration:line-through dotted", id="dotted"),
+        pytest.param("background:linear-gradient(red,red) 0 55%/100% 1px no-repeat", id="background"),
+    ],
+)
+def test_text_under_a_decorative_strike_is_skipped(style):
+    spans = "".join(f'<span style="{style}">{text}</span><br>' for text in ("Seller", "not liable for any delay"))
+    markup = f'<body style="font:16px Arial;width:100px;print-color-adjust:exact">Rent<br>{spans}'
+    assert extract_pdf_text(print_with_chromium(markup)).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expanded spaces count as gaps between columns")
+def test_redline_with_expanded_character_spacing_keeps_its_order():
+    line = (
+        "The |Seller|Buyer shall give notice|s| and pay the invoice within |30|45 days after delivery. "
+        "The agent is |not liable for delay and is |not liable for any loss of profit."
+    )
+    runs = (
+        (part, "<w:strike/>" * (index % 2) + '<w:spacing w:val="40"/>') for index, part in enumerate(line.split("|"))
+    )
+    text = extract_pdf_text(convert_with_libreoffice(create_word_file(format_paragraph(*runs)), "pdf", "test")).text
+    assert "".join(text.split()) == "".join(list_unstruck_words([line]))

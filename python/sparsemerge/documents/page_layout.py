@@ -14,6 +14,8 @@ LABELED_PAGE_NUMBER = re.compile(rf"{DASH} ?{NUMBER} ?{DASH}|\W*(?i:page) ?\W? ?
 FIELD_SEPARATOR = re.compile(rf" (?:[|•·]|{DASH}) (?=Page)")
 MARGIN_FRACTION, MAXIMUM_RUNNING_ROWS = 0.15, 4
 MINIMUM_COLUMN_WORDS = 3
+# In units of the font's height. In a redline, the struck number of the earlier version precedes a page number.
+MAXIMUM_HIDDEN_NUMBER_WIDTH = 2
 
 
 class Fragment(NamedTuple):
@@ -151,13 +153,18 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
             yield from (item for item in rows[index] if is_outermost and LABELED_PAGE_NUMBER.fullmatch(item.text))
         elif LABELED_PAGE_NUMBER.fullmatch(FIELD_SEPARATOR.split(fragment.text)[-1] if is_outermost else fragment.text):
             yield fragment
-        elif BARE_PAGE_NUMBER.fullmatch(fragment.text):
+        elif BARE_PAGE_NUMBER.fullmatch(fragment.text) and not _includes_hidden_words(fragment):
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
             offset = (fragment.left + fragment.right - page.bounds.left - page.bounds.right) / 2
             is_centered = abs(offset) < 2 * fragment.height_points
             is_detached = offset > 0 or all(_is_separated(fragment, row[0]) for row in neighbors)
             if is_centered or (is_outermost and is_detached):
                 yield fragment
+
+
+def _includes_hidden_words(fragment: Fragment) -> bool:
+    """Reports whether the box of `fragment` is too wide for its text. No digit is wider than the font's height."""
+    return fragment.right - fragment.left > (len(fragment.text) + MAXIMUM_HIDDEN_NUMBER_WIDTH) * fragment.height_points
 
 
 def _separate_columns(fragments: list[Fragment]) -> list[Fragment]:

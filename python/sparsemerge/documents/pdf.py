@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import math
 import re
 import statistics
@@ -59,7 +60,7 @@ def extract_pdf_text(content: bytes) -> Extraction:
                 unmapped_count += len(unmapped)
                 control_count = sum(not text.text[position].isprintable() for position in unmapped)
                 garbled = unmapped if control_count > MAXIMUM_CONTROL_SHARE * len(unmapped) else set()
-                pages.append(_read_page(pdf_page, text, direction := text.direction, hidden | garbled))
+                pages.append(_read_page(pdf_page, text, direction := text.direction, garbled, hidden))
                 if not (fields := list_text_fields(pdf_page)):
                     continue
                 form = FlattenedForm(pdf_page, fields)
@@ -67,7 +68,7 @@ def extract_pdf_text(content: bytes) -> Extraction:
                 objects, text = _load_page(pdf_page)
                 own, hidden = form.classify_characters(pdf_page, objects, text)
                 hidden_count += len(hidden - own)
-                for fragment in _read_page(pdf_page, text, direction, own | hidden).fragments:
+                for fragment in _read_page(pdf_page, text, direction, own, hidden - own).fragments:
                     pages[-1].insert_fragment(fragment)
     if unmapped_count:
         omissions["possibly garbled"] = f"{unmapped_count} characters have no Unicode value; run OCR on it"
@@ -161,17 +162,41 @@ def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: s
     )
 
 
-def _read_page(page: pypdfium2.PdfPage, text: PageText, direction: complex, skipped_indices: set[int]) -> Page:
-    if skipped_indices:
-        characters = (" " if index in skipped_indices else item for index, item in enumerate(text.text))
-        text = PageText(text.text_page, "".join(characters), direction)
+def _read_page(
+    page: pypdfium2.PdfPage, text: PageText, direction: complex, skipped_indices: set[int], hidden_indices: set[int]
+) -> Page:
+    """Omits the characters of both sets. Those of `hidden_indices` still occupy their width in a line."""
+    text = _blank_characters(text, skipped_indices)
+    spans = dict(_split_fragments(_blank_characters(text, hidden_indices), direction))
+    fragments = _join_fragments(spans, dict(_split_fragments(text, direction))) if hidden_indices else spans.values()
     bounds = Fragment("", *rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
-    fragments = _split_fragments(text, direction) if len(text.starts) else ()
     return Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
 
 
-def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
-    """Splits lines at wide gaps. Lines in another direction are watermarks or stamps in the margin, and are skipped."""
+def _blank_characters(text: PageText, indices: set[int]) -> PageText:
+    if not indices:
+        return text
+    characters = (" " if index in indices else item for index, item in enumerate(text.text))
+    return PageText(text.text_page, "".join(characters), text.direction)
+
+
+def _join_fragments(visible_spans: dict[range, Fragment], complete_spans: dict[range, Fragment]) -> Iterator[Fragment]:
+    """Joins the `visible_spans` inside each of `complete_spans`, so that hidden text is no gap between columns."""
+    owners = {index: span for span in complete_spans for index in span}
+    for owner, spans in itertools.groupby(visible_spans, lambda span: owners.get(span.start, span)):
+        texts, lefts, bottoms, rights, tops = zip(*(visible_spans[span] for span in spans), strict=True)
+        if complete := complete_spans.get(owner):
+            lefts, rights = (*lefts, complete.left), (*rights, complete.right)
+        yield Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
+
+
+def _split_fragments(text: PageText, direction: complex) -> Iterator[tuple[range, Fragment]]:
+    """Splits lines at wide gaps, and yields each part with its character indices.
+
+    Lines in another direction are watermarks or stamps in the margin, and are skipped.
+    """
+    if not len(text.starts):
+        return
     start_boxes, end_boxes = rotate_boxes(text.start_boxes, direction), rotate_boxes(text.end_boxes, direction)
     lines = text.line_indices[text.starts]
     is_boundary = numpy.ones(len(lines) + 1, bool)
@@ -187,4 +212,4 @@ def _split_fragments(text: PageText, direction: complex) -> Iterator[Fragment]:
     for start, end, box in zip(text.starts[is_first].tolist(), text.ends[is_last].tolist(), boxes, strict=True):
         content = " ".join(text.text[start : end + 1].translate(HYPHEN_MARKS).split())
         content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
-        yield Fragment(content, *box)
+        yield range(start, end + 1), Fragment(content, *box)

@@ -25,8 +25,9 @@ from sparsemerge.documents.pdf_objects import (
 THIN_RULE_HEIGHT, MAXIMUM_RULE_HEIGHT, MAXIMUM_OVERHANG = 3, 20, 8
 # In points. The strike of a comma is short, and so are the parts of a chart that precede its labels.
 MINIMUM_RULE_WIDTH, MINIMUM_BACKGROUND_RULE_WIDTH = 2, 4
-# In points. Thin boxes at the same height form one rule. Only the gap between two dashes can be as wide as a period.
-MAXIMUM_RULE_GAP, MAXIMUM_DASH_GAP, MAXIMUM_DASH_WIDTH = 0.5, 3, 4
+# In points. Thin boxes at the same height form one rule. A gap can be as wide as a period only between two dashes,
+# or between two longer parts if no glyph is within MAXIMUM_GLYPH_DISTANCE above or below it.
+MAXIMUM_RULE_GAP, MAXIMUM_DASH_GAP, MAXIMUM_DASH_WIDTH, MAXIMUM_GLYPH_DISTANCE = 0.5, 3, 4, 6
 # In units of the font size. An elevation is the height of a rule's center, or a glyph's top, above the baseline.
 MAXIMUM_RULE_SHARE, MINIMUM_GLYPH_ELEVATION = 0.45, 0.06
 MINIMUM_STRIKE_ELEVATION, MAXIMUM_STRIKE_ELEVATION, MAXIMUM_ANNOTATION_ELEVATION = 0.13, 0.5, 0.6
@@ -55,7 +56,7 @@ class Rule(NamedTuple):
 def select_struck_glyphs(objects: PageObjects, text: PageText, strokes: list[ndarray]) -> ndarray:
     """Reports which of `text.glyph_indices` a rule strikes. `strokes` has the points of each annotation's lines."""
     parts = [*_list_rule_boxes(objects), *((len(objects.handles), _enclose_points(points)) for points in strokes)]
-    return _select_crossed_glyphs(objects, text, *_list_rules(parts, len(strokes), text.direction))
+    return _select_crossed_glyphs(objects, text, *_list_rules(parts, len(strokes), text))
 
 
 def select_strike_formatted_glyphs(objects: PageObjects, text: PageText) -> ndarray:
@@ -66,7 +67,7 @@ def select_strike_formatted_glyphs(objects: PageObjects, text: PageText) -> ndar
     matrices = read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, objects.handles)
     is_formatting = (objects.kinds == raw.FPDF_PAGEOBJ_PATH) & matrices[:, 4:].any(axis=1)
     parts = [(index, box) for index, box in _list_rule_boxes(objects) if is_formatting[index]]
-    return _select_crossed_glyphs(objects, text, *_list_rules(parts, 0, text.direction))
+    return _select_crossed_glyphs(objects, text, *_list_rules(parts, 0, text))
 
 
 def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rule], upright_boxes: ndarray) -> ndarray:
@@ -140,13 +141,13 @@ def _read_font_metrics(text: PageText) -> tuple[ndarray, ndarray]:
     return origins.imag, numpy.where(abs(x_axes.imag) <= abs(x_axes.real) / 2, sizes, 0)
 
 
-def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, direction: complex) -> tuple[list[Rule], ndarray]:
+def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, text: PageText) -> tuple[list[Rule], ndarray]:
     """Returns the rules, and the boxes of the lines at right angles to them.
 
     `parts` has object indices and boxes, and ends with `stroke_count` strokes of annotations. The parts of a rule,
-    which a producer draws separately for each font, tab or dot, are joined.
+    which a producer draws separately for each font, tab, cell or dot, are joined.
     """
-    boxes = rotate_boxes(numpy.array([box for _, box in parts]).reshape(-1, 4), direction)
+    boxes = rotate_boxes(numpy.array([box for _, box in parts]).reshape(-1, 4), text.direction)
     lefts, bottoms, rights, tops = boxes.T
     middles, heights = (bottoms + tops) / 2, tops - bottoms
     heights[len(parts) - stroke_count :] /= 2  # A hand wavers.
@@ -158,8 +159,9 @@ def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, direction: 
     for part in map(Rule, *(column[order[is_part[order]]].tolist() for column in columns)):
         last = rules[-1] if rules else None
         follows_dash, is_dash = is_dash, part.right - part.left <= MAXIMUM_DASH_WIDTH
-        maximum_gap = MAXIMUM_DASH_GAP if is_dash and follows_dash else MAXIMUM_RULE_GAP
-        is_adjacent = last and last.middle == part.middle and part.left - last.right <= maximum_gap
+        is_adjacent = last and last.middle == part.middle and part.left - last.right <= MAXIMUM_DASH_GAP
+        if last and is_adjacent and part.left - last.right > MAXIMUM_RULE_GAP and not (is_dash and follows_dash):
+            is_adjacent = not (is_dash or follows_dash or _has_glyph_between(text, last, part))
         if last and is_adjacent and max(last.height, part.height) < THIN_RULE_HEIGHT:
             rules[-1] = last._replace(
                 right=max(last.right, part.right), object_index=max(last.object_index, part.object_index)
@@ -168,6 +170,12 @@ def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, direction: 
             rules.append(part)
     rules = [rule for rule in rules if rule.right - rule.left > max(MINIMUM_RULE_WIDTH, rule.height)]
     return rules, boxes[(rights - lefts < THIN_RULE_HEIGHT) & (heights > THIN_RULE_HEIGHT)]
+
+
+def _has_glyph_between(text: PageText, first: Rule, second: Rule) -> bool:
+    lefts, bottoms, rights, tops = rotate_boxes(text.glyph_boxes, text.direction).T
+    centers, distances = (lefts + rights) / 2, numpy.maximum(bottoms - first.middle, first.middle - tops)
+    return bool(((first.right < centers) & (centers < second.left) & (distances < MAXIMUM_GLYPH_DISTANCE)).any())
 
 
 def list_annotation_strokes(annotation: raw.FPDF_ANNOTATION) -> Iterator[ndarray]:
