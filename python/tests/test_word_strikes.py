@@ -1,7 +1,7 @@
 """In a rendered document, strike formatting removes only its own text."""
 
 import pytest
-from document_files import create_word_file, format_paragraph
+from document_files import create_open_document, create_word_file, format_paragraph
 
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -68,3 +68,86 @@ def test_strike_that_only_the_rendering_shows_is_skipped():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="illegible runs become the counterparts of visible words")
 def test_words_beside_a_black_highlight_are_read():
     check_redline(BLACK_HIGHLIGHT)
+
+
+@pytest.mark.parametrize("kind", ["footnote", "endnote"])
+def test_tracked_replacement_in_a_note_is_accepted(kind):
+    attributes = 'w:author="A" w:date="2025-01-01T00:00:00Z"'
+    paragraph = format_paragraph(
+        "The invoice is payable within ",
+        f'<w:del w:id="8" {attributes}><w:r><w:delText>30</w:delText></w:r></w:del>',
+        f'<w:ins w:id="9" {attributes}><w:r><w:t>45</w:t></w:r></w:ins>',
+        " days after the delivery.",
+    )
+    notes = (
+        f'<w:{kind} w:id="0" w:type="separator"><w:p/></w:{kind}>'
+        f'<w:{kind} w:id="1" w:type="continuationSeparator"><w:p/></w:{kind}><w:{kind} w:id="2">{paragraph}</w:{kind}>'
+    )
+    body = format_paragraph("Rent", f'<w:r><w:{kind}Reference w:id="2"/></w:r>', format_shape(0, 400, 10, 10))
+    extraction = extract_office_text(create_word_file(body, **{f"{kind}s": notes}))
+    assert extraction.text == "Rent\nThe invoice is payable within 45 days after the delivery."
+    assert not extraction.omissions
+
+
+def read_struck_header_row(row_text, redline, page_header_text=""):
+    """Returns the text of a table whose style strikes `row_text`, followed by the paragraph `redline`."""
+    styles = (
+        '<w:style w:type="table" w:styleId="Old"><w:name w:val="Old"/>'
+        '<w:tblStylePr w:type="firstRow"><w:rPr><w:strike/></w:rPr></w:tblStylePr></w:style>'
+    )
+    rows = "".join(f"<w:tr><w:tc>{format_paragraph(text)}</w:tc></w:tr>" for text in (row_text, "Rent"))
+    properties = '<w:tblPr><w:tblStyle w:val="Old"/><w:tblLook w:val="0020" w:firstRow="1"/></w:tblPr>'
+    body = f'<w:tbl>{properties}<w:tblGrid><w:gridCol w:w="4000"/></w:tblGrid>{rows}</w:tbl>'
+    body += format_redline(redline, shape=format_shape(0, 400, 10, 10))
+    body += '<w:sectPr><w:headerReference w:type="default" r:id="header"/></w:sectPr>'
+    return extract_office_text(create_word_file(body, styles=styles, header=format_redline(page_header_text))).text
+
+
+@pytest.mark.parametrize(
+    ("row_text", "redline"),
+    [
+        ("secret", "The |secretary|clerk signs."),
+        ("30", "The tenant shall pay the invoice within |30|45 days after the delivery."),
+    ],
+)
+def test_strike_that_only_the_rendering_shows_is_skipped_if_its_text_is_also_struck_elsewhere(row_text, redline):
+    assert read_struck_header_row(row_text, redline) == "Rent\n" + "".join(redline.split("|")[::2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page header offsets the excess occurrence")
+def test_strike_that_only_the_rendering_shows_is_skipped_if_the_page_header_has_its_text():
+    assert read_struck_header_row("Acme", "Signed by |Acme|Beta.", "Lease of Acme") == "Rent\nSigned by Beta."
+
+
+@pytest.mark.parametrize(
+    "field",
+    [
+        pytest.param('<text:placeholder text:placeholder-type="text">Acme</text:placeholder>', id="placeholder"),
+        pytest.param(
+            '<text:drop-down text:name="D"><text:label text:value="Acme" text:current-selected="true"/>Acme'
+            "</text:drop-down>",
+            id="drop-down",
+        ),
+    ],
+)
+@pytest.mark.parametrize("line_style", ["solid", "none"])
+def test_open_document_field_is_skipped_only_if_it_is_struck(field, line_style):
+    style = (
+        '<style:style style:name="S" style:family="text">'
+        f'<style:text-properties style:text-line-through-style="{line_style}"/></style:style>'
+    )
+    body = f'<text:p>Rent <text:span text:style-name="S">{field}</text:span> Beta</text:p>'
+    expected_words = ["Rent", "Acme", "Beta"] if line_style == "none" else ["Rent", "Beta"]
+    assert extract_office_text(create_open_document(body, style)).text.split() == expected_words
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored label has no strike formatting")
+def test_number_of_a_struck_rtf_paragraph_is_skipped():
+    numbering = (
+        '<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="decimal"/>'
+        '<w:lvlText w:val="%1."/></w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>'
+    )
+    properties = '<w:numPr><w:ilvl w:val="0"/><w:numId w:val="1"/></w:numPr><w:rPr><w:strike/></w:rPr>'
+    body = format_paragraph(("secret", "<w:strike/>"), properties=properties) + format_paragraph("Rent")
+    content = convert_with_libreoffice(create_word_file(body, numbering=numbering), "rtf", "test")
+    assert extract_office_text(content).text == "Rent"

@@ -45,23 +45,31 @@ def remove_undisplayed_content(content: bytes, original: bytes | None = None) ->
         for style in (() if part is None else part.iter(f"{STYLE}style"))
     }
 
-    def is_hidden(element: etree._Element) -> bool:
+    def get_text_property(element: etree._Element, attribute: str) -> str | None:
         for owner in (element, *element.iterancestors()):
             family = "text" if owner.tag == f"{TEXT}span" else "paragraph"
             name = owner.get(f"{TEXT}style-name")
             for _ in range(MAXIMUM_STYLE_DEPTH):
                 if (style := styles.get((family, name))) is None:
                     break
-                if (properties := style.find(f"{STYLE}text-properties[@{TEXT}display]")) is not None:
-                    return properties.get(f"{TEXT}display") == "none"
+                if (properties := style.find(f"{STYLE}text-properties[@{attribute}]")) is not None:
+                    return properties.get(attribute)
                 name = style.get(f"{STYLE}parent-style-name")
             if owner.tag in (f"{TEXT}p", f"{TEXT}h"):
                 break
-        return False
+        return None
+
+    def is_hidden(element: etree._Element) -> bool:
+        return get_text_property(element, f"{TEXT}display") == "none"
+
+    def is_struck(element: etree._Element) -> bool:
+        style, kind = (get_text_property(element, f"{STYLE}text-line-through-{name}") for name in ("style", "type"))
+        return style not in (None, "none") and kind != "none"
 
     hidden_elements = FIELDS_BETWEEN_DELETIONS(root) if original and is_saved_by_libreoffice(original) else []
     remove_elements(root, changes := TRACKED_CHANGES(root))
-    hidden_elements += [*HIDDEN_ELEMENTS(root), *filter(is_hidden, FIELDS(root)), *_find_hidden_sections(package, root)]
+    fields = [field for field in FIELDS(root) if is_hidden(field) or is_struck(field)]
+    hidden_elements += [*HIDDEN_ELEMENTS(root), *fields, *_find_hidden_sections(package, root)]
     hidden_count = sum(len(text) for element in hidden_elements for text in element.itertext())
     remove_elements(root, hidden_elements)
     for element in filter(is_hidden, SHAPE_CONTENT(root)):

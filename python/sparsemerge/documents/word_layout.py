@@ -2,9 +2,11 @@
 
 import bisect
 import copy
+import functools
 import itertools
 import re
 import unicodedata
+from collections.abc import Iterator
 
 import numpy
 from lxml import etree
@@ -30,7 +32,7 @@ MARKER = re.compile(r"Q\d+Q")
 # Each character of Thai, Chinese and Japanese is a word, because a line can end after any of them.
 UNSPACED_SCRIPTS = "\u0e00-\u0eff\u2e80-\ud7ff"
 WORD = re.compile(rf"\d+|[{UNSPACED_SCRIPTS}]|[^\W\d_{UNSPACED_SCRIPTS}]+")
-CONTEXT_WORD_COUNT = 16
+CONTEXT_WORD_COUNT, CONTEXT_CHARACTER_COUNT = 16, 16
 # It replaces each sequence of words that only the markup or only the PDF has. Two of these can be the same text if
 # MINIMUM_GAP_SIMILARITY words of their contexts agree.
 GAP_HASH, MINIMUM_GAP_SIMILARITY = 1, 6
@@ -43,8 +45,12 @@ class Layout:
         for index, container in enumerate(CONTAINERS(root := copy.deepcopy(root))):
             for paragraph in LAST_PARAGRAPH(container):
                 paragraph.append(etree.XML(MARKER_RUN.format(WORD_NAMESPACE, index)))
-        _accept_changes(root)
-        content = original or package.replace_parts({part_name: etree.tostring(root)})
+        parts = {part_name: root}
+        for kind in ("footnotes", "endnotes", "header", "footer"):
+            parts |= package.parse_related_parts(part_name, kind)
+        for part in parts.values():
+            _accept_changes(part)
+        content = original or package.replace_parts({name: etree.tostring(part) for name, part in parts.items()})
         rendering = convert_with_libreoffice(content, "pdf", "lay it out")
         self._characters, self._hidden_indices, self._struck_indices = read_characters(rendering)
         self._markers = set(MARKER.findall(self._characters))
@@ -68,7 +74,7 @@ class Layout:
         or because its script has ligatures, is found by its context alone.
         """
         text = text.replace("\N{SOFT HYPHEN}", "")
-        rendered_words, is_word_hidden = self._list_words(_normalize_text(omitted_text))
+        rendered_words, is_word_hidden = self._list_words(_normalize_text(text), _normalize_text(omitted_text))
         hashes, rendered_hashes = _compute_hashes(WORD.findall(text)), _compute_hashes(rendered_words)
         contexts, positions = _list_contexts(hashes, rendered_hashes)
         rendered_contexts, rendered_positions = _list_contexts(rendered_hashes, hashes)
@@ -92,17 +98,35 @@ class Layout:
 
         return re.sub(rf"(?:{WORD.pattern})([^\w\s]*)", filter_word, text)
 
-    def _list_words(self, omitted_text: str) -> tuple[list[str], numpy.ndarray]:
-        """Returns the rendered words, and which of them are hidden.
+    def _select_characters(self, text: str, omitted_text: str) -> Iterator[int]:
+        """Yields the indices of the rendered characters, except for the struck runs that the markup's `text` lacks.
 
-        Characters with strike formatting that the markup's text lacks are skipped, or they would become the
-        counterparts of visible words. Those that are not in `omitted_text` remain as hidden ones.
+        Those would become the counterparts of visible words. A run counts as one of them if it is in `omitted_text`,
+        unless its number of occurrences and its context both show that `text` includes it.
         """
-        indices: list[int] = []
+        struck_text = _normalize_text("".join(self._characters[index] for index in sorted(self._struck_indices)))
+
+        @functools.cache
+        def has_excess_occurrences(run_text: str) -> bool:
+            is_struck_more_often = struck_text.count(run_text) > omitted_text.count(run_text)
+            return is_struck_more_often and text.count(run_text) > self._text.count(run_text)
+
+        # The padding is the context of a run at either end.
+        padded_text, padded_rendering, position = f" {text} ", f" {self._text} ", 1
         for is_struck, group in itertools.groupby(range(len(self._characters)), self._struck_indices.__contains__):
             run = list(group)
-            if not (is_struck and _normalize_text(self._characters[run[0] : run[-1] + 1]) in omitted_text):
-                indices += run
+            run_text = _normalize_text(self._characters[run[0] : run[-1] + 1])
+            if not is_struck:
+                position += len(run_text)
+            elif run_text in omitted_text:
+                start, end = max(0, position - CONTEXT_CHARACTER_COUNT), position + CONTEXT_CHARACTER_COUNT
+                if not has_excess_occurrences(run_text) or padded_rendering[start:end] in padded_text:
+                    continue
+            yield from run
+
+    def _list_words(self, text: str, omitted_text: str) -> tuple[list[str], numpy.ndarray]:
+        """Returns the rendered words that can be counterparts of those of `text`, and which of them are hidden."""
+        indices = list(self._select_characters(text, omitted_text))
         words = list(WORD.finditer("".join(self._characters[index] for index in indices)))
         is_hidden = [not self._hidden_indices.isdisjoint(indices[word.start() : word.end()]) for word in words]
         return [word[0] for word in words], numpy.array(is_hidden, bool)
