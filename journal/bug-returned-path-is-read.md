@@ -20,3 +20,7 @@ only to report the missing ones after each scan.
 **Tests.** In `python/tests/test_share_outages.py`: `test_running_trainer_does_not_read_a_withdrawn_file_that_is_saved_at_its_old_path`,
 `test_file_that_repeatedly_disappears_interrupts_the_trainer_once` and `test_running_trainer_reports_its_missing_files_until_a_restart`.
 `test_running_trainer_reads_its_missing_files_when_they_return` is expected to fail.
+
+**Review.** An independent model checked the replaced tests with mutants. `test_changes_during_scan.py` was as strict as before, but `test_share_outages.py` had lost two checks
+that the product still passed. It accepted the change with both restored: `test_file_that_is_missing_after_the_second_scan_is_withdrawn` and `test_outage_causes_only_one_discard`.
+No test checks that the monitor detects a return, which a future fix needs, or that `train.py` passes `used_file_keys` on.

@@ -341,3 +341,24 @@ def test_no_sequence_of_copies_and_outages_reveals_excluded_text_or_loses_an_ori
                 assert remedies and all("/secret" in path for path in remedies), history
         are_originals_known = "Share" not in outages and (adds_files or are_originals_known)
         assert texts == (expected_texts if are_originals_known else PUBLIC), history
+
+
+def test_file_that_is_missing_after_the_second_scan_is_withdrawn(arguments):
+    with open_corpus(arguments) as corpus:
+        corpus.scan_files(arguments.data, [], corpus.list_file_keys())
+        with unmount_share():
+            assert corpus.drop_changed_files()
+        assert list_texts(corpus) == PUBLIC
+        assert any("a.txt" in message for message in corpus.list_problems())
+
+
+def test_outage_causes_only_one_discard(arguments):
+    hold, outage = UpdateHold(arguments.directory), contextlib.ExitStack()
+    with monitor_corpus(arguments, hold, None) as monitor:
+        outage.enter_context(unmount_share())
+        expect_restart(monitor)
+    Path("member/discard-residual").unlink()
+    with monitor_corpus(arguments, hold, monitor.file_keys, monitor.used_file_keys):
+        outage.close()
+    with monitor_corpus(arguments, hold, None):
+        assert not Path("member/discard-residual").exists()
