@@ -28,7 +28,7 @@ from sparsemerge.documents.contracts import Contract, decode_record
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import FileSelection, resolve_data_directory, select_files
 from sparsemerge.documents.parallel_reading import read_files
-from sparsemerge.documents.similarity import compute_sketch, group_sketches
+from sparsemerge.documents.similarity import are_sketches_similar, compute_sketch, group_sketches, match_sketches
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -50,6 +50,8 @@ FILE_CHECKS_PER_QUERY = 1000
 # row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
 # `dependencies` lists the files on which the contracts of a file depend: itself, and what a web page links.
 # `absent_files` and `absent_contracts` keep the sides of removed or replaced files and contracts, without any text.
+# `removed_sketches` has rows only until the next grouping, because a sketch can reveal the words of a short text.
+# It omits a contract with `is_edited`, whose side the new text of its file has inherited since the last grouping.
 SCHEMA = f"""
 BEGIN;
 CREATE TABLE files (id INTEGER PRIMARY KEY, path BLOB UNIQUE, signature TEXT, contract_count INTEGER, scan INTEGER);
@@ -57,13 +59,14 @@ CREATE TABLE dependencies (file INTEGER REFERENCES files ON DELETE CASCADE, path
 CREATE TABLE problems (file INTEGER REFERENCES files ON DELETE CASCADE, kind TEXT, message TEXT);
 CREATE TABLE contracts (
     id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, objective TEXT, length INTEGER, group_key INTEGER,
-    unit INTEGER, is_held_out INTEGER);
+    unit INTEGER, is_held_out INTEGER, is_edited INTEGER DEFAULT 0);
 CREATE TABLE copies (
     file INTEGER REFERENCES files ON DELETE CASCADE, contract INTEGER, PRIMARY KEY (file, contract)) WITHOUT ROWID;
 CREATE TABLE sketches (
     contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, checksum INTEGER, sketch BLOB);
 CREATE TABLE absent_files (path BLOB UNIQUE, is_held_out INTEGER);
 CREATE TABLE absent_contracts (digest INTEGER PRIMARY KEY, is_held_out INTEGER);
+CREATE TABLE removed_sketches (objective TEXT, is_held_out INTEGER, sketch BLOB);
 CREATE TABLE grouping (checksum INTEGER);
 CREATE TABLE samples (
     contract INTEGER REFERENCES contracts ON DELETE CASCADE, objective TEXT, key INTEGER, text TEXT,
@@ -100,6 +103,10 @@ REPLACE INTO absent_files (path, is_held_out) SELECT path, (
 """
 INSERT_ABSENT_CONTRACTS = """
 REPLACE INTO absent_contracts SELECT digest, is_held_out FROM contracts WHERE id NOT IN (SELECT contract FROM copies)
+"""
+INSERT_REMOVED_SKETCHES = """
+INSERT INTO removed_sketches SELECT objective, is_held_out, sketch FROM contracts CROSS JOIN sketches ON contract = id
+WHERE is_held_out IS NOT NULL AND NOT is_edited AND id NOT IN (SELECT contract FROM copies)
 """
 # The side of a removed file applies only to a unit without one, because an unrelated contract can reuse its path.
 ASSIGN_SIDES = f"""
@@ -287,10 +294,12 @@ class Corpus:
             with self._database:
                 yield
                 self._database.execute(INSERT_ABSENT_CONTRACTS)
+                self._database.execute(INSERT_REMOVED_SKETCHES)
                 self._database.execute("DELETE FROM contracts WHERE id NOT IN (SELECT contract FROM copies)")
             self._database.executescript(CREATE_KEY_INDEX)
             with self._database:
                 self._assign_units()
+                self._database.execute("DELETE FROM removed_sketches")
         except sqlite3.OperationalError as error:
             message = f"cannot update the corpus in {self.directory}, which needs 1.1 times the size of the text"
             raise SparsemergeError(f"{message}: {error}") from error
@@ -354,7 +363,8 @@ class Corpus:
         self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
     ) -> None:
         execute, encoded_path = self._database.execute, os.fsencode(path)
-        had_contracts = execute(INSERT_ABSENT_FILES.format("path = ?"), [encoded_path]).rowcount
+        old_id, old_sketch = self._get_document_sketch(encoded_path)
+        execute(INSERT_ABSENT_FILES.format("path = ?"), [encoded_path])
         (was_held_out,) = execute("SELECT max(is_held_out) FROM absent_files WHERE path = ?", [encoded_path]).fetchone()
         execute("DELETE FROM files WHERE path = ?", [encoded_path])
         file_id = execute("INSERT INTO files VALUES (NULL, ?, NULL, 0, ?)", [encoded_path, scan]).lastrowid
@@ -369,12 +379,20 @@ class Corpus:
         if contract_count:
             rows = [(encoded_path, signature), *((linked, _get_signature(linked)) for linked in sorted(linked_paths))]
             self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
-        if contract_count == 1 and had_contracts:  # An edited document stays on its side of the split.
-            query = "UPDATE contracts SET is_held_out = ? WHERE id = ? AND is_held_out IS NULL"
-            execute(query, [was_held_out, contract_id])
         # Without a signature, each scan reads the file again.
         query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
         execute(query, [contract_count, None if linked_paths else signature, file_id])
+        new_sketch = old_sketch and self._get_document_sketch(encoded_path)[1]
+        if new_sketch and are_sketches_similar(old_sketch, new_sketch):  # An edited document stays on its side.
+            query = "UPDATE contracts SET is_held_out = ? WHERE id = ? AND is_held_out IS NULL"
+            execute(query, [was_held_out, contract_id])
+            execute("UPDATE contracts SET is_edited = 1 WHERE id = ? AND id != ?", [old_id, contract_id])
+
+    def _get_document_sketch(self, path: bytes) -> tuple[int, bytes]:
+        """Returns the id and the sketch of the only contract at `path`, or 0 and an empty sketch."""
+        query = """SELECT contract, sketch FROM files JOIN copies ON file = id JOIN sketches USING (contract)
+            WHERE path = ? AND contract_count = 1"""
+        return self._database.execute(query, [path]).fetchone() or (0, b"")
 
     def _add_contract(self, indexed: _IndexedContract) -> int | None:
         if known_id := self._query_number("SELECT max(id) FROM contracts WHERE digest = ?", indexed.digest):
@@ -401,26 +419,46 @@ class Corpus:
         if is_grouped and checksum == self._query_number("SELECT max(checksum) FROM grouping"):
             return
         execute("REPLACE INTO grouping (rowid, checksum) VALUES (1, ?)", [checksum])
-        execute("UPDATE contracts SET unit = group_key")
+        execute("UPDATE contracts SET unit = group_key, is_edited = 0")
         objectives = [objective for (objective,) in execute("SELECT DISTINCT objective FROM contracts")]
         for objective in objectives:
             for group_key, unit, _ in self._group_drafts(objective, is_exhaustive=False):
                 execute(
                     "UPDATE contracts SET unit = ? WHERE objective = ? AND group_key = ?", [unit, objective, group_key]
                 )
+            self._inherit_sides(objective)
         execute(ASSIGN_SIDES)
         for objective in objectives:
             if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
                 execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
+
+    def _inherit_sides(self, objective: str) -> None:
+        """Gives each group without a side that of the removed contract of which it is a draft."""
+        execute = self._database.execute
+        old_query = "SELECT is_held_out, sketch FROM removed_sketches WHERE objective = ? ORDER BY rowid"
+        if not (sides := [side for side, _ in execute(old_query, [objective])]):
+            return
+        query = """SELECT min(id), group_key FROM contracts WHERE objective = ?
+            GROUP BY group_key HAVING max(is_held_out) IS NULL"""
+        ids, group_keys = numpy.fromiter(execute(query, [objective]), "2i8").T
+        if not len(ids):
+            return
+        sketches = itertools.chain(self._iterate_sketches(ids), (row[1] for row in execute(old_query, [objective])))
+        matches = match_sketches(sketches, len(ids), len(sides), self.directory)
+        query = "UPDATE contracts SET is_held_out = ? WHERE objective = ? AND group_key = ?"
+        for index in numpy.flatnonzero(matches >= 0):
+            execute(query, [sides[matches[index]], objective, int(group_keys[index])])
+
+    def _iterate_sketches(self, contract_ids: Iterable[int]) -> Iterator[bytes]:
+        query = "SELECT sketch FROM sketches WHERE contract = ?"
+        return (self._database.execute(query, [int(item)]).fetchone()[0] for item in contract_ids)
 
     def _group_drafts(self, objective: str, is_exhaustive: bool) -> Iterator[tuple[int, int, bool]]:
         """Yields the key, the unit and the ambiguity of each group that is a draft of another one or ambiguous."""
         groups = numpy.fromiter(self._update_sketches(objective), "3i8")
         # The longest text comes first, so that a blank form does not represent the contracts that were made from it.
         _, ids, group_keys = groups[numpy.argsort(-groups[:, 0], kind="stable")].T
-        query = "SELECT sketch FROM sketches WHERE contract = ?"
-        sketches = (self._database.execute(query, [int(item)]).fetchone()[0] for item in ids)
-        indices, is_ambiguous = group_sketches(sketches, len(ids), self.directory, is_exhaustive)
+        indices, is_ambiguous = group_sketches(self._iterate_sketches(ids), len(ids), self.directory, is_exhaustive)
         for index in numpy.flatnonzero(is_ambiguous | (ids[indices] != ids)):
             unit, group_key = group_keys[[indices[index], index]].tolist()
             yield group_key, unit, bool(is_ambiguous[index])

@@ -61,15 +61,11 @@ def group_sketches(
     on those two. Its time is quadratic in the number of sketches that share a band.
     """
     representatives, successors = numpy.arange(count, dtype=numpy.int32), numpy.full(count, -1, numpy.int32)
-    is_ambiguous, bands = numpy.zeros(count, bool), numpy.arange(BAND_COUNT)
+    is_ambiguous = numpy.zeros(count, bool)
     is_candidate = numpy.ones(count + 1, bool)  # Representatives, successors, and the sentinel at index -1.
     values, previous = _index_sketches(sketches, count, directory)
     for index in numpy.flatnonzero(previous.max(axis=1) >= 0):
-        links = previous[index]
-        links[:] = numpy.where(is_candidate[links], links, previous[links, bands])
-        chains = [links]
-        while len(chains) < MAXIMUM_NEIGHBORS and (links := previous[links, bands]).max() >= 0:
-            chains.append(links)
+        chains = _list_neighbors(previous, is_candidate, index)
         if is_exhaustive and len(chains) == MAXIMUM_NEIGHBORS:
             band_values = values.view("<u4")[:, :BAND_COUNT]
             candidates = numpy.flatnonzero(
@@ -89,6 +85,43 @@ def group_sketches(
         elif len(matches) == 1 and successors[representative] not in similar:
             is_ambiguous[representative] = True
     return representatives, numpy.isin(representatives, representatives[is_ambiguous])
+
+
+def are_sketches_similar(first: bytes, second: bytes) -> bool:
+    """Returns whether the two sketches are of drafts of one contract."""
+    is_equal = numpy.frombuffer(first, numpy.uint8) == numpy.frombuffer(second, numpy.uint8)
+    return bool(is_equal.mean() >= MINIMUM_SIMILARITY)
+
+
+def match_sketches(sketches: Iterable[bytes], new_count: int, old_count: int, directory: Path) -> NDArray[numpy.int32]:
+    """Returns for each new sketch the index of the old one that it replaces, or -1. The new `sketches` come first.
+
+    An old sketch is matched only with the most similar new one, and not with all contracts from the same form.
+    """
+    values, previous = _index_sketches(sketches, new_count + old_count, directory)
+    is_candidate = numpy.arange(len(previous)) < new_count
+    matches, similarities = numpy.full(new_count, -1, numpy.int32), numpy.zeros(new_count)
+    for old_index in numpy.flatnonzero(previous[new_count:].max(axis=1) >= 0):
+        index = new_count + old_index
+        candidates = numpy.setdiff1d(_list_neighbors(previous, is_candidate, index), [-1])
+        scores = (values[candidates] == values[index]).mean(axis=1)
+        if (similarity := scores.max(initial=0)) >= MINIMUM_SIMILARITY:
+            new_index = candidates[scores.argmax()]
+            if similarity > similarities[new_index]:
+                matches[new_index], similarities[new_index] = old_index, similarity
+    return matches
+
+
+def _list_neighbors(
+    previous: NDArray[numpy.int32], is_candidate: NDArray[numpy.bool_], index: numpy.intp
+) -> list[NDArray[numpy.int32]]:
+    """Returns up to MAXIMUM_NEIGHBORS earlier candidates per band. It shortens `previous`, so `index` must ascend."""
+    links, bands = previous[index], numpy.arange(BAND_COUNT)
+    links[:] = numpy.where(is_candidate[links], links, previous[links, bands])
+    chains = [links]
+    while len(chains) < MAXIMUM_NEIGHBORS and (links := previous[links, bands]).max() >= 0:
+        chains.append(links)
+    return chains
 
 
 def _select_similar(values: NDArray[numpy.uint8], candidates: NDArray[numpy.intp], index: numpy.intp) -> numpy.ndarray:
