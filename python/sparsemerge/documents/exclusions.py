@@ -17,8 +17,8 @@ class Exclusion:
         roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
         identities: The permanent identity and the path identity of each file and directory that it has covered,
-            the identities and traits of their copies, the identities of their originals, and those of
-            documents.pattern_remainders.
+            the identities and traits of their copies, the identities and markers of their originals, the relative
+            identities of what has moved, and the identities of documents.pattern_remainders.
         traits: The traits of the files that it has covered, except those that another file already had.
         name_traits: The name and birth traits of its files and their copies at the last scan, except other files'.
         denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.

@@ -22,6 +22,7 @@ class Fingerprints:
         birth_time: In nanoseconds, or 0 if the file system does not report it.
         change_time: In nanoseconds. A move updates it.
         device: Differs in each snapshot, and can change with each mount.
+        modification_time: In nanoseconds.
     """
 
     identity: int
@@ -29,6 +30,7 @@ class Fingerprints:
     birth_time: int
     change_time: int
     device: int
+    modification_time: int
 
     @property
     def is_permanent(self) -> bool:
@@ -44,12 +46,18 @@ def compute_fingerprints(real_path: str) -> Fingerprints:
         traits = [(name, status.st_size), (status.st_size, status.st_mtime_ns // 1000)]
         traits += [] if birth_time else [(status.st_ino, name)]
     identity = _compute_hash((status.st_ino, birth_time or status.st_dev))
-    return Fingerprints(identity, tuple(map(_compute_hash, traits)), birth_time, status.st_ctime_ns, status.st_dev)
+    trait_hashes = tuple(map(_compute_hash, traits))
+    return Fingerprints(identity, trait_hashes, birth_time, status.st_ctime_ns, status.st_dev, status.st_mtime_ns)
 
 
 def compute_path_identity(real_path: str) -> int:
     """Identifies a file that a save has replaced by another inode, as word processors do."""
     return _compute_hash(("path", real_path))
+
+
+def compute_relative_identity(real_root: str, real_path: str) -> int:
+    """Is a path identity that survives a change of `real_root`, if `real_path` is below it."""
+    return compute_path_identity(real_path.removeprefix(f"{real_root}/"))
 
 
 def compute_remainder_identity(identity: int, remainder: str) -> int:
@@ -67,9 +75,10 @@ def compute_birth_trait(real_root: str, birth_time: int) -> int:
     return _compute_hash(("birth", real_root, birth_time))
 
 
-def compute_copy_identities(real_path: str, fingerprints: Fingerprints) -> list[int]:
+def compute_copy_identities(real_root: str, real_path: str, fingerprints: Fingerprints) -> list[int]:
     """Identifies a copy of a covered file, also after an edit or a move, without equaling its own identities."""
-    identities = [compute_path_identity(real_path), *([fingerprints.identity] if fingerprints.is_permanent else [])]
+    identities = [compute_path_identity(real_path), compute_relative_identity(real_root, real_path)]
+    identities += [fingerprints.identity] if fingerprints.is_permanent else []
     return [_compute_hash(("copy", identity)) for identity in identities]
 
 
@@ -83,6 +92,21 @@ def compute_file_identity(real_path: str, fingerprints: Fingerprints) -> int:
 def compute_original_identity(file_identity: int, trait: int) -> int:
     """Identifies a file that had `trait` before an exclusion recorded it, so that `trait` does not make it a copy."""
     return _compute_hash(("original", file_identity, trait))
+
+
+def compute_original_marker(value: int) -> int:
+    """Records that an original has had `value` as a trait, as its file identity or as its relative identity."""
+    return _compute_hash(("original", value))
+
+
+def compute_covered_marker(real_root: str, real_path: str) -> int:
+    """Records that a covered file has had this path below any `real_root`. It does not cover that path."""
+    return _compute_hash(("covered", real_path.removeprefix(f"{real_root}/")))
+
+
+def compute_version_identity(path_identity: int, trait: int) -> int:
+    """Records that the covered file at a path has had `trait`. Both arguments are hashes already."""
+    return path_identity ^ trait
 
 
 def compute_state_hash(real_path: str, fingerprints: Fingerprints) -> int:

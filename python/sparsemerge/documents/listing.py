@@ -17,6 +17,7 @@ from typing import TypeVar
 import numpy
 from tqdm import tqdm
 
+from sparsemerge.documents.edited_files import EditTracker
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, load_exclusions, save_exclusions
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
 from sparsemerge.documents.extraction import Problem
@@ -24,12 +25,15 @@ from sparsemerge.documents.fingerprints import (
     Fingerprints,
     compute_birth_trait,
     compute_copy_identities,
+    compute_covered_marker,
     compute_file_identity,
     compute_fingerprints,
     compute_name_trait,
     compute_original_identity,
     compute_path_identity,
+    compute_relative_identity,
     compute_state_hash,
+    compute_version_identity,
 )
 from sparsemerge.documents.pattern_remainders import RemainderMatcher
 from sparsemerge.errors import SparsemergeError
@@ -95,12 +99,17 @@ class _Entry:
 class FileSelection(Iterator[Path | Problem]):
     """The files to read and the problems of the others. What is read from a file must pass verify_results."""
 
-    def __init__(self, walker: "_Walker") -> None:
-        self._walker, self._items = walker, _report_progress(walker)
+    def __init__(self, walker: "_Walker", is_review: bool) -> None:
+        self._walker, self._items, self._is_review = walker, _report_progress(walker), is_review
 
     def __next__(self) -> Path | Problem:
-        """Continues the walk."""
-        return next(self._items)
+        """Continues the walk. Its end stores the new paths at which it has reported excluded files."""
+        try:
+            return next(self._items)
+        except StopIteration:
+            if not self._is_review:
+                self._walker.save_new_paths()
+            raise
 
     def verify_results(self, path: Path, results: Iterable[Result | Problem]) -> Iterator[Result | Problem]:
         """Ends `results` once `path` differs from the file to which the exclusions were applied."""
@@ -135,7 +144,7 @@ def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is
             save_exclusions(own_directory, exclusions)
         if errors:
             raise SparsemergeError("; ".join(errors))
-    return FileSelection(walker)
+    return FileSelection(walker, is_review)
 
 
 def resolve_data_directory(root: Path) -> str:
@@ -192,6 +201,7 @@ class _Walker:
         self._remainders = RemainderMatcher(self._matcher.forms)
         self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
         self._checked_states = numpy.empty(0, numpy.int64)  # Sorted. Of the files that find_covered_files has compared.
+        self._has_new_paths = False
         for exclusion in exclusions:
             self._add_covers(exclusion.identities, {exclusion})
 
@@ -200,9 +210,11 @@ class _Walker:
             if entry.covers:
                 pattern = min(exclusion.pattern for exclusion in entry.matches or entry.covers)
                 detail = "it matches --exclude {!r}" if entry.matches else "--exclude {!r} covers it by another path"
+                self._record_moved_entry(entry)
                 yield Problem(str(entry.path), "excluded", detail.format(pattern))
             elif not entry.problem and (exclusions := self._get_copy_covers(entry)):
                 pattern = min(exclusion.pattern for exclusion in exclusions)
+                self._record_new_paths(exclusions, self._list_copy_identities(entry))
                 yield Problem(str(entry.path), "excluded", f"it may be a copy of what --exclude {pattern!r} covers")
             elif self._exclusions and not (
                 entry.problem or entry.is_directory or self._is_checked(entry.real_path, entry.fingerprints)
@@ -210,6 +222,12 @@ class _Walker:
                 yield Problem(str(entry.path), "skipped", UNCHECKED_FILE_DETAIL)
             elif entry.problem or not entry.is_directory:
                 yield entry.problem or entry.path
+
+    def save_new_paths(self) -> None:
+        """Stores the exclusions if list_files has added to them."""
+        if self._has_new_paths and self._own_directory:
+            save_exclusions(Path(self._own_directory), self._exclusions)
+            self._has_new_paths = False
 
     def is_unchanged(self, path: Path) -> bool:
         """Reports whether `path` leads to a file that find_covered_files has compared. True without exclusions."""
@@ -221,9 +239,10 @@ class _Walker:
         except OSError:
             return False
 
-    def find_covered_files(self) -> list[str]:
+    def find_covered_files(self, earlier_edits: EditTracker | None = None) -> list[str]:
         """Adds all that the exclusions cover now to them. Returns the reasons for which no file may be read."""
         known_traits = {exclusion: exclusion.traits.copy() for exclusion in self._exclusions}
+        edits = earlier_edits or EditTracker(self._exclusions)
         covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
         covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
         other_traits = array.array("q")  # Triples of an identity, a file identity and a trait.
@@ -250,11 +269,16 @@ class _Walker:
                 self._add_covers(path_identities, entry.covers)
                 self._add_covers([] if entry.may_be_snapshot else [fingerprints.identity], entry.covers)
                 (retained_traits if entry.is_retained else covered_traits).update(traits)
+                markers: list[int] = []
+                if traits and not (entry.is_retained or entry.may_be_snapshot):
+                    marker = compute_covered_marker(self._real_root, entry.real_path)
+                    edits.add_covered_file(fingerprints, [*path_identities, marker], entry.covers)
+                    markers = [marker, *(compute_version_identity(marker, trait) for trait in fingerprints.traits)]
                 for exclusion in entry.covers:
                     key = (exclusion, fingerprints.device)
                     recorded = snapshot_identities[key] if entry.may_be_snapshot else exclusion.identities
                     recorded.update([fingerprints.identity] if fingerprints.is_permanent else [])
-                    exclusion.identities.update(path_identities)
+                    exclusion.identities.update(path_identities, markers)
                     exclusion.traits.update(fingerprints.traits)
                     covered_names[exclusion].update([] if entry.is_retained else name_traits)
             elif not entry.problem:
@@ -264,11 +288,25 @@ class _Walker:
                 file_identity = compute_file_identity(entry.real_path, fingerprints) if traits else 0
                 other_traits.extend(item for trait in traits for item in (fingerprints.identity, file_identity, trait))
                 class_matches = self._matcher.match_character_classes(entry.route)
-                is_copy = bool(self._get_copy_covers(entry))
-                covered_traits.update(name_traits if is_copy else [])
-                if class_matches or is_copy or not suspect_traits.isdisjoint(traits):
+                if copy_covers := self._get_copy_covers(entry):
+                    covered_traits.update(name_traits)
+                    edits.add_copy(fingerprints, copy_covers)
+                else:
+                    relative_identity = compute_relative_identity(self._real_root, entry.real_path)
+                    edits.add_other_file(fingerprints, file_identity, relative_identity)
+                if class_matches or copy_covers or not suspect_traits.isdisjoint(traits):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
+        if not earlier_edits and (copied_traits := edits.find_copied_traits()):
+            # The walk is repeated as if a scan had seen the edited files before their copies existed.
+            for exclusion, trait in copied_traits:
+                if trait in exclusion.traits:
+                    known_traits[exclusion].add(trait)
+                else:
+                    self._record_identities(exclusion, [trait])
+            for exclusion in self._exclusions:
+                exclusion.traits = known_traits[exclusion]
+            return self.find_covered_files(edits)
         self._checked_states = numpy.sort(checked_states)
         for (exclusion, device), recorded in snapshot_identities.items():
             # A covered snapshot does not cover the current versions of its entries. A second mount has the same device.
@@ -293,12 +331,15 @@ class _Walker:
                     original_traits.add(trait)
                 elif trait in covered_traits:
                     copied.update([exclusion] if trait in known_traits[exclusion] else [])
+                elif trait in known_traits[exclusion] and edits.is_earlier_version(exclusion, trait):
+                    copied.add(exclusion)
+                    exclusion.traits.discard(trait)  # It is recorded as the trait of a copy instead.
                 elif trait in known_traits[exclusion] or trait in exclusion.name_traits:
                     # The rest of a moved directory would be read.
                     errors.setdefault(exclusion, _describe_moved_file(exclusion, entry.path))
             returned_traits.update([] if copied else original_traits)
             for exclusion in copied:
-                self._record_identities(exclusion, compute_copy_identities(entry.real_path, fingerprints))
+                self._record_identities(exclusion, self._list_copy_identities(entry))
                 copy_identities.add(fingerprints.identity)
                 copy_traits[exclusion].update(fingerprints.traits)
                 name_traits = list(traits[len(fingerprints.traits) :])
@@ -317,6 +358,7 @@ class _Walker:
             own_traits = shared_traits & exclusion.traits.union(copy_traits[exclusion], covered_names[exclusion])
             own_originals = originals[numpy.isin(originals[:, 1], numpy.fromiter(own_traits, numpy.int64))]
             self._record_identities(exclusion, [compute_original_identity(*row.tolist()) for row in own_originals])
+            self._record_identities(exclusion, edits.list_original_markers(own_originals))
             self._record_identities(exclusion, copy_traits[exclusion] - shared_traits - exclusion.traits)
             exclusion.traits -= shared_traits
             if exclusion in matched:
@@ -422,6 +464,7 @@ class _Walker:
             fingerprints = entry.fingerprints if step == entry.real_path else compute_fingerprints(step)
             entry.covers.update(self._covers.get(fingerprints.identity, ()))
             entry.covers.update(self._covers.get(compute_path_identity(step), ()))
+            entry.covers.update(self._covers.get(compute_relative_identity(self._real_root, step), ()))
             entry.covers |= self._remainders.match_path(step)
             if entry.is_directory or step != entry.real_path:
                 self._remainders.enter_directory(step, step, is_below_root=False)
@@ -459,16 +502,39 @@ class _Walker:
     def _get_copy_covers(self, entry: _Entry) -> set[Exclusion]:
         if not (entry.fingerprints and entry.fingerprints.traits):
             return set()
-        identities = compute_copy_identities(entry.real_path, entry.fingerprints)
+        identities = self._list_copy_identities(entry)
         exclusions = {exclusion for identity in identities for exclusion in self._covers.get(identity, ())}
         for trait in filter(self._covers.__contains__, entry.fingerprints.traits):
             exclusions |= self._covers[trait] - self._get_sparing_exclusions(entry.real_path, entry.fingerprints, trait)
         return exclusions
 
+    def _list_copy_identities(self, entry: _Entry) -> list[int]:
+        fingerprints = entry.fingerprints
+        return compute_copy_identities(self._real_root, entry.real_path, fingerprints) if fingerprints else []
+
     def _get_sparing_exclusions(self, real_path: str, fingerprints: Fingerprints, trait: int) -> frozenset[Exclusion]:
         """Returns the exclusions for which the file is an original with `trait`. For others it can be a copy."""
         identity = compute_original_identity(compute_file_identity(real_path, fingerprints), trait)
         return self._covers.get(identity, frozenset())
+
+    def _record_moved_entry(self, entry: _Entry) -> None:
+        """Records the path of a covered entry, which can have moved since find_covered_files."""
+        if not (fingerprints := entry.fingerprints):
+            return
+        path_identity = compute_path_identity(entry.real_path)
+        exclusions = [
+            exclusion
+            for exclusion in entry.covers - entry.matches
+            if fingerprints.is_permanent  # Otherwise an unrelated file can have reused a covered inode.
+            or path_identity in exclusion.identities
+            or not exclusion.traits.isdisjoint(fingerprints.traits)
+        ]
+        self._record_new_paths(exclusions, [path_identity, compute_relative_identity(self._real_root, entry.real_path)])
+
+    def _record_new_paths(self, exclusions: Iterable[Exclusion], identities: Collection[int]) -> None:
+        for exclusion in exclusions:
+            self._has_new_paths |= not exclusion.identities.issuperset(identities)
+            self._record_identities(exclusion, identities)
 
     def _record_identities(self, exclusion: Exclusion, identities: Collection[int]) -> None:
         exclusion.identities.update(identities)

@@ -1,0 +1,81 @@
+"""Distinguishes the copy of an edited covered file from the original of an updated backup.
+
+In both cases, a file that an exclusion already had and another file share a trait that no scan has seen.
+"""
+
+import array
+import collections
+from collections.abc import Collection, Iterable, Sequence
+
+import numpy
+from numpy.typing import NDArray
+
+from sparsemerge.documents.exclusions import Exclusion
+from sparsemerge.documents.fingerprints import Fingerprints, compute_original_marker, compute_version_identity
+
+
+class EditTracker:
+    """Collects the files of one walk. It must be created before that walk changes `exclusions`."""
+
+    def __init__(self, exclusions: Sequence[Exclusion]) -> None:
+        self._known_hashes = {exclusion: exclusion.identities | exclusion.traits for exclusion in exclusions}
+        # For each new trait, the latest change time and birth time that the source of its content can have.
+        self._time_limits = collections.defaultdict[int, dict[Exclusion, tuple[int, int]]](dict)
+        self._other_files = array.array("q")  # Rows of a trait, two identities, a change time and a birth time.
+        self._edited_paths = {exclusion: set[int]() for exclusion in exclusions}
+
+    def add_covered_file(
+        self, fingerprints: Fingerprints, path_identities: Collection[int], exclusions: Iterable[Exclusion]
+    ) -> None:
+        """Omits the exclusions to which the file is new, because it can be the first backup of another file."""
+        identities = (fingerprints.identity, *path_identities)
+        known_exclusions = [item for item in exclusions if not self._known_hashes[item].isdisjoint(identities)]
+        self._add_new_traits(fingerprints, known_exclusions, fingerprints.change_time - 1)
+        for exclusion in known_exclusions:
+            if not self._known_hashes[exclusion].issuperset(fingerprints.traits):
+                self._edited_paths[exclusion].update(path_identities)
+
+    def add_copy(self, fingerprints: Fingerprints, exclusions: Iterable[Exclusion]) -> None:
+        """Unlike for a covered file, another file with an equal change time can be the source of its content."""
+        self._add_new_traits(fingerprints, exclusions, fingerprints.change_time)
+
+    def add_other_file(self, fingerprints: Fingerprints, file_identity: int, path_identity: int) -> None:
+        """Adds a file that is neither covered nor a known copy."""
+        times = (fingerprints.change_time, fingerprints.birth_time or fingerprints.change_time)
+        times_in_range = [max(-(2**63), min(value, 2**63 - 1)) for value in times]
+        for trait in fingerprints.traits[:2]:
+            self._other_files.extend([trait, file_identity, path_identity, *times_in_range])
+
+    def find_copied_traits(self) -> set[tuple[Exclusion, int]]:
+        """Returns the new traits that other files have, unless one of those has been an original or is older."""
+        copied_traits, original_traits = set[tuple[Exclusion, int]](), set[tuple[Exclusion, int]]()
+        for row in self._select_rows(0, self._time_limits):
+            trait, *identities, change_time, birth_time = row.tolist()
+            markers = [compute_original_marker(identity) for identity in identities]
+            for exclusion, (change_limit, birth_limit) in self._time_limits[trait].items():
+                is_older = change_time <= change_limit and birth_time <= birth_limit
+                is_original = is_older or not self._known_hashes[exclusion].isdisjoint(markers)
+                (original_traits if is_original else copied_traits).add((exclusion, trait))
+        return copied_traits - original_traits
+
+    def is_earlier_version(self, exclusion: Exclusion, trait: int) -> bool:
+        """Reports whether `trait` has left the covered files by an edit since the last scan, instead of by a move."""
+        identities = (compute_version_identity(identity, trait) for identity in self._edited_paths[exclusion])
+        return not self._known_hashes[exclusion].isdisjoint(identities)
+
+    def list_original_markers(self, originals: NDArray[numpy.int64]) -> list[int]:
+        """Returns what an exclusion must record for `originals`, which has rows of a file identity and a trait."""
+        path_identities = self._select_rows(1, originals[:, 0].tolist())[:, 2]
+        return [compute_original_marker(value) for value in numpy.union1d(originals, path_identities).tolist()]
+
+    def _add_new_traits(self, fingerprints: Fingerprints, exclusions: Iterable[Exclusion], change_limit: int) -> None:
+        for exclusion in exclusions:
+            known_hashes = self._known_hashes[exclusion]
+            for trait in fingerprints.traits[:2]:
+                if trait not in known_hashes and compute_original_marker(trait) not in known_hashes:
+                    limits = (change_limit, fingerprints.modification_time)
+                    self._time_limits[trait][exclusion] = min(limits, self._time_limits[trait].get(exclusion, limits))
+
+    def _select_rows(self, column: int, values: Collection[int]) -> NDArray[numpy.int64]:
+        rows = numpy.frombuffer(self._other_files, numpy.int64).reshape(-1, 5)
+        return rows[numpy.isin(rows[:, column], numpy.fromiter(values, numpy.int64))]

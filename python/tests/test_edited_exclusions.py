@@ -1,0 +1,228 @@
+"""An edit of an excluded file reveals neither it nor its copies, and an updated backup spares its original."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from test_changes_during_scan import SECRET, changes
+from test_exclusions import PUBLIC, enter_directory, save_by_rename, scan_texts, write_files
+from test_share_outages import (
+    ORIGINAL,
+    PROBLEMS_PATH,
+    create_edited_copy,
+    has_birth_times,
+    unmount_share,
+    write_original_and_backup,
+)
+
+from sparsemerge.documents import fingerprints
+from sparsemerge.documents.listing import select_files
+from sparsemerge.errors import SparsemergeError
+
+__all__ = ["changes", "enter_directory", "has_birth_times"]
+
+
+def wait_for_clock_tick():
+    """Returns once a change gets a later time than all earlier changes."""
+    (path := Path("clock")).touch()
+    start_time = path.stat().st_ctime_ns
+    while path.stat().st_ctime_ns == start_time:
+        time.sleep(0.01)
+        path.touch()
+
+
+@pytest.mark.parametrize("edit_file", [Path.write_text, save_by_rename])
+@pytest.mark.parametrize(
+    ("copy_file", "target"), [(shutil.copy, "data/secret.txt"), (shutil.copy2, "data/b.txt"), (shutil.copy2, ORIGINAL)]
+)
+def test_copy_of_a_file_that_was_edited_since_the_last_scan_is_not_read(edit_file, copy_file, target, has_birth_times):
+    write_files(SECRET, ORIGINAL)
+    scan_texts("Litigation")
+    edit_file(Path(SECRET), "revised")
+    copy_file(SECRET, target)
+    assert scan_texts() == scan_texts() == PUBLIC | ({ORIGINAL} - {target})
+    assert f"{target}' is excluded: it may be a copy" in PROBLEMS_PATH.read_text()
+
+
+@pytest.mark.parametrize("circumstance", ["template", "later chmod", "new export"])
+def test_copy_of_an_edited_file_is_not_taken_for_an_original(circumstance):
+    write_files(SECRET, template := "data/Templates/secret.txt")
+    if circumstance == "template":
+        shutil.copy2(template, SECRET)
+    scan_texts("Litigation")
+    Path(SECRET).write_text("revised")
+    wait_for_clock_tick()
+    shutil.copy2(SECRET, "data/Sales")
+    wait_for_clock_tick()
+    if circumstance == "later chmod":
+        Path(SECRET).chmod(0o400)
+    data = shutil.copytree("data", "export") if circumstance == "new export" else "data"
+    assert scan_texts(data=data) == PUBLIC | {template}
+
+
+def test_copy_of_a_copy_that_was_edited_since_the_last_scan_is_not_read(has_birth_times):
+    save_by_rename(path := create_edited_copy(), "revised again")
+    wait_for_clock_tick()
+    shutil.copy2(path, "data/b.txt")
+    assert scan_texts() == scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize("edit_file", [Path.write_text, save_by_rename])
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_copy_of_an_earlier_version_is_not_read_and_does_not_stop_a_scan(edit_file, is_reported, has_birth_times):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    path = Path(shutil.copy2(SECRET, "data/Sales"))
+    if is_reported:
+        scan_texts()
+    edit_file(Path(SECRET), "revised")
+    assert scan_texts() == scan_texts() == PUBLIC
+    shutil.copy2(path, "data/b.txt")
+    path.unlink()
+    assert scan_texts() == PUBLIC
+
+
+def test_copies_before_and_after_an_edit_are_not_read(has_birth_times):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    shutil.copy2(SECRET, "data/b.txt")
+    Path(SECRET).write_text("revised")
+    shutil.copy2(SECRET, "data/Sales")
+    assert scan_texts() == scan_texts() == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=SparsemergeError, reason="it looks like a move between file systems")
+def test_reported_copy_does_not_stop_a_scan_during_an_outage_of_the_covered_file():
+    write_files(SECRET)
+    scan_texts("Litigation")
+    shutil.copy2(SECRET, "data/Sales")
+    assert scan_texts() == PUBLIC
+    with unmount_share("Litigation"):
+        assert scan_texts() == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like the original of an updated backup")
+def test_copy_of_an_edited_file_that_overwrites_a_file_with_its_name_is_not_read():
+    write_files(SECRET, "data/Sales/secret.txt")
+    scan_texts("Litigation")
+    Path(SECRET).write_text("revised")
+    shutil.copy2(SECRET, "data/Sales")
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like the original of a new backup")
+def test_copy_of_a_covered_file_that_no_scan_has_seen_is_not_read():
+    write_files("data/Litigation/old.txt")
+    scan_texts("Litigation")
+    write_files(SECRET)
+    shutil.copy2(SECRET, "data/Sales")
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize("edit_file", [Path.write_text, save_by_rename])
+@pytest.mark.parametrize("circumstance", ["outage", "outdated backup", "second copy", "new export"])
+def test_original_of_an_updated_backup_is_read(edit_file, circumstance, has_birth_times):
+    if circumstance == "outdated backup":
+        write_files(ORIGINAL, "data/Backup/a.txt")
+        scan_texts("Backup")
+    else:
+        write_original_and_backup()
+    if circumstance == "outage":
+        with unmount_share():
+            scan_texts()
+    edit_file(Path(ORIGINAL), "revised")
+    shutil.copy2(ORIGINAL, "data/Backup")
+    Path(ORIGINAL).chmod(0o600)  # Its change time no longer shows that it is older.
+    if circumstance == "second copy":
+        shutil.copy2(ORIGINAL, "data/Sales")
+    data = shutil.copytree("data", "export") if circumstance == "new export" else "data"
+    assert scan_texts(data=data) == scan_texts(data=data) == PUBLIC | {"revised"}
+    assert "may be a copy" not in PROBLEMS_PATH.read_text()
+
+
+def test_original_that_moves_to_another_file_system_is_read(has_birth_times):
+    write_original_and_backup()
+    shutil.copytree("data/Share", "data/Moved")
+    shutil.rmtree("data/Share")
+    assert scan_texts() == PUBLIC | {ORIGINAL}
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+def test_older_file_that_overwrites_a_covered_one_is_read(copy_file, has_birth_times):
+    write_files("data/latest.bak")
+    scan_texts("*.bak")
+    write_files(ORIGINAL)
+    wait_for_clock_tick()
+    copy_file(ORIGINAL, "data/latest.bak")
+    assert scan_texts() == scan_texts() == PUBLIC | {ORIGINAL}
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_file_that_moves_during_a_scan_stays_excluded_after_a_save(is_copy, changes, has_birth_times):
+    scan_texts("Litigation")
+    source = Path(shutil.copy2(SECRET, "data/copy.txt") if is_copy else SECRET)
+    if is_copy:
+        scan_texts()
+        source.write_text("an edited copy")
+    changes.append(lambda: source.rename("data/b.txt"))
+    assert scan_texts() == PUBLIC
+    assert "b.txt' is excluded" in PROBLEMS_PATH.read_text()
+    save_by_rename("data/b.txt", "revised")
+    assert scan_texts() == PUBLIC
+
+
+def test_review_does_not_store_a_move_during_it(changes):
+    scan_texts("Litigation")
+    expected_content = Path("member/covered-files.sqlite").read_bytes()
+    changes.append(lambda: Path(SECRET).rename("data/b.txt"))
+    list(select_files(Path("data"), ["Litigation"], Path("member"), is_review=True))
+    assert Path("member/covered-files.sqlite").read_bytes() == expected_content
+
+
+def test_file_that_reuses_a_covered_inode_during_a_scan_is_read_by_the_next_one(changes, monkeypatch):
+    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
+    changes.append(lambda: Path(SECRET).rename("data/b.txt").write_text("unrelated"))
+    scan_texts("Litigation")
+    assert scan_texts() == PUBLIC | {"unrelated"}
+
+
+@pytest.mark.parametrize("create_file", [os.link, shutil.copy2])
+def test_saved_file_stays_excluded_below_another_real_path_of_the_root(create_file, has_birth_times):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    create_file(SECRET, "data/Sales/b.txt")
+    assert scan_texts() == PUBLIC
+    Path(SECRET).unlink()
+    save_by_rename("data/Sales/b.txt", "revised")
+    assert scan_texts(data=Path("data").rename("mount")) == PUBLIC
+
+
+def test_scan_of_a_covered_root_does_not_exclude_the_same_paths_below_another_root(has_birth_times):
+    write_files("data/Litigation/2024/Sales/public.txt")
+    scan_texts("Litigation")
+    list(select_files(Path("data/Litigation/2024"), ["Litigation"], Path("member"), is_review=False))
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan takes the new file for an edit")
+def test_running_trainer_does_not_read_a_withdrawn_file_that_is_saved_again_before_its_scan():
+    write_files(SECRET, ORIGINAL)
+    scan_texts("Litigation")
+    Path(ORIGINAL).rename("data/Litigation/a.txt")
+    Path(ORIGINAL).write_text("a privileged revision")
+    assert scan_texts(adds_files=False) == scan_texts(adds_files=False) == PUBLIC
+
+
+@pytest.mark.parametrize(
+    ("keep_version", "name", "adds_files"),
+    [(os.rename, "a.txt", True), (os.rename, "a.bak", False), (shutil.copy2, "a.txt", False)],
+)
+def test_new_version_is_read_if_the_old_one_is_kept_in_an_excluded_directory(keep_version, name, adds_files):
+    write_files("data/Archive/old.txt", ORIGINAL)
+    scan_texts("Archive")
+    wait_for_clock_tick()
+    keep_version(ORIGINAL, f"data/Archive/{name}")
+    Path(ORIGINAL).write_text("revised")
+    assert scan_texts(adds_files=adds_files) == PUBLIC | {"revised"}
