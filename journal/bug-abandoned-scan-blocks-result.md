@@ -10,3 +10,4 @@
 
 **Test.** `TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult`. `TestLossThatAHoldRefusesFailsTheNextRequestForTheResult` had asserted the loop with an abandoned scan.
 It now takes the lock, as the finder prescribed, with the same assertions.
+Another independent model found it as strict as before. `TestLossThatARunningScanRefusesFailsTheNextRequestForTheResult` covers the one of its seven mutants that had passed.

@@ -152,6 +152,20 @@ func TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult(t *testing.T) {
 	})
 }
 
+func TestLossThatARunningScanRefusesFailsTheNextRequestForTheResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newOutageFixture(t, 0)
+		lock, err := os.Create(filepath.Join(f.directory, holdLockFileName))
+		require.NoError(t, err)
+		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, pendingScanFileName), nil, 0o600))
+		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
+		require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()))
+		require.NoError(t, lock.Close())
+	})
+}
+
 func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newOutageFixture(t, 0)

@@ -4,6 +4,7 @@ import argparse
 import fcntl
 import json
 import threading
+from unittest import mock
 
 import pytest
 
@@ -103,3 +104,34 @@ def test_hold_begins_when_the_monitor_ends(arguments):
         pass
     with (arguments.directory / "hold.lock").open() as lock_file, pytest.raises(BlockingIOError):
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.parametrize("link_name", ["Litigation/Acme", "Litigation/2027/Acme", "Sales/Litigation"])
+def test_new_excluded_link_withdraws_its_target(arguments, link_name):
+    for name in ("Litigation", "Acme"):
+        (arguments.data / name).mkdir()
+    (arguments.data / "Acme/loan.txt").write_text("loan")
+    arguments.exclude, link = ["Litigation"], arguments.data / link_name
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        link.parent.mkdir(exist_ok=True)
+        link.symlink_to(arguments.data / "Acme")
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"lease", "record"}
+
+
+def test_new_link_causes_one_scan_and_a_new_excluded_file_none(arguments):
+    (arguments.data / "Litigation").mkdir()
+    arguments.exclude = ["Litigation"]
+    with (
+        monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor,
+        mock.patch.object(Corpus, "scan_files", autospec=True, side_effect=Corpus.scan_files) as scan_files,
+    ):
+        (arguments.data / "Litigation/claim.txt").write_text("claim")
+        monitor.check_contracts()
+        assert scan_files.call_count == 0
+        (arguments.data / "shortcut.txt").symlink_to("lease.txt")
+        for _ in range(2):
+            monitor.check_contracts()
+        assert scan_files.call_count == 1
+        assert not (arguments.directory / "scan-pending").exists()

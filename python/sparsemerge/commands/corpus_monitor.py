@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import itertools
 import logging
 import sys
 import threading
@@ -14,7 +15,7 @@ from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import resolve_data_directory
+from sparsemerge.documents.listing import Link, iterate_links, resolve_data_directory
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
 
@@ -35,10 +36,11 @@ def monitor_corpus(
     `used_file_keys` are those of the previous monitor of any run.
     """
     hold.begin_scan()
-    exclusions = list_exclusions(arguments)  # A pattern that is added during the scan must count as new.
+    exclusions = list_exclusions(arguments)  # A pattern or link that is added during the scan must count as new.
+    links = set(_iterate_links(arguments, exclusions))
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
-        contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, hold)) as monitor,
+        contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, links, hold)) as monitor,
     ):
         if used_file_keys is not None:
             monitor.used_file_keys = numpy.union1d(monitor.used_file_keys, used_file_keys)
@@ -47,8 +49,14 @@ def monitor_corpus(
         yield monitor
 
 
+def _iterate_links(arguments: argparse.Namespace, exclusions: list[str]) -> Iterator[Link | None]:
+    """An exclusion also covers the targets of its links. Without `exclusions`, no link withdraws a contract."""
+    if exclusions:
+        yield from iterate_links(arguments.data, arguments.directory)
+
+
 class CorpusMonitor:
-    """Compares `corpus`, which was scanned with `exclusions`, with the files and the stored exclusions.
+    """Compares `corpus`, which was scanned with `exclusions` and `links`, with the files and the stored exclusions.
 
     The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `hold` at a
     change. Only the trainer's thread scans, because it reads the corpus.
@@ -58,10 +66,18 @@ class CorpusMonitor:
         used_file_keys: The files that this process has ever read. Those that are missing are reported.
     """
 
-    def __init__(self, arguments: argparse.Namespace, corpus: Corpus, exclusions: list[str], hold: UpdateHold) -> None:
+    def __init__(
+        self,
+        arguments: argparse.Namespace,
+        corpus: Corpus,
+        exclusions: list[str],
+        links: set[Link | None],
+        hold: UpdateHold,
+    ) -> None:
         self._arguments = arguments
         self._corpus = corpus
         self._exclusions = exclusions
+        self._links = links
         self._hold = hold
         self.file_keys = self.used_file_keys = corpus.list_file_keys()
         self._thread: threading.Thread | None = None
@@ -123,6 +139,7 @@ class CorpusMonitor:
     def _scan_files(self) -> None:
         # A deleted pattern applies until the next start, at which the agent detects a lost file.
         self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
+        self._links = set(_iterate_links(self._arguments, self._exclusions))
         problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
         scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
         self.file_keys = self._corpus.list_file_keys()
@@ -137,7 +154,8 @@ class CorpusMonitor:
             logger.warning(message, len(paths), paths[0], problems_path)
 
     def _find_change(self, corpus: Corpus) -> bool:
-        for is_changed in corpus.iterate_file_checks():
+        link_checks = (link not in self._links for link in _iterate_links(self._arguments, self._exclusions))
+        for is_changed in itertools.chain(corpus.iterate_file_checks(), link_checks):
             if is_changed or self._stop_request.is_set():
                 return is_changed
         return self._is_selection_changed()

@@ -72,6 +72,7 @@ PROGRESS_INTERVAL_SECONDS = 10
 TIMESTAMP_RESOLUTION_NANOSECONDS = 2 * 10**9
 
 Result = TypeVar("Result")
+Link = tuple[str, str]  # Its path, and the real path of its target.
 
 
 @dataclasses.dataclass
@@ -88,6 +89,7 @@ class _Entry:
     route: str
     real_path: str
     is_directory: bool = False
+    is_link: bool = False
     fingerprints: Fingerprints | None = None
     matches: set[Exclusion] = dataclasses.field(default_factory=set)
     covers: set[Exclusion] = dataclasses.field(default_factory=set)
@@ -154,6 +156,12 @@ def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is
         if errors:
             raise SparsemergeError("; ".join(errors))
     return FileSelection(walker, is_review)
+
+
+def iterate_links(root: Path, own_directory: Path) -> Iterator[Link | None]:
+    """Yields each symbolic link below `root`, and None for each other entry, so that a caller can end the walk."""
+    entries = _Walker(root, [], own_directory).walk_entries(visits_all_routes=False)
+    return ((entry.route, entry.real_path) if entry.is_link else None for entry in entries)
 
 
 def resolve_data_directory(root: Path) -> str:
@@ -438,7 +446,7 @@ class _Walker:
         if (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name):
             return None
         location = _join_path(parent.real_path, name)
-        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory)
+        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory, is_link)
         entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
         try:
             if is_link:
