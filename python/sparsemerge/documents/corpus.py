@@ -321,7 +321,7 @@ class Corpus:
         return self._database.execute(query, parameters).fetchone()[0] or 0
 
     def _list_changed_files(
-        self, items: FileSelection, scan: int, file_keys: FileKeys | None
+        self, items: Iterable[Path | Problem], scan: int, file_keys: FileKeys | None
     ) -> Iterator[Path | Problem]:
         """Omits the files that need not be read again, and marks them as seen by `scan`."""
         query = """SELECT id, signature, contract_count,
@@ -335,8 +335,6 @@ class Corpus:
             file_id, signature, contract_count, is_unreadable = row or (None, None, 0, False)
             is_changed = signature != _get_signature(os.fsencode(item), resolve_directory)
             may_be_read = file_keys is None or _has_key(file_keys, self._compute_file_key(os.fsencode(item)))
-            if file_keys is not None and is_changed and signature:  # An editor can save a withdrawn file again.
-                may_be_read &= not items.is_withdrawn(item, *map(int, signature.split()[:3]))
             # A file that could not be read is tried again, because the cause may have been temporary.
             if may_be_read and (is_changed or is_unreadable):
                 yield item

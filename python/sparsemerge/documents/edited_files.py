@@ -58,10 +58,6 @@ class EditTracker:
                 (original_traits if is_original else copied_traits).add((exclusion, trait))
         return copied_traits - original_traits
 
-    def is_new_file(self, fingerprints: Fingerprints) -> bool:
-        """Reports whether no earlier scan has recorded the identity of this covered file."""
-        return not any(fingerprints.identity in hashes for hashes in self._known_hashes.values())
-
     def is_earlier_version(self, exclusion: Exclusion, trait: int) -> bool:
         """Reports whether `trait` has left the covered files by an edit since the last scan, instead of by a move."""
         identities = (compute_version_identity(identity, trait) for identity in self._edited_paths[exclusion])

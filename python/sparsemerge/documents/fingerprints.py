@@ -50,11 +50,6 @@ def compute_fingerprints(real_path: str) -> Fingerprints:
     return Fingerprints(identity, trait_hashes, birth_time, status.st_ctime_ns, status.st_dev, status.st_mtime_ns)
 
 
-def compute_time_trait(size: int, modification_time: int) -> int:
-    """Returns the second of Fingerprints.traits. `modification_time` is in nanoseconds."""
-    return _compute_hash((size, modification_time // 1000))
-
-
 def compute_path_identity(real_path: str) -> int:
     """Identifies a file that a save has replaced by another inode, as word processors do."""
     return _compute_hash(("path", real_path))

@@ -33,7 +33,6 @@ from sparsemerge.documents.fingerprints import (
     compute_path_identity,
     compute_relative_identity,
     compute_state_hash,
-    compute_time_trait,
     compute_version_identity,
 )
 from sparsemerge.documents.pattern_remainders import RemainderMatcher
@@ -113,14 +112,6 @@ class FileSelection(Iterator[Path | Problem]):
             if not self._is_review:
                 self._walker.save_new_paths()
             raise
-
-    def is_withdrawn(self, path: Path, size: int, modification_time: int, change_time: int) -> bool:
-        """Reports whether the file that had this status at `path` has been moved into an exclusion since the last scan.
-
-        A backup does not count: a copy is born after `change_time`, and an editor gives the old version another suffix.
-        """
-        birth_time = self._walker.new_covered_files.get((compute_time_trait(size, modification_time), path.suffix), 0)
-        return 0 < birth_time <= change_time
 
     def verify_results(self, path: Path, results: Iterable[Result | Problem]) -> Iterator[Result | Problem]:
         """Ends `results` once `path` differs from the file to which the exclusions were applied."""
@@ -218,7 +209,6 @@ class _Walker:
         self._remainders = RemainderMatcher(self._matcher.forms)
         self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
         self._checked_states = numpy.empty(0, numpy.int64)  # Sorted. Of the files that find_covered_files has compared.
-        self.new_covered_files: dict[tuple[int, str], int] = {}  # The birth time, by time trait and suffix.
         self._has_new_paths = False
         for exclusion in exclusions:
             self._add_covers(exclusion.identities, {exclusion})
@@ -290,8 +280,6 @@ class _Walker:
                 markers: list[int] = []
                 if traits and not (entry.is_retained or entry.may_be_snapshot):
                     marker = compute_covered_marker(self._real_root, entry.real_path)
-                    if edits.is_new_file(fingerprints):
-                        self.new_covered_files[fingerprints.traits[1], entry.path.suffix] = fingerprints.birth_time
                     edits.add_covered_file(fingerprints, [*path_identities, marker], entry.covers)
                     markers = [marker, *(compute_version_identity(marker, trait) for trait in fingerprints.traits)]
                 for exclusion in entry.covers:
