@@ -8,6 +8,8 @@
 
 **Fix.** The restore makes a pending result final, with the reports that the backup has.
 
+**Failed attempt.** At first that preceded the repetition of the member changes since the backup. Another independent model showed that the votes of revoked members then selected a damaged version.
+
 **Cost.** If the members confirmed the last version only after the backup, the restored result is the previous accepted one. `export` says so, and `--last` selects the other.
 
-**Test.** `TestRestoredRunDeliversNoVersionThatItsBackupHasNotConfirmed`.
+**Tests.** `TestRestoredRunDeliversNoVersionThatItsBackupHasNotConfirmed` and `TestRestoreFinalizesAResultAfterTheRevocationsSinceTheBackup`.

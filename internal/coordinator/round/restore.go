@@ -40,12 +40,11 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 		if *s = *restored; s.HasFormat(ResultFormatVersion) {
 			s.CommandCount = max(s.CommandCount, c.CommandCount, emptyCount)
 		}
+		lastRun := s.GetLastRun()
+		isResultPending := lastRun != nil && s.IsResultPending(lastRun) && lastRun.Losses.Votes != nil
 		for _, run := range s.Runs {
 			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
 				run.uncountSavedUpdates()
-			}
-			if s.IsResultPending(run) && run.Losses.Votes != nil { // No further report can arrive.
-				run.recordFinalResult()
 			}
 			run.Ending, run.Round = protocol.RunRestored, nil
 			if settings, isUpdated := c.RunSettings[run.ID]; isUpdated && s.HasFormat(ResultFormatVersion) {
@@ -63,6 +62,9 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 		}
 		for _, change := range c.MemberChanges {
 			s.repeatMemberChange(change, command, log)
+		}
+		if isResultPending { // No further report can arrive.
+			lastRun.recordFinalResult()
 		}
 	}), nil
 }

@@ -334,14 +334,31 @@ func TestRestoreRemovesTheVotesOfMembersThatWereRevokedSinceTheBackup(t *testing
 		return computeHealthyLoss(member, version)
 	})
 	require.EqualValues(t, 3, f.run.GetResult().Version)
+	require.EqualValues(t, 4, f.restoreWithRevocations(t, f.state.Members[:3]).Version)
+}
+
+func TestRestoreFinalizesAResultAfterTheRevocationsSinceTheBackup(t *testing.T) {
+	f := newLossFixture(FormatVersion, 7)
+	f.trainVersions(5, func(member, version uint32) float64 {
+		if member <= 3 {
+			return computeLossWithDamage(5, 9)(member, version)
+		}
+		return computeHealthyLoss(member, version)
+	})
+	f.run.Ending = protocol.RunFinished
+	require.EqualValues(t, 5, f.run.GetResult().Version)
+	require.EqualValues(t, 4, f.restoreWithRevocations(t, f.state.Members[5:]).Version)
+}
+
+func (f *lossFixture) restoreWithRevocations(t *testing.T, members []*Member) protocol.RunResult {
 	snapshot, err := f.state.EncodeSnapshot()
 	require.NoError(t, err)
 	restore := &Restore{State: snapshot}
-	for _, member := range f.state.Members[:3] {
+	for _, member := range members {
 		restore.MemberChanges = append(restore.MemberChanges, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke})
 	}
 	restored := NewState()
 	restored.FormatVersion = FormatVersion
 	require.Nil(t, restored.ApplyCommand(&Command{Restore: restore}).Refusal)
-	require.EqualValues(t, 4, restored.GetLastRun().GetResult().Version)
+	return restored.GetLastRun().GetResult()
 }
