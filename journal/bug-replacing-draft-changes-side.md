@@ -8,7 +8,7 @@ So did 19 of 19 drafts that overwrote the files of unrelated training contracts.
 **Cause.** The sketch of a replaced contract was deleted before the grouping. Any new text of a file got the side of the old one, whatever its group.
 
 **Fix.** The sketches of removed contracts stay in `removed_sketches` until the grouping commits, so they survive an interruption. Each passes its side to the most similar group without one.
-The text is deleted as early as before, and units ignore these sketches. A file's new text takes the old side before the grouping only if the two are similar.
+The text is deleted as early as before, and units ignore these sketches. A file's new text takes the old side before the grouping only if the two [share text](bug-extended-document-changes-side.md).
 
 **Rejected.**
 

@@ -189,6 +189,29 @@ def test_page_number_after_a_struck_one_is_skipped():
     assert extract_pdf_text(create_pdf(KEPT_LINE + draw_redline("|11|12", left=285, top=40))).text == "Rent"
 
 
+@pytest.mark.parametrize("left", [260, 460])
+def test_page_number_beside_struck_words_is_skipped(left):
+    assert extract_pdf_text(create_pdf(KEPT_LINE + draw_redline("|Draft two| 1", left=left, top=40))).text == "Rent"
+
+
+@pytest.mark.parametrize(
+    "line_spacing",
+    [
+        13,
+        23,
+        pytest.param(60, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="counts as a page number")),
+    ],
+)
+def test_number_in_the_struck_last_line_is_read(line_spacing):
+    operators = KEPT_LINE + draw_redline("|ninety days or| 45", top=780 - line_spacing)
+    assert extract_pdf_text(create_pdf(operators)).text.split() == ["Rent", "45"]
+
+
+def test_strike_of_a_table_row_with_empty_cells_is_no_border():
+    rules = draw_rule(56, 196) + draw_rule(197.5, 240) + draw_rule(241.5, 400)
+    assert extract_pdf_text(create_pdf(KEPT_LINE + draw_lines("secret", left=199) + rules)).text == "Rent"
+
+
 def test_strike_of_a_table_row_continues_across_the_cell_spacing():
     cells = draw_lines("secret hosting service") + draw_lines("Acme", left=240) + draw_lines("3000", left=310)
     rules = draw_rule(56, 196) + draw_rule(197.5, 304.5) + draw_rule(306, 338)

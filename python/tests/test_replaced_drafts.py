@@ -68,6 +68,63 @@ def test_draft_that_overwrites_an_unrelated_contract_keeps_its_own_side(is_sourc
     assert scan_sides() == [training - set(sources), held_out - set(sources)]
 
 
+@pytest.mark.parametrize("old_terms", ["", generate_text(1000, 1500)], ids=["appended", "replaced"])
+def test_documents_keep_their_sides_when_they_get_the_same_long_terms(old_terms):
+    texts = [f"{index} {generate_text(index, 300)}" for index in range(120)]
+
+    def scan_held_out_paths():
+        with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+            corpus.scan_files(Path("data"))
+            query = """SELECT path FROM files JOIN copies ON file = files.id
+                JOIN contracts ON contracts.id = contract WHERE is_held_out"""
+            return set(corpus._database.execute(query))
+
+    replace_contracts(texts)
+    expected = scan_held_out_paths()
+    replace_contracts(texts, f" {old_terms}", "edited files")
+    assert scan_held_out_paths() == expected
+    for indices in (range(40), range(40, 120)):
+        for index in indices:
+            Path(f"data/{index}.txt").write_text(f"{texts[index]} {generate_text(1001, 1500)}")
+        assert expected and scan_held_out_paths() == expected
+
+
+@pytest.mark.parametrize("is_held_out", [False, True])
+def test_drafts_of_a_retained_contract_ignore_a_less_similar_removed_one(is_held_out):
+    replace_contracts(TEXTS)
+    expected = scan_sides()
+    retained, removed = min(expected[is_held_out]), min(expected[not is_held_out])
+    common_text = " ".join(TEXTS[retained].split()[:100] + TEXTS[removed].split()[:100])
+    texts = {index: f"{index} {common_text} {generate_text(index + 1000, 20)}" for index in (retained, removed)}
+    for index, text in texts.items():
+        Path(f"data/{index}.txt").write_text(text)
+    assert scan_sides() == expected
+    for suffix in (" revised", " signed"):
+        Path(f"data/{retained}{suffix}.txt").write_text(texts[retained] + suffix)
+    Path(f"data/{removed}.txt").unlink()
+    assert scan_sides() == [side - {removed} for side in expected]
+
+
+def test_removing_training_contracts_moves_no_draft_from_the_same_form_into_training():
+    texts = [f"{index} {generate_text(index, 62)} {generate_text(2000 + index // 30, 150)}" for index in range(600)]
+    replace_contracts(texts)
+    training, held_out = scan_sides()
+    for index in held_out:
+        Path(f"data/{index} signed.txt").write_text(texts[index] + " signed")
+    for index in (removed := sorted(training)[::5]):
+        Path(f"data/{index}.txt").unlink()
+    assert scan_sides() == [training - set(removed), held_out]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a text that shares clauses with the old one is an edit")
+def test_draft_that_overwrites_a_contract_with_common_clauses_keeps_its_own_side():
+    texts = [f"{index} {generate_text(index, 150)} {generate_text(1000, 50)}" for index in range(120)]
+    replace_contracts(texts)
+    training, held_out = scan_sides()
+    Path(f"data/{min(training)}.txt").write_text(texts[min(held_out)] + " signed")
+    assert scan_sides() == [training - {min(training)}, held_out]
+
+
 def test_completely_rewritten_document_keeps_the_side_of_its_path():
     replace_contracts(TEXTS)
     expected = scan_sides()

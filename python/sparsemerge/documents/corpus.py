@@ -28,7 +28,14 @@ from sparsemerge.documents.contracts import Contract, decode_record
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import FileSelection, resolve_data_directory, select_files
 from sparsemerge.documents.parallel_reading import read_files
-from sparsemerge.documents.similarity import are_sketches_similar, compute_sketch, group_sketches, match_sketches
+from sparsemerge.documents.similarity import (
+    MINIMUM_EDIT_SIMILARITY,
+    MINIMUM_SIMILARITY,
+    compute_similarity,
+    compute_sketch,
+    group_sketches,
+    match_sketches,
+)
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -383,9 +390,11 @@ class Corpus:
         query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
         execute(query, [contract_count, None if linked_paths else signature, file_id])
         new_sketch = old_sketch and self._get_document_sketch(encoded_path)[1]
-        if new_sketch and are_sketches_similar(old_sketch, new_sketch):  # An edited document stays on its side.
+        similarity = compute_similarity(old_sketch, new_sketch) if new_sketch else 0
+        if similarity >= MINIMUM_EDIT_SIMILARITY:  # An edited document stays on its side.
             query = "UPDATE contracts SET is_held_out = ? WHERE id = ? AND is_held_out IS NULL"
             execute(query, [was_held_out, contract_id])
+        if similarity >= MINIMUM_SIMILARITY:
             execute("UPDATE contracts SET is_edited = 1 WHERE id = ? AND id != ?", [old_id, contract_id])
 
     def _get_document_sketch(self, path: bytes) -> tuple[int, bytes]:
@@ -439,12 +448,14 @@ class Corpus:
         if not (sides := [side for side, _ in execute(old_query, [objective])]):
             return
         query = """SELECT min(id), group_key FROM contracts WHERE objective = ?
-            GROUP BY group_key HAVING max(is_held_out) IS NULL"""
-        ids, group_keys = numpy.fromiter(execute(query, [objective]), "2i8").T
+            GROUP BY group_key HAVING (max(is_held_out) IS NULL) = ?"""
+        ids, group_keys = numpy.fromiter(execute(query, [objective, True]), "2i8").T
         if not len(ids):
             return
-        sketches = itertools.chain(self._iterate_sketches(ids), (row[1] for row in execute(old_query, [objective])))
-        matches = match_sketches(sketches, len(ids), len(sides), self.directory)
+        retained_ids, _ = numpy.fromiter(execute(query, [objective, False]), "2i8").T
+        old_sketches = (sketch for _, sketch in execute(old_query, [objective]))
+        sketches = itertools.chain(self._iterate_sketches(ids), old_sketches, self._iterate_sketches(retained_ids))
+        matches = match_sketches(sketches, len(ids), len(sides), len(retained_ids), self.directory)
         query = "UPDATE contracts SET is_held_out = ? WHERE objective = ? AND group_key = ?"
         for index in numpy.flatnonzero(matches >= 0):
             execute(query, [sides[matches[index]], objective, int(group_keys[index])])

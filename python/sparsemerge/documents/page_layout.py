@@ -16,6 +16,8 @@ MARGIN_FRACTION, MAXIMUM_RUNNING_ROWS = 0.15, 4
 MINIMUM_COLUMN_WORDS = 3
 # In units of the font's height. In a redline, the struck number of the earlier version precedes a page number.
 MAXIMUM_HIDDEN_NUMBER_WIDTH = 2
+# In units of the font's height. It exceeds the gap between double-spaced lines.
+MAXIMUM_LINE_GAP = 1.75
 
 
 class Fragment(NamedTuple):
@@ -117,8 +119,11 @@ def _group_rows(fragments: list[Fragment]) -> list[list[Fragment]]:
 def _is_separated(first: Fragment, second: Fragment) -> bool:
     """Reports whether the vertical gap or the difference in size exceeds that between the lines of a paragraph."""
     smaller, larger = sorted((first.height_points, second.height_points))
-    gap = max(first.bottom - second.top, second.bottom - first.top)
-    return gap > (0.7 if larger < 1.2 * smaller else 0.3) * smaller
+    return _compute_gap(first, second) > (0.7 if larger < 1.2 * smaller else 0.3) * smaller
+
+
+def _compute_gap(first: Fragment, second: Fragment) -> float:
+    return max(first.bottom - second.top, second.bottom - first.top)
 
 
 def _get_margin_rows(page: Page, rows: list[list[Fragment]]) -> list[list[Fragment]]:
@@ -153,8 +158,12 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
             yield from (item for item in rows[index] if is_outermost and LABELED_PAGE_NUMBER.fullmatch(item.text))
         elif LABELED_PAGE_NUMBER.fullmatch(FIELD_SEPARATOR.split(fragment.text)[-1] if is_outermost else fragment.text):
             yield fragment
-        elif BARE_PAGE_NUMBER.fullmatch(fragment.text) and not _includes_hidden_words(fragment):
+        elif BARE_PAGE_NUMBER.fullmatch(fragment.text):
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
+            gaps = (_compute_gap(fragment, row[0]) for row in neighbors)
+            is_outside_body = is_outermost and all(gap > MAXIMUM_LINE_GAP * fragment.height_points for gap in gaps)
+            if _includes_hidden_words(fragment) and not is_outside_body:
+                continue
             offset = (fragment.left + fragment.right - page.bounds.left - page.bounds.right) / 2
             is_centered = abs(offset) < 2 * fragment.height_points
             is_detached = offset > 0 or all(_is_separated(fragment, row[0]) for row in neighbors)

@@ -145,7 +145,8 @@ def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, text: PageT
     """Returns the rules, and the boxes of the lines at right angles to them.
 
     `parts` has object indices and boxes, and ends with `stroke_count` strokes of annotations. The parts of a rule,
-    which a producer draws separately for each font, tab, cell or dot, are joined.
+    which a producer draws separately for each font, tab, cell or dot, are joined. The rule of each cell is also
+    returned, because the joined rule of a row can look like a border.
     """
     boxes = rotate_boxes(numpy.array([box for _, box in parts]).reshape(-1, 4), text.direction)
     lefts, bottoms, rights, tops = boxes.T
@@ -155,21 +156,28 @@ def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, text: PageT
     columns = lefts, rights, middles.round(1), heights, numpy.array([index for index, _ in parts])
     order = numpy.lexsort((lefts, columns[2]))
     rules: list[Rule] = []
+    cell_rules: list[Rule] = []
     is_dash = False
     for part in map(Rule, *(column[order[is_part[order]]].tolist() for column in columns)):
         last = rules[-1] if rules else None
         follows_dash, is_dash = is_dash, part.right - part.left <= MAXIMUM_DASH_WIDTH
         is_adjacent = last and last.middle == part.middle and part.left - last.right <= MAXIMUM_DASH_GAP
-        if last and is_adjacent and part.left - last.right > MAXIMUM_RULE_GAP and not (is_dash and follows_dash):
+        is_next_cell = last and part.left - last.right > MAXIMUM_RULE_GAP and not (is_dash and follows_dash)
+        if last and is_adjacent and is_next_cell:
             is_adjacent = not (is_dash or follows_dash or _has_glyph_between(text, last, part))
         if last and is_adjacent and max(last.height, part.height) < THIN_RULE_HEIGHT:
-            rules[-1] = last._replace(
-                right=max(last.right, part.right), object_index=max(last.object_index, part.object_index)
-            )
+            rules[-1] = _extend_rule(last, part)
+            cell_rules.append(part if is_next_cell else _extend_rule(cell_rules.pop(), part))
         else:
             rules.append(part)
+            cell_rules.append(part)
+    rules = list(dict.fromkeys(rules + cell_rules))
     rules = [rule for rule in rules if rule.right - rule.left > max(MINIMUM_RULE_WIDTH, rule.height)]
     return rules, boxes[(rights - lefts < THIN_RULE_HEIGHT) & (heights > THIN_RULE_HEIGHT)]
+
+
+def _extend_rule(rule: Rule, part: Rule) -> Rule:
+    return rule._replace(right=max(rule.right, part.right), object_index=max(rule.object_index, part.object_index))
 
 
 def _has_glyph_between(text: PageText, first: Rule, second: Rule) -> bool:

@@ -18,6 +18,8 @@ SHINGLE_WORDS = 5
 SKETCH_LENGTH = 512
 # The Jaccard similarity of two sets of shingles. Replacing every 20th word gives 0.6.
 MINIMUM_SIMILARITY = 0.55
+# A file's new text is an edit of its old one if they share text. Unrelated sketches agree in 0.004 of their bytes.
+MINIMUM_EDIT_SIMILARITY = 0.03
 # Two sketches are compared if they agree in one of this many bands of 4 bytes.
 BAND_COUNT = 48
 # Bounds the comparisons among the many contracts that share a band because they share boilerplate.
@@ -87,25 +89,30 @@ def group_sketches(
     return representatives, numpy.isin(representatives, representatives[is_ambiguous])
 
 
-def are_sketches_similar(first: bytes, second: bytes) -> bool:
-    """Returns whether the two sketches are of drafts of one contract."""
+def compute_similarity(first: bytes, second: bytes) -> float:
+    """Estimates the Jaccard similarity of the texts of two sketches."""
     is_equal = numpy.frombuffer(first, numpy.uint8) == numpy.frombuffer(second, numpy.uint8)
-    return bool(is_equal.mean() >= MINIMUM_SIMILARITY)
+    return float(is_equal.mean())
 
 
-def match_sketches(sketches: Iterable[bytes], new_count: int, old_count: int, directory: Path) -> NDArray[numpy.int32]:
-    """Returns for each new sketch the index of the old one that it replaces, or -1. The new `sketches` come first.
+def match_sketches(
+    sketches: Iterable[bytes], new_count: int, old_count: int, retained_count: int, directory: Path
+) -> NDArray[numpy.int32]:
+    """Returns for each new sketch the index of the old one that it replaces, or -1.
 
+    `sketches` has the new, the old and then the retained ones. A more similar retained sketch cancels a match.
     An old sketch is matched only with the most similar new one, and not with all contracts from the same form.
     """
-    values, previous = _index_sketches(sketches, new_count + old_count, directory)
+    values, previous = _index_sketches(sketches, new_count + old_count + retained_count, directory)
     is_candidate = numpy.arange(len(previous)) < new_count
     matches, similarities = numpy.full(new_count, -1, numpy.int32), numpy.zeros(new_count)
     for old_index in numpy.flatnonzero(previous[new_count:].max(axis=1) >= 0):
         index = new_count + old_index
         candidates = numpy.setdiff1d(_list_neighbors(previous, is_candidate, index), [-1])
         scores = (values[candidates] == values[index]).mean(axis=1)
-        if (similarity := scores.max(initial=0)) >= MINIMUM_SIMILARITY:
+        if old_index >= old_count:
+            matches[candidates[scores > similarities[candidates]]] = -1
+        elif (similarity := scores.max(initial=0)) >= MINIMUM_SIMILARITY:
             new_index = candidates[scores.argmax()]
             if similarity > similarities[new_index]:
                 matches[new_index], similarities[new_index] = old_index, similarity
