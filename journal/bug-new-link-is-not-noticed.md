@@ -6,10 +6,10 @@
 
 **Cause.** The monitor compared only the files that were read, the real path of `--data` and the patterns. A symbolic link changes none of those.
 
-**Fix.** With exclusions, each check also lists the links below `--data`, and a new one or a new target causes a scan.
+**Fix.** With exclusions, each check also lists the links below `--data`, and one through which an exclusion [covers a used file](bug-unrelated-link-cancels-upload.md) causes a scan.
 
 **Rejected** without an attempt: a scan at each change of an excluded directory. Every save there would hold back the updates, and a link with an excluded name can be anywhere.
 
 **Cost.** With exclusions, a check of 10,000 local files takes 0.18 to 0.19 s instead of 0.07 to 0.08 s (three runs). It lists the excluded directories too.
 
-**Tests.** The last two of `python/tests/test_corpus_monitor.py`.
+**Tests.** The last three of `python/tests/test_corpus_monitor.py`.

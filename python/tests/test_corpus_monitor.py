@@ -120,7 +120,28 @@ def test_new_excluded_link_withdraws_its_target(arguments, link_name):
         assert list_texts(monitor._corpus) == {"lease", "record"}
 
 
-def test_new_link_causes_one_scan_and_a_new_excluded_file_none(arguments):
+@pytest.mark.parametrize("is_target_linked", [False, True])
+@pytest.mark.parametrize(
+    ("pattern", "link_name"),
+    [(".private", ".private/Acme"), ("Trash", "Trash/Acme"), ("Litigation/*.txt", "Sales/Litigation")],
+)
+def test_new_link_withdraws_its_target_by_each_route(arguments, pattern, link_name, is_target_linked):
+    (excluded_directory := arguments.data / pattern.partition("/")[0]).mkdir()
+    (excluded_directory / "claim.txt").write_text("a privileged claim")
+    (target := (arguments.data.parent if is_target_linked else arguments.data) / "Acme").mkdir()
+    (target / "loan.txt").write_text("loan")
+    if is_target_linked:
+        (arguments.data / "Share").symlink_to(target)
+    arguments.exclude, link = [pattern], arguments.data / link_name
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        link.parent.mkdir(exist_ok=True)
+        link.symlink_to(target)
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"lease", "record"}
+
+
+def test_only_an_excluded_link_to_a_used_file_causes_a_scan(arguments):
     (arguments.data / "Litigation").mkdir()
     arguments.exclude = ["Litigation"]
     with (
@@ -131,6 +152,17 @@ def test_new_link_causes_one_scan_and_a_new_excluded_file_none(arguments):
         monitor.check_contracts()
         assert scan_files.call_count == 0
         (arguments.data / "shortcut.txt").symlink_to("lease.txt")
+        (arguments.data / "new.txt").write_text("new")
+        for name, target in {"unused": "../new.txt", "broken": "missing", "parent": "../..", "root": ".."}.items():
+            (arguments.data / "Litigation" / name).symlink_to(target)
+        (arguments.data.parent / "outside.txt").symlink_to("data/lease.txt")
+        monitor.check_contracts()
+        assert scan_files.call_count == 0
+        assert not (arguments.directory / "scan-pending").exists()
+        (arguments.data / "Litigation/used.txt").symlink_to("../shortcut.txt")
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        monitor.end_scan()
         for _ in range(2):
             monitor.check_contracts()
         assert scan_files.call_count == 1

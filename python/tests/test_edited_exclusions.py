@@ -159,6 +159,99 @@ def test_older_file_that_overwrites_a_covered_one_is_read(copy_file, has_birth_t
     assert scan_texts() == scan_texts() == PUBLIC | {ORIGINAL}
 
 
+@pytest.mark.parametrize("is_scanned", [False, True])
+@pytest.mark.parametrize("replace_file", [shutil.copy2, os.replace])
+def test_original_with_a_preserved_time_is_read_after_it_replaces_a_backup(replace_file, is_scanned, has_birth_times):
+    write_files("data/latest.bak")
+    scan_texts("*.bak")
+    write_files("draft.txt")
+    wait_for_clock_tick()
+    os.utime("draft.txt", ns=(10**18 + 1000,) * 2)
+    shutil.copy2("draft.txt", "data/signed.txt")
+    if is_scanned:
+        scan_texts()
+    wait_for_clock_tick()
+    replace_file("draft.txt", "data/latest.bak")
+    assert scan_texts() == PUBLIC | {"draft.txt"}
+    Path("data/latest.bak").unlink()
+    assert scan_texts() == PUBLIC | {"draft.txt"}
+
+
+def test_used_file_that_is_renamed_after_it_replaces_a_backup_is_read(has_birth_times):
+    write_files("data/latest.bak", ORIGINAL)
+    os.utime(ORIGINAL, ns=(10**18 + 1000,) * 2)
+    scan_texts("*.bak")
+    shutil.copy2(ORIGINAL, "data/latest.bak")
+    Path(ORIGINAL).rename("data/signed.txt")
+    assert scan_texts() == scan_texts() == PUBLIC | {ORIGINAL}
+
+
+@pytest.mark.parametrize(("nanoseconds", "other_paths"), [(0, set()), (4_000_000, PUBLIC)])
+def test_unrelated_file_with_the_size_and_time_of_an_exported_one_is_read(nanoseconds, other_paths, has_birth_times):
+    write_files(SECRET, ORIGINAL)
+    scan_texts("Litigation")
+    save_by_rename(SECRET, "secret")
+    save_by_rename(ORIGINAL, "public")
+    export_time = (int(time.time()) + 1) * 10**9 + nanoseconds
+    for path in (SECRET, ORIGINAL, *other_paths):
+        os.utime(path, ns=(export_time, export_time))
+    assert scan_texts() == scan_texts() == PUBLIC | {"public"}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "secret.txt",
+        pytest.param("b.txt", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks unrelated")),
+    ],
+)
+def test_copy_of_an_edited_file_with_a_time_in_whole_seconds_is_not_read(name):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    Path(SECRET).write_text("revised")
+    os.utime(SECRET, (int(time.time()) + 1,) * 2)
+    shutil.copy2(SECRET, f"data/{name}")
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like the original of an updated backup")
+def test_copy_of_an_edit_that_is_synchronized_after_a_later_scan_is_not_read():
+    write_files(SECRET)
+    scan_texts("Litigation")
+    Path(SECRET).write_text("revised")
+    os.utime(SECRET, ns=(10**18 + 1000,) * 2)
+    shutil.copy2(SECRET, "data/Sales")
+    assert scan_texts() == PUBLIC
+
+
+def test_reported_copy_does_not_stop_a_scan_after_the_covered_file_is_renamed():
+    if not fingerprints.compute_fingerprints("data").is_permanent:
+        pytest.skip("the file system reports no birth times")
+    write_files(SECRET)
+    scan_texts("Litigation")
+    shutil.copy2(SECRET, "data/Sales")
+    scan_texts()
+    Path(SECRET).rename("data/Litigation/final.txt")
+    assert scan_texts() == scan_texts() == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like the original of a new backup")
+def test_copy_of_a_covered_file_that_was_moved_and_saved_is_not_read():
+    write_files("data/Litigation/Open/memo.txt")
+    scan_texts("Litigation")
+    path = Path("data/Litigation/Open").rename("data/Litigation/Closed") / "memo.txt"
+    save_by_rename(path, "revised")
+    shutil.copy2(path, "data/Sales")
+    assert scan_texts() == PUBLIC
+
+
+def test_scan_of_one_covered_file_does_not_exclude_its_name_below_another_root(has_birth_times):
+    write_files(SECRET, "data/secret.txt")
+    scan_texts("Litigation")
+    list(select_files(Path(SECRET), ["Litigation"], Path("member"), is_review=False))
+    assert scan_texts() == PUBLIC | {"data/secret.txt"}
+
+
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_file_that_moves_during_a_scan_stays_excluded_after_a_save(is_copy, changes, has_birth_times):
     scan_texts("Litigation")

@@ -4,10 +4,12 @@ import argparse
 import contextlib
 import itertools
 import logging
+import os
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 import numpy
 
@@ -52,7 +54,15 @@ def monitor_corpus(
 def _iterate_links(arguments: argparse.Namespace, exclusions: list[str]) -> Iterator[Link | None]:
     """An exclusion also covers the targets of its links. Without `exclusions`, no link withdraws a contract."""
     if exclusions:
-        yield from iterate_links(arguments.data, arguments.directory)
+        yield from iterate_links(arguments.data, exclusions, arguments.directory)
+
+
+def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
+    """Yields the device and the inode of each accessible one of `paths`."""
+    for path in paths:
+        with contextlib.suppress(OSError):
+            status = Path(os.fsdecode(path)).stat()
+            yield status.st_dev, status.st_ino
 
 
 class CorpusMonitor:
@@ -153,9 +163,17 @@ class CorpusMonitor:
             message = "%d files are missing, such as %r (all are named in %s); if they return, restart the trainer"
             logger.warning(message, len(paths), paths[0], problems_path)
 
+    def _iterate_link_checks(self, corpus: Corpus) -> Iterator[bool]:
+        """Yields True if an exclusion covers a used file through a new link, and False at each other step."""
+        new_links = set[Link]()
+        for link in _iterate_links(self._arguments, self._exclusions):
+            new_links.update([link] if link and link not in self._links else [])
+            yield False
+        if inodes := set(_iterate_inodes(real_path for _, real_path in new_links)):
+            yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
+
     def _find_change(self, corpus: Corpus) -> bool:
-        link_checks = (link not in self._links for link in _iterate_links(self._arguments, self._exclusions))
-        for is_changed in itertools.chain(corpus.iterate_file_checks(), link_checks):
+        for is_changed in itertools.chain(corpus.iterate_file_checks(), self._iterate_link_checks(corpus)):
             if is_changed or self._stop_request.is_set():
                 return is_changed
         return self._is_selection_changed()

@@ -189,6 +189,10 @@ class Corpus:
         rows = self._database.execute("SELECT path FROM files WHERE contract_count")
         return numpy.sort(numpy.fromiter((self._compute_file_key(path) for (path,) in rows), numpy.int64))
 
+    def list_used_paths(self) -> list[bytes]:
+        """Returns the paths of the files with contracts."""
+        return [path for (path,) in self._database.execute("SELECT path FROM files WHERE contract_count")]
+
     def compute_summary(self) -> CorpusSummary:
         """Counts the contracts and problems of the last scan."""
         contract_count = self._query_number("SELECT sum(contract_count) FROM files")

@@ -21,7 +21,9 @@ class EditTracker:
         self._known_hashes = {exclusion: exclusion.identities | exclusion.traits for exclusion in exclusions}
         # For each new trait, the latest change time and birth time that the source of its content can have.
         self._time_limits = collections.defaultdict[int, dict[Exclusion, tuple[int, int]]](dict)
-        self._other_files = array.array("q")  # Rows of a trait, two identities, a change time and a birth time.
+        # Rows of a trait, two identities, a modification time, a change time and a birth time.
+        self._other_files = array.array("q")
+        self._other_times = array.array("q")  # Pairs of a modification time and the trait that includes it.
         self._edited_paths = {exclusion: set[int]() for exclusion in exclusions}
 
     def add_covered_file(
@@ -33,7 +35,7 @@ class EditTracker:
         self._add_new_traits(fingerprints, known_exclusions, fingerprints.change_time - 1)
         for exclusion in known_exclusions:
             if not self._known_hashes[exclusion].issuperset(fingerprints.traits):
-                self._edited_paths[exclusion].update(path_identities)
+                self._edited_paths[exclusion].update(identities)
 
     def add_copy(self, fingerprints: Fingerprints, exclusions: Iterable[Exclusion]) -> None:
         """Unlike for a covered file, another file with an equal change time can be the source of its content."""
@@ -41,25 +43,29 @@ class EditTracker:
 
     def add_other_file(self, fingerprints: Fingerprints, file_identity: int, path_identity: int) -> None:
         """Adds a file that is neither covered nor a known copy."""
-        times = (fingerprints.change_time, fingerprints.birth_time or fingerprints.change_time)
+        birth_time = fingerprints.birth_time or fingerprints.change_time
+        times = (fingerprints.modification_time, fingerprints.change_time, birth_time)
         times_in_range = [max(-(2**63), min(value, 2**63 - 1)) for value in times]
+        if fingerprints.traits:
+            self._other_times.extend([times_in_range[0], fingerprints.traits[1]])
         for trait in fingerprints.traits[:2]:
             self._other_files.extend([trait, file_identity, path_identity, *times_in_range])
 
     def find_copied_traits(self) -> set[tuple[Exclusion, int]]:
         """Returns the new traits that other files have, unless one of those has been an original or is older."""
         copied_traits, original_traits = set[tuple[Exclusion, int]](), set[tuple[Exclusion, int]]()
-        for row in self._select_rows(0, self._time_limits):
-            trait, *identities, change_time, birth_time = row.tolist()
+        for row in self._select_rows(0, self._time_limits.keys() - self._find_ambiguous_traits()):
+            trait, *identities, modification_time, change_time, birth_time = row.tolist()
             markers = [compute_original_marker(identity) for identity in identities]
             for exclusion, (change_limit, birth_limit) in self._time_limits[trait].items():
                 is_older = change_time <= change_limit and birth_time <= birth_limit
+                is_older |= modification_time < exclusion.scan_time
                 is_original = is_older or not self._known_hashes[exclusion].isdisjoint(markers)
                 (original_traits if is_original else copied_traits).add((exclusion, trait))
         return copied_traits - original_traits
 
     def is_earlier_version(self, exclusion: Exclusion, trait: int) -> bool:
-        """Reports whether `trait` has left the covered files by an edit since the last scan, instead of by a move."""
+        """Reports whether `trait` has left the covered files since the last scan while its file has stayed."""
         identities = (compute_version_identity(identity, trait) for identity in self._edited_paths[exclusion])
         return not self._known_hashes[exclusion].isdisjoint(identities)
 
@@ -76,6 +82,12 @@ class EditTracker:
                     limits = (change_limit, fingerprints.modification_time)
                     self._time_limits[trait][exclusion] = min(limits, self._time_limits[trait].get(exclusion, limits))
 
+    def _find_ambiguous_traits(self) -> set[int]:
+        """Returns the new traits whose modification time is a whole second, or that of an unrelated file too."""
+        times, traits = numpy.frombuffer(self._other_times, numpy.int64).reshape(-1, 2).T
+        is_new = numpy.isin(traits, numpy.fromiter(self._time_limits, numpy.int64))
+        return set(traits[is_new & ((times % 10**9 == 0) | numpy.isin(times, times[~is_new]))].tolist())
+
     def _select_rows(self, column: int, values: Collection[int]) -> NDArray[numpy.int64]:
-        rows = numpy.frombuffer(self._other_files, numpy.int64).reshape(-1, 5)
+        rows = numpy.frombuffer(self._other_files, numpy.int64).reshape(-1, 6)
         return rows[numpy.isin(rows[:, column], numpy.fromiter(values, numpy.int64))]

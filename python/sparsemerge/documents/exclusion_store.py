@@ -30,7 +30,7 @@ SCHEMA = """CREATE TABLE exclusions (
     pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0,
     may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
     identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'',
-    denial_time INTEGER DEFAULT 0, other_identities BLOB DEFAULT x'')"""
+    denial_time INTEGER DEFAULT 0, other_identities BLOB DEFAULT x'', scan_time INTEGER DEFAULT 0)"""
 LOCK_TIMEOUT_SECONDS = 60
 
 
@@ -82,7 +82,7 @@ def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]
     """Returns `patterns` with what is stored about them. Writes nothing."""
     with _open_database(directory, is_writable=False) as database:
         query = """SELECT roots, forms, identities, traits, name_traits, denial_time, other_identities,
-            may_have_character_class FROM exclusions WHERE pattern = ?"""
+            may_have_character_class, scan_time FROM exclusions WHERE pattern = ?"""
         rows = {pattern: database.execute(query, [os.fsencode(pattern)]).fetchone() for pattern in patterns}
     return [_decode_exclusion(pattern, *row) if row else Exclusion(pattern) for pattern, row in rows.items()]
 
@@ -91,7 +91,7 @@ def save_exclusions(directory: Path, exclusions: Sequence[Exclusion]) -> None:
     """Stores what a complete walk has learned about those of `exclusions` that are in the text file."""
     if not _parse_lines(directory)[0]:
         return
-    query = """UPDATE exclusions SET denial_time = ?, may_have_character_class = ?, roots = ?, forms = ?,
+    query = """UPDATE exclusions SET scan_time = ?, denial_time = ?, may_have_character_class = ?, roots = ?, forms = ?,
         identities = ?, traits = ?, name_traits = ?, other_identities = ? WHERE NOT is_lifted AND pattern = ?"""
     with _open_database(directory, is_writable=True) as database:
         _insert_lines(database, directory)
@@ -99,7 +99,7 @@ def save_exclusions(directory: Path, exclusions: Sequence[Exclusion]) -> None:
             texts = [json.dumps(sorted(values)) for values in (item.roots, item.forms)]
             hash_sets = (item.identities, item.traits, item.name_traits, item.other_identities)
             blobs = [numpy.fromiter(values, "<i8").tobytes() for values in hash_sets]
-            numbers = [item.denial_time, item.may_have_character_class]
+            numbers = [item.scan_time, item.denial_time, item.may_have_character_class]
             database.execute(query, [*numbers, *texts, *blobs, os.fsencode(item.pattern)])
 
 
@@ -113,6 +113,7 @@ def _decode_exclusion(
     denial_time: int,
     other_identities: bytes,
     may_have_character_class: int,
+    scan_time: int,
 ) -> Exclusion:
     return Exclusion(
         pattern,
@@ -124,6 +125,7 @@ def _decode_exclusion(
         denial_time=denial_time,
         other_identities=set(numpy.frombuffer(other_identities, "<i8").tolist()),
         may_have_character_class=bool(may_have_character_class),
+        scan_time=scan_time,
     )
 
 

@@ -24,6 +24,7 @@ class Exclusion:
         denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
         other_identities: With `denial_time`, the identities and path identities of all that it has not covered.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
+        scan_time: The start of the last scan that saw one of its files, in nanoseconds.
     """
 
     pattern: str
@@ -35,6 +36,7 @@ class Exclusion:
     denial_time: int = 0
     other_identities: set[int] = dataclasses.field(default_factory=set)
     may_have_character_class: bool = False
+    scan_time: int = 0
 
 
 def compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:

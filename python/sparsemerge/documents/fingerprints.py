@@ -104,9 +104,9 @@ def compute_covered_marker(real_root: str, real_path: str) -> int:
     return _compute_hash(("covered", real_path.removeprefix(f"{real_root}/")))
 
 
-def compute_version_identity(path_identity: int, trait: int) -> int:
-    """Records that the covered file at a path has had `trait`. Both arguments are hashes already."""
-    return path_identity ^ trait
+def compute_version_identity(identity: int, trait: int) -> int:
+    """Records that the covered file or path with `identity` has had `trait`. Both arguments are hashes already."""
+    return identity ^ trait
 
 
 def compute_state_hash(real_path: str, fingerprints: Fingerprints) -> int:

@@ -69,9 +69,11 @@ MAXIMUM_LINK_COUNT = 40  # As in Linux.
 PROGRESS_INTERVAL_SECONDS = 10
 # A file that is created after a scan has begun can have a birth time this much earlier.
 TIMESTAMP_RESOLUTION_NANOSECONDS = 2 * 10**9
+# The kernel takes the times of files from a clock that advances only at each timer interrupt.
+CLOCK_LAG_NANOSECONDS = 10**8
 
 Result = TypeVar("Result")
-Link = tuple[str, str]  # Its path, and the real path of its target.
+Link = tuple[str, str]  # A path through a symbolic link, and its real path.
 
 
 @dataclasses.dataclass
@@ -88,7 +90,6 @@ class _Entry:
     route: str
     real_path: str
     is_directory: bool = False
-    is_link: bool = False
     fingerprints: Fingerprints | None = None
     matches: set[Exclusion] = dataclasses.field(default_factory=set)
     covers: set[Exclusion] = dataclasses.field(default_factory=set)
@@ -149,10 +150,12 @@ def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is
     return FileSelection(walker, is_review)
 
 
-def iterate_links(root: Path, own_directory: Path) -> Iterator[Link | None]:
-    """Yields each symbolic link below `root`, and None for each other entry, so that a caller can end the walk."""
-    entries = _Walker(root, [], own_directory).walk_entries(visits_all_routes=False)
-    return ((entry.route, entry.real_path) if entry.is_link else None for entry in entries)
+def iterate_links(root: Path, patterns: Sequence[str], own_directory: Path) -> Iterator[Link | None]:
+    """Yields each file that `patterns` cover through a link. None for other entries lets a caller end the walk."""
+    walker = _Walker(root, load_exclusions(own_directory, patterns), own_directory)
+    for entry in walker.walk_entries(visits_all_routes=True, lists_all_files=False):
+        is_covered_file = entry.covers and entry.fingerprints and not entry.is_directory
+        yield (entry.route, entry.real_path) if is_covered_file and entry.route != entry.real_path else None
 
 
 def resolve_data_directory(root: Path) -> str:
@@ -210,6 +213,7 @@ class _Walker:
         self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
         self._checked_states = numpy.empty(0, numpy.int64)  # Sorted. Of the files that find_covered_files has compared.
         self._has_new_paths = False
+        self._root_covers = set[Exclusion]()
         for exclusion in exclusions:
             self._add_covers(exclusion.identities, {exclusion})
 
@@ -257,6 +261,7 @@ class _Walker:
         other_identities = array.array("q")  # Pairs of an identity and a path identity.
         snapshot_identities = collections.defaultdict[tuple[Exclusion, int], set[int]](set)  # The int is the device.
         other_devices, checked_states = set[int](), array.array("q")
+        scan_time = time.time_ns() - CLOCK_LAG_NANOSECONDS
         start_time = time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS
         suspects: list[tuple[_Entry, Fingerprints, tuple[int, ...], list[Exclusion]]] = []
         suspect_traits = set[int]().union(*known_traits.values(), *(item.name_traits for item in self._exclusions))
@@ -281,7 +286,9 @@ class _Walker:
                 if traits and not (entry.is_retained or entry.may_be_snapshot):
                     marker = compute_covered_marker(self._real_root, entry.real_path)
                     edits.add_covered_file(fingerprints, [*path_identities, marker], entry.covers)
-                    markers = [marker, *(compute_version_identity(marker, trait) for trait in fingerprints.traits)]
+                    keys = [marker, fingerprints.identity] if fingerprints.is_permanent else [marker]
+                    versions = itertools.product(keys, fingerprints.traits)
+                    markers = [marker, *itertools.starmap(compute_version_identity, versions)]
                 for exclusion in entry.covers:
                     key = (exclusion, fingerprints.device)
                     recorded = snapshot_identities[key] if entry.may_be_snapshot else exclusion.identities
@@ -375,6 +382,8 @@ class _Walker:
                 exclusion.denial_time = 0
             elif exclusion.roots:
                 logger.warning("--exclude %r no longer matches a path below %s", exclusion.pattern, self._root)
+            if covered_names[exclusion]:
+                exclusion.scan_time = scan_time
             if exclusion in denied:
                 exclusion.denial_time = start_time
                 exclusion.other_identities.update(other_identities)
@@ -389,10 +398,14 @@ class _Walker:
         location = f": in the command line, and in {path} by putting `{LIFTED_PREFIX}` before the old line"
         return [*errors.values(), *([_describe_unmatched(unmatched, self._root) + location] if unmatched else [])]
 
-    def walk_entries(self, visits_all_routes: bool) -> Iterator[_Entry]:
-        """With `visits_all_routes`, enters covered directories, and a directory again where other entries may match."""
+    def walk_entries(self, visits_all_routes: bool, lists_all_files: bool = True) -> Iterator[_Entry]:
+        """With `visits_all_routes`, enters covered directories, and a directory again where other entries may match.
+
+        Without `lists_all_files`, omits each regular file unless a link to one of its parents may cover it.
+        """
         root = _Entry(self._reported_root, self._real_root, self._real_root, is_directory=True)
         self._match_entry(root, self._root_steps, uses_current_root=False)
+        self._root_covers = root.covers
         if not self._root.is_dir():
             yield from filter(None, [self._create_entry(root, self._root.name, self._root.is_symlink(), False)])
             return
@@ -401,8 +414,8 @@ class _Walker:
         while pending:
             directory = pending.pop()
             key: object = directory.real_path
+            is_linked = directory.route != directory.real_path
             if visits_all_routes:
-                is_linked = directory.route != directory.real_path
                 key = (
                     key,
                     frozenset(directory.covers),
@@ -420,7 +433,10 @@ class _Walker:
                 yield dataclasses.replace(directory, problem=problem, is_denied=isinstance(error, PermissionError))
                 continue
             subdirectories = []
+            may_be_covered = is_linked and (directory.covers or self._remainders.get_remainders(directory.real_path))
             for is_directory, name, is_link in children:
+                if not (lists_all_files or may_be_covered or is_directory or is_link):
+                    continue
                 if is_link and directory.is_retained:  # It has been deleted or replaced, but its target has not.
                     continue
                 if entry := self._create_entry(directory, name, is_link, is_directory):
@@ -434,7 +450,7 @@ class _Walker:
         if (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name):
             return None
         location = _join_path(parent.real_path, name)
-        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory, is_link)
+        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory)
         entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
         try:
             if is_link:
@@ -532,7 +548,7 @@ class _Walker:
         path_identity = compute_path_identity(entry.real_path)
         exclusions = [
             exclusion
-            for exclusion in entry.covers - entry.matches
+            for exclusion in entry.covers - entry.matches - self._root_covers
             if fingerprints.is_permanent  # Otherwise an unrelated file can have reused a covered inode.
             or path_identity in exclusion.identities
             or not exclusion.traits.isdisjoint(fingerprints.traits)
