@@ -8,4 +8,6 @@
 
 **Fix.** It walks with the exclusions. It causes a scan only if a file that they cover through a new link has the device and inode of a used file.
 
+**Cost.** Each check loads `covered-files.sqlite`. Its walk of 10,000 local files without links takes 0.02 s of CPU instead of 0.05 to 0.08 s (three alternating runs).
+
 **Test.** `test_only_an_excluded_link_to_a_used_file_causes_a_scan`. It replaces a test that expected a scan at an unrelated link.
