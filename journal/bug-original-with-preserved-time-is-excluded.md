@@ -10,4 +10,8 @@
 
 **Cost.** `covered-files.sqlite` has the new column `scan_time`, still at the unreleased version 1. A copy is read if the edit precedes a scan that did not see it, as after a late synchronization.
 
+**Failed attempt.** An original that is newer than the last scan is still excluded. Removing the comparison of birth times fixed that, but a copy was then read
+if a move, a `chmod` or an export changed the covered file after it. A reported omission is the smaller fault, so the comparison stays.
+`test_original_that_is_newer_than_the_last_scan_is_read_after_it_replaces_an_excluded_file` and `test_copy_of_an_edit_that_is_synchronized_after_a_later_scan_is_not_read` are expected to fail.
+
 **Tests.** `test_original_with_a_preserved_time_is_read_after_it_replaces_a_backup` and `test_used_file_that_is_renamed_after_it_replaces_a_backup_is_read`.

@@ -319,3 +319,14 @@ def test_new_version_is_read_if_the_old_one_is_kept_in_an_excluded_directory(kee
     keep_version(ORIGINAL, f"data/Archive/{name}")
     Path(ORIGINAL).write_text("revised")
     assert scan_texts(adds_files=adds_files) == PUBLIC | {"revised"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy that preceded a chmod")
+def test_original_that_is_newer_than_the_last_scan_is_read_after_it_replaces_an_excluded_file():
+    write_files(SECRET)
+    scan_texts("Litigation")
+    write_files("draft.txt")
+    for source, target in [("draft.txt", "data/signed.txt"), ("data/signed.txt", SECRET)]:
+        wait_for_clock_tick()
+        shutil.copy2(source, target)
+    assert scan_texts() == PUBLIC | {"draft.txt"}
