@@ -8,7 +8,7 @@
 
 **Failed attempt.** The agent got its own session. Then [Ctrl-Z no longer paused it](bug-agent-outlasts-paused-trainer.md), and [Ctrl-C of a simulation took minutes](bug-simulator-stops-agents-slowly.md).
 
-**Fix.** With `--exit-with-stdin`, a second SIGTERM, SIGHUP and SIGPIPE do not end a process. Its parent's exit stops it, and the parent kills it after a timeout. A second Ctrl-C still ends it at once.
+**Fix.** With `--exit-with-stdin`, a second SIGTERM, SIGHUP and SIGPIPE do not end a process in the middle of its stop. Its parent kills it after a timeout. A second Ctrl-C still ends it at once.
 
 **Rejected** without an attempt: closing the agent's input instead of sending SIGTERM, because the trainer's forked processes share that pipe.
 

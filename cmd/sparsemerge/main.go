@@ -100,7 +100,10 @@ func reduceHeapGrowth(*cobra.Command, []string) {
 // The parent sends SIGTERM after a signal that both processes may have received, and SIGKILL after its own timeout.
 // So a second SIGTERM, a closed terminal or a closed output pipe must not end the process in the middle of its stop.
 func withStdinCancellation(ctx context.Context) context.Context {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, the parent continues.
+		ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGPIPE)
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -217,5 +218,19 @@ func TestSignalsDoNotInterruptTheStopOfASupervisedAgent(t *testing.T) {
 	waitUntil(t, "the agent has exited", func() bool {
 		return errors.Join(m.agent.SendSignal(syscall.SIGTERM), m.agent.SendSignal(syscall.SIGHUP)) != nil && !m.agent.IsRunning()
 	})
+	require.True(t, m.agent.GetExitState().Success(), "%v", m.agent.GetExitState())
+}
+
+// A closed terminal resumes a paused agent while the exiting trainer still has its locks, but checks no contracts.
+func TestHangupStopsASupervisedAgent(t *testing.T) {
+	t.Parallel()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP) // Otherwise the agent inherits the disposition of a test under nohup.
+	defer signal.Stop(hangups)
+	m := startCluster(t).joinMember("firm", "")
+	m.startAgent()
+	m.waitForStatus("the agent serves requests", func(member.Status) bool { return true })
+	require.NoError(t, m.agent.SendSignal(syscall.SIGHUP))
+	waitUntil(t, "the agent has exited", func() bool { return !m.agent.IsRunning() })
 	require.True(t, m.agent.GetExitState().Success(), "%v", m.agent.GetExitState())
 }

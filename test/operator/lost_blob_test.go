@@ -29,15 +29,17 @@ func TestBlobThatEveryCoordinatorHasLostPreventsNoBackup(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(node.Directory, "data", "blobs", lost.String()[:1], lost.String())))
 	}
 	clustertest.StartNodes(t, c.cluster)
-	c.waitUntil(func(collector *assert.CollectT) {
+	checkWarning := func(collector *assert.CollectT) {
 		output, err := c.newCommand("cluster", "wait").CombinedOutput()
 		require.NoError(collector, err)
 		require.Contains(collector, string(output), "lost_blob_count=1")
-	})
+	}
+	c.waitUntil(checkWarning)
 	c.expectError(5, "lacks 1 blob(s) that every coordinator has lost", "cluster", "backup", "backup")
 
 	c.eraseCoordinators()
 	require.Equal(t, []digest.Digest{lost}, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").LostBlobs)
+	c.waitUntil(checkWarning)
 	c.runCommand("export", "actual", "--last")
 	require.Equal(t, c.readAdapter("expected"), c.readAdapter("actual"))
 }

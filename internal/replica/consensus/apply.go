@@ -70,6 +70,7 @@ type applyState struct {
 
 	// These decide when the next snapshot is due.
 	snapshotIndex   uint64
+	requestedIndex  uint64
 	blobBytes       int64
 	snapshotRunning bool
 }
@@ -119,8 +120,18 @@ func (c *Core) CompleteTask(task *Task) {
 		c.stepRaft(response)
 	}
 	c.completeReads()
-	if !applied.snapshotRunning && c.isSnapshotDue() {
-		applied.snapshotRunning = true
+	c.startDueSnapshot()
+}
+
+// RequestSnapshot makes a snapshot due that includes all applied entries.
+func (c *Core) RequestSnapshot() {
+	c.applied.requestedIndex = c.applied.position.Index
+	c.startDueSnapshot()
+}
+
+func (c *Core) startDueSnapshot() {
+	if !c.applied.snapshotRunning && c.isSnapshotDue() {
+		c.applied.snapshotRunning = true
 		c.output.Tasks = append(c.output.Tasks, &Task{snapshot: true})
 	}
 }
@@ -132,7 +143,7 @@ func (c *Core) isSnapshotDue() bool {
 	return applied.position.Index > max(applied.snapshotIndex, applied.restoredIndex) &&
 		(applied.position.Index-applied.snapshotIndex >= c.config.SnapshotEntryCount ||
 			applied.blobBytes >= c.config.SnapshotBlobBytes ||
-			applied.membership.Index > applied.snapshotIndex)
+			max(applied.membership.Index, applied.requestedIndex) > applied.snapshotIndex)
 }
 
 func (c *Core) queueCompaction(task *Task) {
