@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -12,7 +13,30 @@ import (
 // backupIdleTimeout is how long the blobs of an interrupted backup are kept.
 const backupIdleTimeout = 5 * time.Minute
 
-func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
+// decidedResultTimeout bounds the delay of a backup from a cluster that cannot write.
+const decidedResultTimeout = 2 * time.Second
+
+// recordDecidedResult makes a result final if it awaits no report. A restore cannot tell whether a member change after
+// the backup preceded the result.
+func (c *coordinator) recordDecidedResult(ctx context.Context) error {
+	var decidedRun *protocol.RunID
+	c.machine.readState(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && state.IsResultPending(run) && run.Losses.Votes != nil {
+			if awaited, _ := run.ListAwaitedVoters(); len(awaited) == 0 {
+				decidedRun = new(run.ID)
+			}
+		}
+	})
+	if decidedRun == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, decidedResultTimeout)
+	defer cancel()
+	return c.recordResult(ctx, *decidedRun)
+}
+
+func (c *coordinator) handleBackup(call *apiCall) (_ any, err error) {
+	_ = c.recordDecidedResult(call.request.Context()) // Full disks must not prevent a backup.
 	var backup protocol.Backup
 	c.machine.readState(func(state *round.State) {
 		// Pinning under the state's lock precedes any command that could drop these blobs.

@@ -48,3 +48,37 @@ func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, status.Members[0].CountRefusals(), "the member could not know of the restore")
 }
+
+func TestRevocationAfterTheResultDoesNotChangeTheRestoredResult(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 1, func(settings *protocol.RunSettings) { settings.Rounds = 1 })
+	ctx, member, backupDirectory := f.getContext(), f.members[0], filepath.Join(t.TempDir(), "backup")
+	operator := f.cluster.Operator
+	f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, 1), 10, 1), protocol.OutcomeSaved)
+	for tag := ""; ; {
+		view, err := member.PollView(ctx, tag, protocol.ReadinessPreparing)
+		require.NoError(t, err)
+		if tag = view.Tag; view.RunState == protocol.RunFinished {
+			break
+		}
+	}
+	require.NoError(t, member.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 1, Loss: 9, BaseLoss: 3}))
+	_, err := operator.CreateBackup(ctx, backupDirectory, 0)
+	require.NoError(t, err)
+	expected, err := operator.Client.WaitForResult(ctx, f.run)
+	require.NoError(t, err)
+	require.Zero(t, expected.Version)
+	_, err = operator.ChangeMember(ctx, protocol.MemberChange{Name: "firm 0", Action: protocol.ActionRevoke})
+	require.NoError(t, err)
+	for _, node := range f.cluster.Coordinators {
+		node.KillProcess()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
+	}
+	clustertest.StartNodes(t, f.cluster)
+	_, err = operator.RestoreBackup(ctx, backupDirectory)
+	require.NoError(t, err)
+	actual, err := operator.Client.WaitForResult(ctx, f.run)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -207,6 +207,12 @@ def test_number_in_the_struck_last_line_is_read(line_spacing):
     assert extract_pdf_text(create_pdf(operators)).text.split() == ["Rent", "45"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="counts as a number in the last line")
+def test_page_number_beside_struck_words_close_to_the_body_is_skipped():
+    operators = draw_redline("Rent", top=63) + draw_redline("|Draft two| 1", left=460, top=40)
+    assert extract_pdf_text(create_pdf(operators)).text == "Rent"
+
+
 def test_strike_of_a_table_row_with_empty_cells_is_no_border():
     rules = draw_rule(56, 196) + draw_rule(197.5, 240) + draw_rule(241.5, 400)
     assert extract_pdf_text(create_pdf(KEPT_LINE + draw_lines("secret", left=199) + rules)).text == "Rent"

@@ -89,6 +89,22 @@ def test_documents_keep_their_sides_when_they_get_the_same_long_terms(old_terms)
         assert expected and scan_held_out_paths() == expected
 
 
+@pytest.mark.parametrize(("has_contract_field", "appended_word_count"), [(True, 1500), (False, 15000)])
+def test_extended_document_keeps_its_side_without_a_similar_sketch(has_contract_field, appended_word_count):
+    def scan_held_out_paths(suffix):
+        for index, text in enumerate(TEXTS):
+            record = {"text": text + suffix} | ({"contract": str(index)} if has_contract_field else {})
+            Path(f"data/{index}.jsonl").write_text(json.dumps(record))
+        with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+            corpus.scan_files(Path("data"))
+            query = """SELECT path FROM files JOIN copies ON file = files.id
+                JOIN contracts ON contracts.id = contract WHERE is_held_out"""
+            return set(corpus._database.execute(query))
+
+    expected = scan_held_out_paths("")
+    assert expected and scan_held_out_paths(f" {generate_text(1001, appended_word_count)}") == expected
+
+
 @pytest.mark.parametrize("is_held_out", [False, True])
 def test_drafts_of_a_retained_contract_ignore_a_less_similar_removed_one(is_held_out):
     replace_contracts(TEXTS)
@@ -188,4 +204,14 @@ def test_draft_inherits_the_side_of_a_contract_that_an_earlier_scan_removed():
     replace_contracts([TEXTS[min(expected[0])]], " retained")
     scan_sides()
     replace_contracts(TEXTS, " signed")
+    assert scan_sides() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new contract takes the side of its unit")
+def test_drafts_from_shared_forms_take_the_sides_of_their_retained_contracts():
+    texts = [f"{index} {generate_text(index, 62)} {generate_text(2000 + index // 30, 150)}" for index in range(600)]
+    replace_contracts(texts)
+    expected = scan_sides()
+    for index, text in enumerate(texts):
+        Path(f"data/{index} signed.txt").write_text(f"{text} signed")
     assert scan_sides() == expected

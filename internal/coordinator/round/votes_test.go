@@ -362,3 +362,21 @@ func (f *lossFixture) restoreWithRevocations(t *testing.T, members []*Member) pr
 	require.Nil(t, restored.ApplyCommand(&Command{Restore: restore}).Refusal)
 	return restored.GetLastRun().GetResult()
 }
+
+func TestRevocationAfterAnUndecidedResultDoesNotChangeItsRestore(t *testing.T) {
+	f := newLossFixture(FormatVersion, 7)
+	f.trainVersions(5, func(member, version uint32) float64 {
+		if member > 3 && version == 5 {
+			return 0
+		}
+		return computeHealthyLoss(member, version)
+	})
+	f.run.Ending = protocol.RunFinished
+	restored := f.restoreWithRevocations(t, f.state.Members[5:])
+	require.EqualValues(t, 4, f.finishRun(t).Version)
+	var err error
+	if restored.Version != 4 {
+		err = fmt.Errorf("the restored result is version %d, expected 4", restored.Version)
+	}
+	knownbug.ExpectFailure(t, "A restored result can differ from the delivered one", err)
+}

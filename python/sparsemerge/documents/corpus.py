@@ -31,6 +31,7 @@ from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.similarity import (
     MINIMUM_EDIT_SIMILARITY,
     MINIMUM_SIMILARITY,
+    compute_overlap,
     compute_similarity,
     compute_sketch,
     group_sketches,
@@ -393,18 +394,29 @@ class Corpus:
         # Without a signature, each scan reads the file again.
         query = "UPDATE files SET contract_count = ?, signature = ? WHERE id = ?"
         execute(query, [contract_count, None if linked_paths else signature, file_id])
-        new_sketch = old_sketch and self._get_document_sketch(encoded_path)[1]
-        similarity = compute_similarity(old_sketch, new_sketch) if new_sketch else 0
-        if similarity >= MINIMUM_EDIT_SIMILARITY:  # An edited document stays on its side.
+        if not old_id or contract_count != 1:
+            return
+        new_id, new_sketch = self._get_document_sketch(encoded_path)
+        similarity = compute_similarity(old_sketch, new_sketch) if old_sketch and new_sketch else 0
+        # An edited document stays on its side.
+        if similarity >= MINIMUM_EDIT_SIMILARITY or self._has_common_text(old_id, new_id):
             query = "UPDATE contracts SET is_held_out = ? WHERE id = ? AND is_held_out IS NULL"
             execute(query, [was_held_out, contract_id])
         if similarity >= MINIMUM_SIMILARITY:
             execute("UPDATE contracts SET is_edited = 1 WHERE id = ? AND id != ?", [old_id, contract_id])
 
+    def _has_common_text(self, old_id: int, new_id: int) -> bool:
+        """Compares two contracts exactly, which also works without a sketch and for very different lengths."""
+        query, texts = "SELECT objective, text FROM samples WHERE contract = ? ORDER BY rowid", []
+        for contract_id in (old_id, new_id):
+            rows = self._database.execute(query, [contract_id])
+            texts.append("".join(_get_compared_text(decode_record(objective, text)) for objective, text in rows))
+        return compute_overlap(*texts) >= MINIMUM_EDIT_SIMILARITY
+
     def _get_document_sketch(self, path: bytes) -> tuple[int, bytes]:
         """Returns the id and the sketch of the only contract at `path`, or 0 and an empty sketch."""
-        query = """SELECT contract, sketch FROM files JOIN copies ON file = id JOIN sketches USING (contract)
-            WHERE path = ? AND contract_count = 1"""
+        query = """SELECT contract, coalesce(sketch, x'') FROM files JOIN copies ON file = id
+            LEFT JOIN sketches USING (contract) WHERE path = ? AND contract_count = 1"""
         return self._database.execute(query, [path]).fetchone() or (0, b"")
 
     def _add_contract(self, indexed: _IndexedContract) -> int | None:

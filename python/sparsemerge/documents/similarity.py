@@ -37,6 +37,18 @@ INDEX_ENTRY = numpy.dtype([("sketch", "u1", SKETCH_LENGTH), ("previous", "i4", B
 
 def compute_sketch(text: str) -> bytes:
     """Returns a byte of the first shingle hash after each sample point. Letter case and punctuation are ignored."""
+    shingles = _hash_shingles(text)
+    ring = numpy.sort(MULTIPLIERS * shingles, axis=None)  # Several hashes per shingle equalize their probabilities.
+    return (ring.take(ring.searchsorted(SAMPLE_POINTS), mode="wrap") % 251).astype(numpy.uint8).tobytes()
+
+
+def compute_overlap(first_text: str, second_text: str) -> float:
+    """Returns the fraction of the shorter text's shingles that the longer one contains."""
+    shorter, longer = sorted((numpy.unique(_hash_shingles(text)) for text in (first_text, second_text)), key=len)
+    return float(numpy.isin(shorter, longer, assume_unique=True).mean())
+
+
+def _hash_shingles(text: str) -> NDArray[numpy.uint32]:
     if not text.isascii():
         text = " ".join(UNSPACED_CHARACTER.split(unicodedata.normalize("NFKC", PUNCTUATION.sub(" ", text))))
     words = text.lower().encode().translate(PUNCTUATION_TO_SPACE).split() or [text.encode()]
@@ -46,8 +58,7 @@ def compute_sketch(text: str) -> bytes:
     for offset in range(width):
         shingles = (shingles + hashes[offset : offset + len(shingles)]) * MULTIPLIERS[offset]
         shingles ^= shingles >> 15
-    ring = numpy.sort(MULTIPLIERS * shingles, axis=None)  # Several hashes per shingle equalize their probabilities.
-    return (ring.take(ring.searchsorted(SAMPLE_POINTS), mode="wrap") % 251).astype(numpy.uint8).tobytes()
+    return shingles
 
 
 def group_sketches(
