@@ -11,3 +11,4 @@
 **Cost.** Each check loads `covered-files.sqlite`. Its walk of 10,000 local files without links takes 0.02 s of CPU instead of 0.05 to 0.08 s (three alternating runs).
 
 **Test.** `test_only_an_excluded_link_to_a_used_file_causes_a_scan`. It replaces a test that expected a scan at an unrelated link.
+Another independent model found that it no longer checked the renewal of the links at a scan, and restored that in `test_link_causes_one_scan_even_if_its_target_stays_in_the_corpus`.

@@ -11,6 +11,7 @@ import pytest
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus
+from sparsemerge.documents import listing
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError
 
@@ -99,6 +100,16 @@ def test_scan_of_another_command_does_not_change_the_files_of_a_run(arguments):
     assert not (arguments.directory / "discard-residual").exists()
 
 
+def test_check_does_not_need_the_working_directory(arguments, tmp_path, monkeypatch):
+    (working_directory := tmp_path / "job").mkdir()
+    monkeypatch.chdir(working_directory)
+    arguments.exclude = ["lease.txt"]
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        working_directory.rmdir()
+        monitor.check_contracts()
+        assert not (arguments.directory / "scan-pending").exists()
+
+
 def test_hold_begins_when_the_monitor_ends(arguments):
     with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
         pass
@@ -141,6 +152,27 @@ def test_new_link_withdraws_its_target_by_each_route(arguments, pattern, link_na
         assert list_texts(monitor._corpus) == {"lease", "record"}
 
 
+@pytest.mark.parametrize("is_link_new", [False, True])
+def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_link_new):
+    for directory in (archive := arguments.data.parent / "archive", arguments.data / "Litigation"):
+        directory.mkdir()
+    (archive / "claim.txt").write_text("claim")
+    arguments.exclude, link = ["Litigation"], arguments.data / "Litigation/archive"
+    if not is_link_new:
+        link.symlink_to(archive)
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        monitor.close()
+        if is_link_new:
+            link.symlink_to(archive)
+            monitor.check_contracts()
+        with mock.patch.object(listing, "compute_fingerprints", wraps=listing.compute_fingerprints) as compute_mock:
+            monitor.check_contracts()
+        assert mock.call(str(archive / "claim.txt")) not in compute_mock.call_args_list
+        (archive / "used.txt").symlink_to(arguments.data / "lease.txt")
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+
+
 def test_only_an_excluded_link_to_a_used_file_causes_a_scan(arguments):
     (arguments.data / "Litigation").mkdir()
     arguments.exclude = ["Litigation"]
@@ -163,6 +195,20 @@ def test_only_an_excluded_link_to_a_used_file_causes_a_scan(arguments):
         with pytest.raises(ContractWithdrawnError):
             monitor.check_contracts()
         monitor.end_scan()
+        for _ in range(2):
+            monitor.check_contracts()
+        assert scan_files.call_count == 1
+        assert not (arguments.directory / "scan-pending").exists()
+
+
+def test_link_causes_one_scan_even_if_its_target_stays_in_the_corpus(arguments):
+    (arguments.data / "Litigation").mkdir()
+    arguments.exclude = ["Litigation"]
+    with (
+        monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor,
+        mock.patch.object(Corpus, "scan_files") as scan_files,
+    ):
+        (arguments.data / "Litigation/used.txt").symlink_to("../lease.txt")
         for _ in range(2):
             monitor.check_contracts()
         assert scan_files.call_count == 1

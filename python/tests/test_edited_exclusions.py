@@ -224,6 +224,16 @@ def test_copy_of_an_edit_that_is_synchronized_after_a_later_scan_is_not_read():
     assert scan_texts() == PUBLIC
 
 
+def test_exported_form_with_the_size_and_time_of_a_covered_one_is_read(has_birth_times):
+    write_files(SECRET, ORIGINAL)
+    scan_texts("Litigation")
+    export_time = (int(time.time()) + 1) * 10**9
+    for path, text, tick_count in [(SECRET, "form 1", 1), (ORIGINAL, "form 2", 1), ("data/form.txt", "form 3", 2)]:
+        save_by_rename(path, text)
+        os.utime(path, ns=(export_time + tick_count * 4_000_000,) * 2)
+    assert scan_texts() == scan_texts() == PUBLIC | {"form 2", "form 3"}
+
+
 def test_reported_copy_does_not_stop_a_scan_after_the_covered_file_is_renamed():
     if not fingerprints.compute_fingerprints("data").is_permanent:
         pytest.skip("the file system reports no birth times")

@@ -39,7 +39,7 @@ def monitor_corpus(
     """
     hold.begin_scan()
     exclusions = list_exclusions(arguments)  # A pattern or link that is added during the scan must count as new.
-    links = set(_iterate_links(arguments, exclusions))
+    links = _list_links(arguments, exclusions)
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
         contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, links, hold)) as monitor,
@@ -51,10 +51,18 @@ def monitor_corpus(
         yield monitor
 
 
-def _iterate_links(arguments: argparse.Namespace, exclusions: list[str]) -> Iterator[Link | None]:
+def _list_links(arguments: argparse.Namespace, exclusions: list[str]) -> set[object]:
+    """Returns the files and the directories that `exclusions` cover through a link."""
+    directories = set[object]()
+    return directories.union(list(_iterate_links(arguments, exclusions, directories)))
+
+
+def _iterate_links(
+    arguments: argparse.Namespace, exclusions: list[str], listed_directories: set[object]
+) -> Iterator[Link | None]:
     """An exclusion also covers the targets of its links. Without `exclusions`, no link withdraws a contract."""
     if exclusions:
-        yield from iterate_links(arguments.data, exclusions, arguments.directory)
+        yield from iterate_links(arguments.data, exclusions, arguments.directory, listed_directories)
 
 
 def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
@@ -81,7 +89,7 @@ class CorpusMonitor:
         arguments: argparse.Namespace,
         corpus: Corpus,
         exclusions: list[str],
-        links: set[Link | None],
+        links: set[object],
         hold: UpdateHold,
     ) -> None:
         self._arguments = arguments
@@ -149,7 +157,7 @@ class CorpusMonitor:
     def _scan_files(self) -> None:
         # A deleted pattern applies until the next start, at which the agent detects a lost file.
         self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
-        self._links = set(_iterate_links(self._arguments, self._exclusions))
+        self._links = _list_links(self._arguments, self._exclusions)
         problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
         scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
         self.file_keys = self._corpus.list_file_keys()
@@ -164,13 +172,17 @@ class CorpusMonitor:
             logger.warning(message, len(paths), paths[0], problems_path)
 
     def _iterate_link_checks(self, corpus: Corpus) -> Iterator[bool]:
-        """Yields True if an exclusion covers a used file through a new link, and False at each other step."""
-        new_links = set[Link]()
-        for link in _iterate_links(self._arguments, self._exclusions):
+        """Yields True if an exclusion covers a used file through a new link, and False at each other step.
+
+        The regular files of a linked directory are compared once. A used file that enters it gets a new signature.
+        """
+        new_links, known_links = set[Link](), self._links.copy()
+        for link in _iterate_links(self._arguments, self._exclusions, known_links):
             new_links.update([link] if link and link not in self._links else [])
             yield False
         if inodes := set(_iterate_inodes(real_path for _, real_path in new_links)):
             yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
+        self._links = known_links  # _find_change does not continue after True.
 
     def _find_change(self, corpus: Corpus) -> bool:
         for is_changed in itertools.chain(corpus.iterate_file_checks(), self._iterate_link_checks(corpus)):

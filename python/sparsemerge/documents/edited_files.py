@@ -23,7 +23,7 @@ class EditTracker:
         self._time_limits = collections.defaultdict[int, dict[Exclusion, tuple[int, int]]](dict)
         # Rows of a trait, two identities, a modification time, a change time and a birth time.
         self._other_files = array.array("q")
-        self._other_times = array.array("q")  # Pairs of a modification time and the trait that includes it.
+        self._other_times = array.array("q")  # Rows of a modification time, a size and their trait.
         self._edited_paths = {exclusion: set[int]() for exclusion in exclusions}
 
     def add_covered_file(
@@ -47,7 +47,7 @@ class EditTracker:
         times = (fingerprints.modification_time, fingerprints.change_time, birth_time)
         times_in_range = [max(-(2**63), min(value, 2**63 - 1)) for value in times]
         if fingerprints.traits:
-            self._other_times.extend([times_in_range[0], fingerprints.traits[1]])
+            self._other_times.extend([times_in_range[0], fingerprints.size, fingerprints.traits[1]])
         for trait in fingerprints.traits[:2]:
             self._other_files.extend([trait, file_identity, path_identity, *times_in_range])
 
@@ -83,10 +83,16 @@ class EditTracker:
                     self._time_limits[trait][exclusion] = min(limits, self._time_limits[trait].get(exclusion, limits))
 
     def _find_ambiguous_traits(self) -> set[int]:
-        """Returns the new traits whose modification time is a whole second, or that of an unrelated file too."""
-        times, traits = numpy.frombuffer(self._other_times, numpy.int64).reshape(-1, 2).T
+        """Returns the new traits whose modification time is a whole second, or that of an unrelated file too.
+
+        For an unrelated file with the same size, as in an export of one form, the same or an adjacent second suffices.
+        """
+        times, sizes, traits = numpy.frombuffer(self._other_times, numpy.int64).reshape(-1, 3).T
         is_new = numpy.isin(traits, numpy.fromiter(self._time_limits, numpy.int64))
-        return set(traits[is_new & ((times % 10**9 == 0) | numpy.isin(times, times[~is_new]))].tolist())
+        keys = (sizes << 32) + times // 10**9
+        is_common_size = numpy.isin(keys, keys[~is_new, None] + [-1, 0, 1])
+        is_common_time = (times % 10**9 == 0) | numpy.isin(times, times[~is_new])
+        return set(traits[is_new & (is_common_size | is_common_time)].tolist())
 
     def _select_rows(self, column: int, values: Collection[int]) -> NDArray[numpy.int64]:
         rows = numpy.frombuffer(self._other_files, numpy.int64).reshape(-1, 6)

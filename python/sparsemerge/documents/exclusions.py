@@ -1,5 +1,6 @@
 """Matches paths against exclusion patterns, in which only * and ? are wildcards."""
 
+import contextlib
 import dataclasses
 import fnmatch
 import os
@@ -108,8 +109,9 @@ class PathMatcher:
         """The pattern may be relative to the root or to the working directory, or absolute."""
         normalized = os.path.normpath(exclusion.pattern.replace("\\", "/"))
         forms = {normalized, normalized.lstrip("/"), *exclusion.forms}
-        forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
-        forms.update(os.path.relpath(normalized, root) for root in self._roots)
+        with contextlib.suppress(FileNotFoundError):  # The working directory was deleted.
+            forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
+            forms.update(os.path.relpath(normalized, root) for root in self._roots)
         forms |= {form.replace("**/", "") for form in forms}
         return {spelling for form in forms for spelling in list_spellings(form)}
 

@@ -23,6 +23,7 @@ class Fingerprints:
         change_time: In nanoseconds. A move updates it.
         device: Differs in each snapshot, and can change with each mount.
         modification_time: In nanoseconds.
+        size: In bytes.
     """
 
     identity: int
@@ -31,6 +32,7 @@ class Fingerprints:
     change_time: int
     device: int
     modification_time: int
+    size: int
 
     @property
     def is_permanent(self) -> bool:
@@ -47,7 +49,9 @@ def compute_fingerprints(real_path: str) -> Fingerprints:
         traits += [] if birth_time else [(status.st_ino, name)]
     identity = _compute_hash((status.st_ino, birth_time or status.st_dev))
     trait_hashes = tuple(map(_compute_hash, traits))
-    return Fingerprints(identity, trait_hashes, birth_time, status.st_ctime_ns, status.st_dev, status.st_mtime_ns)
+    return Fingerprints(
+        identity, trait_hashes, birth_time, status.st_ctime_ns, status.st_dev, status.st_mtime_ns, status.st_size
+    )
 
 
 def compute_path_identity(real_path: str) -> int:

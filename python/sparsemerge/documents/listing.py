@@ -150,10 +150,15 @@ def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is
     return FileSelection(walker, is_review)
 
 
-def iterate_links(root: Path, patterns: Sequence[str], own_directory: Path) -> Iterator[Link | None]:
-    """Yields each file that `patterns` cover through a link. None for other entries lets a caller end the walk."""
+def iterate_links(
+    root: Path, patterns: Sequence[str], own_directory: Path, listed_directories: set[object]
+) -> Iterator[Link | None]:
+    """Yields each file that `patterns` cover through a link. None for other entries lets a caller end the walk.
+
+    Omits the regular files of `listed_directories`, and adds each directory whose regular files it yields.
+    """
     walker = _Walker(root, load_exclusions(own_directory, patterns), own_directory)
-    for entry in walker.walk_entries(visits_all_routes=True, lists_all_files=False):
+    for entry in walker.walk_entries(visits_all_routes=True, listed_directories=listed_directories):
         is_covered_file = entry.covers and entry.fingerprints and not entry.is_directory
         yield (entry.route, entry.real_path) if is_covered_file and entry.route != entry.real_path else None
 
@@ -398,10 +403,10 @@ class _Walker:
         location = f": in the command line, and in {path} by putting `{LIFTED_PREFIX}` before the old line"
         return [*errors.values(), *([_describe_unmatched(unmatched, self._root) + location] if unmatched else [])]
 
-    def walk_entries(self, visits_all_routes: bool, lists_all_files: bool = True) -> Iterator[_Entry]:
+    def walk_entries(self, visits_all_routes: bool, listed_directories: set[object] | None = None) -> Iterator[_Entry]:
         """With `visits_all_routes`, enters covered directories, and a directory again where other entries may match.
 
-        Without `lists_all_files`, omits each regular file unless a link to one of its parents may cover it.
+        With `listed_directories`, omits each regular file unless a link may cover it and its directory is new to them.
         """
         root = _Entry(self._reported_root, self._real_root, self._real_root, is_directory=True)
         self._match_entry(root, self._root_steps, uses_current_root=False)
@@ -433,9 +438,9 @@ class _Walker:
                 yield dataclasses.replace(directory, problem=problem, is_denied=isinstance(error, PermissionError))
                 continue
             subdirectories = []
-            may_be_covered = is_linked and (directory.covers or self._remainders.get_remainders(directory.real_path))
+            lists_files = listed_directories is None or self._add_linked_directory(directory, listed_directories)
             for is_directory, name, is_link in children:
-                if not (lists_all_files or may_be_covered or is_directory or is_link):
+                if not (lists_files or is_directory or is_link):
                     continue
                 if is_link and directory.is_retained:  # It has been deleted or replaced, but its target has not.
                     continue
@@ -444,6 +449,17 @@ class _Walker:
                     is_entered = not entry.problem or (entry.is_retained and entry.covers)
                     subdirectories += [entry] if is_directory and is_entered else []
             pending += reversed(subdirectories)
+
+    def _add_linked_directory(self, directory: _Entry, listed_directories: set[object]) -> bool:
+        """Adds `directory` if a link may cover its files. Returns whether it is new with its exclusions."""
+        remainders = [*self._remainders.get_remainders(directory.real_path), *((item, "") for item in directory.covers)]
+        if directory.route == directory.real_path or not (remainders and directory.fingerprints):
+            return False
+        patterns = frozenset((exclusion.pattern, remainder) for exclusion, remainder in remainders)
+        key = (directory.route, directory.real_path, directory.fingerprints.identity, patterns)
+        is_new = key not in listed_directories
+        listed_directories.add(key)
+        return is_new
 
     def _create_entry(self, parent: _Entry, name: str, is_link: bool, is_directory: bool) -> _Entry | None:
         """Returns None for what is neither read nor reported."""

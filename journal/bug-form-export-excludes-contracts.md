@@ -1,0 +1,13 @@
+# An export of forms with one size excluded ordinary contracts
+
+**Found by** an independent model that checked the corrections of the exclusions, and that wrote the fix. No release has this bug.
+
+**How it showed.** After two more exports, as few as 547 of 595 contracts were read.
+
+**Cause.** All files of one clock tick had the size and time of an edited excluded file, so none counted as the unrelated file that makes this trait ambiguous.
+
+**Fix.** An unrelated file with that size in the same or an adjacent second also does.
+
+**Cost.** A renamed copy of such an edit is read.
+
+**Test.** `test_exported_form_with_the_size_and_time_of_a_covered_one_is_read`.
