@@ -8,4 +8,7 @@
 
 **Fix.** With the finder's patch, the shingles of the two texts are compared exactly if the sketches show no edit. Its time was not measured.
 
-**Test.** `test_extended_document_keeps_its_side_without_a_similar_sketch`.
+**Failed attempt.** At first an overlap of 3% sufficed. Another independent model showed that renumbered files with a common heading or prompt then took the sides of their paths.
+With its patch, the overlap must be 55%, and a record with another `"contract"` value is no edit.
+
+**Tests.** `test_extended_document_keeps_its_side_without_a_similar_sketch`, and the two tests of renumbered files that follow it.

@@ -10,4 +10,6 @@
 
 **Cost.** A renamed copy of such an edit is read.
 
-**Test.** `test_exported_form_with_the_size_and_time_of_a_covered_one_is_read`.
+**Failed attempt.** At first a second copy under the covered file's own name counted as unrelated, so that the renamed one was read. Another independent model found and fixed that.
+
+**Tests.** `test_exported_form_with_the_size_and_time_of_a_covered_one_is_read` and `test_copy_with_the_same_name_does_not_reveal_a_renamed_copy`.

@@ -10,7 +10,7 @@
 
 **Cost.** A revocation after such a backup no longer changes the result.
 
-**Still open.** Undecided votes. Finalizing before the member changes and after them were both tried, and each is wrong for one order of events.
+**Still open.** Undecided votes, and, as another independent model showed, a backup with full disks or during a rolling upgrade. Finalizing before the member changes and after them were both tried, and each is wrong for one order of events.
 `TestRevocationAfterAnUndecidedResultDoesNotChangeItsRestore` is expected to fail.
 
 **Test.** `TestRevocationAfterTheResultDoesNotChangeTheRestoredResult`.

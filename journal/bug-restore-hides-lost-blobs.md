@@ -6,8 +6,13 @@
 
 **Cause.** A replica tracks only the blobs that its log and its snapshot list, and the restore's entry cannot list a lost one. So the warning waited for the next periodic snapshot.
 
-**Fix.** The replica that serves such a restore takes a snapshot at once. The others still report the loss at their next one.
+**Failed attempt.** The replica that served the restore took a snapshot at once. Another independent model showed that only this replica then kept a copy that the operator added.
+An erased coordinator also did not recover while one of five was down, because it installs a snapshot without a blob only after every peer has answered.
+
+**Fix.** With that model's patch, every replica pins and repairs the blobs of a restored state until its next snapshot lists them.
+
+**Limit.** By reading, that wait for every peer applies again from that snapshot on, as with any lost blob.
 
 **Rejected** without an attempt: counting the lost blobs only in `status`. The collector would delete a copy that the operator adds, because nothing would refer to it.
 
-**Test.** `TestBlobThatEveryCoordinatorHasLostPreventsNoBackup` now also expects the warning after the restore.
+**Test.** `TestBlobThatEveryCoordinatorHasLostPreventsNoBackup` now also expects each coordinator's warning after the restore.

@@ -77,10 +77,5 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	restore := &round.Restore{
 		State: backup.State, MemberChanges: backup.MemberChanges, KeyRecords: backup.KeyRecords, RunSettings: backup.RunSettings, CommandCount: backup.CommandCount,
 	}
-	response, err := c.executeOperatorCommand(call, &round.Command{Restore: restore}, blobs...)
-	// The restore has succeeded even without the barrier. The next periodic snapshot then reveals the lost blobs.
-	if err == nil && len(backup.LostBlobs) > 0 && c.waitForBarrier(call.request.Context()) == nil {
-		c.node.RequestSnapshot()
-	}
-	return response, err
+	return c.executeOperatorCommand(call, &round.Command{Restore: restore}, blobs...)
 }

@@ -24,6 +24,8 @@ type machine struct {
 	// admissions signals that an update was saved, and enrolments that a member enrolled.
 	admissions, enrolments chan struct{}
 	addRevocations         func(protocol.Revocations)
+	// unlistedBlobs is used only by the goroutine that applies commands.
+	unlistedBlobs []digest.Digest
 }
 
 type progressKey struct {
@@ -45,6 +47,9 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 	}
 	m.mutex.Lock()
 	result := m.state.ApplyCommand(&command)
+	if command.Restore != nil {
+		m.unlistedBlobs = m.state.ListBlobs()
+	}
 	if command.RevokeCertificates != nil || command.Restore != nil {
 		m.addRevocations(m.state.Revocations)
 	}
@@ -68,6 +73,12 @@ func sendSignal(signals chan<- struct{}) {
 	case signals <- struct{}{}:
 	default:
 	}
+}
+
+// TakeUnlistedBlobs implements consensus.BlobReporter. The entry of a restore does not list the lost blobs.
+func (m *machine) TakeUnlistedBlobs() (names []digest.Digest) {
+	names, m.unlistedBlobs = m.unlistedBlobs, nil
+	return names
 }
 
 // TakeSnapshot implements replica.StateMachine.

@@ -144,11 +144,6 @@ func (n *Node) ReadBlob(ctx context.Context, name digest.Digest) ([]byte, error)
 	return readWithRepair(ctx, n, name, n.store.ReadBlob)
 }
 
-// RequestSnapshot makes this replica repair or report the blobs that its state needs and that no entry has listed.
-func (n *Node) RequestSnapshot() {
-	n.notifyCore(func() { n.core.RequestSnapshot() })
-}
-
 // OpenBlob is ReadBlob for a large blob. The caller must close the file.
 func (n *Node) OpenBlob(ctx context.Context, name digest.Digest) (*os.File, error) {
 	return readWithRepair(ctx, n, name, n.store.OpenFile)

@@ -234,6 +234,15 @@ def test_exported_form_with_the_size_and_time_of_a_covered_one_is_read(has_birth
     assert scan_texts() == scan_texts() == PUBLIC | {"form 2", "form 3"}
 
 
+def test_copy_with_the_same_name_does_not_reveal_a_renamed_copy(has_birth_times):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    Path(SECRET).write_text("revised")
+    shutil.copy2(SECRET, "data/b.txt")
+    os.utime(shutil.copy(SECRET, "data/secret.txt"), ns=(Path(SECRET).stat().st_mtime_ns + 50_000_000,) * 2)
+    assert scan_texts() == scan_texts() == PUBLIC
+
+
 def test_reported_copy_does_not_stop_a_scan_after_the_covered_file_is_renamed():
     if not fingerprints.compute_fingerprints("data").is_permanent:
         pytest.skip("the file system reports no birth times")

@@ -105,6 +105,35 @@ def test_extended_document_keeps_its_side_without_a_similar_sketch(has_contract_
     assert expected and scan_held_out_paths(f" {generate_text(1001, appended_word_count)}") == expected
 
 
+def test_renumbered_drafts_with_a_common_heading_keep_their_sides():
+    def scan_held_out_numbers():
+        with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+            corpus.scan_files(Path("data"))
+            passages = [corpus.get_record(key)["text"] for key in corpus.list_passages(True)]
+        return {passage.split()[0] for passage in passages if heading in passage}
+
+    heading, word_counts = generate_text(1002, 12), (100, 1200)  # Adjacent texts have dissimilar sketches.
+    texts = [f"{index} {heading} {generate_text(index, word_counts[index % 2])}" for index in range(120)]
+    replace_contracts(texts, layout="files")
+    expected = scan_held_out_numbers()
+    replace_contracts(texts[1:] + texts[:1], " signed", layout="files")
+    assert expected and scan_held_out_numbers() == expected
+
+
+@pytest.mark.parametrize("common_word_count", [10, 300])
+def test_renumbered_record_files_keep_each_contract_on_one_side(common_word_count):
+    def write_records(record_count):
+        for index in range(120 * record_count):
+            contract, clause = divmod(index, record_count)
+            text = f"{contract} {generate_text(1002, common_word_count)} {generate_text(4 * contract + clause, 60)}"
+            Path(f"data/{index}.jsonl").write_text(json.dumps({"text": text, "contract": str(contract)}))
+
+    write_records(3)
+    expected = scan_sides()
+    write_records(4)
+    assert expected[1] and scan_sides() == expected
+
+
 @pytest.mark.parametrize("is_held_out", [False, True])
 def test_drafts_of_a_retained_contract_ignore_a_less_similar_removed_one(is_held_out):
     replace_contracts(TEXTS)

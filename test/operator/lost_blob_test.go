@@ -3,6 +3,7 @@ package operator_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -40,6 +41,11 @@ func TestBlobThatEveryCoordinatorHasLostPreventsNoBackup(t *testing.T) {
 	c.eraseCoordinators()
 	require.Equal(t, []digest.Digest{lost}, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").LostBlobs)
 	c.waitUntil(checkWarning)
+	c.waitUntil(func(collector *assert.CollectT) {
+		output, err := c.newCommand("status").CombinedOutput()
+		require.NoError(collector, err)
+		require.Equal(collector, len(c.cluster.Coordinators), strings.Count(string(output), "lacks 1 blobs"))
+	})
 	c.runCommand("export", "actual", "--last")
 	require.Equal(t, c.readAdapter("expected"), c.readAdapter("actual"))
 }

@@ -18,6 +18,12 @@ type StateMachine interface {
 	RestoreSnapshot(data []byte) error
 }
 
+// BlobReporter is a StateMachine with commands that add references to blobs that their entries do not list.
+type BlobReporter interface {
+	// TakeUnlistedBlobs returns the state's blobs if such a command was applied since the last call.
+	TakeUnlistedBlobs() []digest.Digest
+}
+
 // Task is work for the state machine: apply entries, restore a snapshot or take one.
 // It runs outside the Core, so that a slow state machine does not delay heartbeats.
 type Task struct {
@@ -53,6 +59,9 @@ func (t *Task) RunTask(machine StateMachine) (err error) {
 			t.values[index] = machine.ApplyCommand(proposal.Command)
 		}
 	}
+	if reporter, ok := machine.(BlobReporter); ok && len(t.entries) > 0 {
+		t.blobs = reporter.TakeUnlistedBlobs()
+	}
 	return nil
 }
 
@@ -68,9 +77,13 @@ type applyState struct {
 	// changeIndices are those of the configuration changes in the log since restoredIndex, applied or not.
 	changeIndices []uint64
 
+	// unlistedBlobs are pinned and repaired until a snapshot includes unlistedIndex.
+	unlistedBlobs   []digest.Digest
+	unlistedIndex   uint64
+	releaseUnlisted func()
+
 	// These decide when the next snapshot is due.
 	snapshotIndex   uint64
-	requestedIndex  uint64
 	blobBytes       int64
 	snapshotRunning bool
 }
@@ -81,6 +94,13 @@ func (s *applyState) getLastChangeIndex() uint64 {
 		return 0
 	}
 	return s.changeIndices[len(s.changeIndices)-1]
+}
+
+func (s *applyState) releaseUnlistedBlobs() {
+	if s.releaseUnlisted != nil {
+		s.releaseUnlisted()
+	}
+	s.unlistedBlobs, s.releaseUnlisted = nil, nil
 }
 
 // CompleteTask reports that task has run without error.
@@ -113,6 +133,12 @@ func (c *Core) CompleteTask(task *Task) {
 			c.replyToOrigin(proposal, RemoteResult{Value: task.values[index]})
 		}
 	}
+	if len(task.entries) > 0 && len(task.blobs) > 0 {
+		release := c.config.Blobs.PinBlobs(task.blobs...)
+		applied.releaseUnlistedBlobs()
+		applied.unlistedBlobs, applied.unlistedIndex, applied.releaseUnlisted = task.blobs, applied.position.Index, release
+		c.scheduleRepairs(task.blobs)
+	}
 	if c.formation.own.ID != formationID {
 		c.storage.next.required = true // persists the commit index, from which the next start derives the formation
 	}
@@ -120,18 +146,8 @@ func (c *Core) CompleteTask(task *Task) {
 		c.stepRaft(response)
 	}
 	c.completeReads()
-	c.startDueSnapshot()
-}
-
-// RequestSnapshot makes a snapshot due that includes all applied entries.
-func (c *Core) RequestSnapshot() {
-	c.applied.requestedIndex = c.applied.position.Index
-	c.startDueSnapshot()
-}
-
-func (c *Core) startDueSnapshot() {
-	if !c.applied.snapshotRunning && c.isSnapshotDue() {
-		c.applied.snapshotRunning = true
+	if !applied.snapshotRunning && c.isSnapshotDue() {
+		applied.snapshotRunning = true
 		c.output.Tasks = append(c.output.Tasks, &Task{snapshot: true})
 	}
 }
@@ -143,7 +159,7 @@ func (c *Core) isSnapshotDue() bool {
 	return applied.position.Index > max(applied.snapshotIndex, applied.restoredIndex) &&
 		(applied.position.Index-applied.snapshotIndex >= c.config.SnapshotEntryCount ||
 			applied.blobBytes >= c.config.SnapshotBlobBytes ||
-			max(applied.membership.Index, applied.requestedIndex) > applied.snapshotIndex)
+			applied.membership.Index > applied.snapshotIndex)
 }
 
 func (c *Core) queueCompaction(task *Task) {

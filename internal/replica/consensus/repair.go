@@ -42,7 +42,7 @@ func (c *Core) ReportMissingBlob(name digest.Digest) {
 }
 
 func (c *Core) listReferencedBlobs() []digest.Digest {
-	return slices.Concat(c.storage.snapshotBlobs, listEntryBlobs(c.config.Disk.listEntriesAfter(0)))
+	return slices.Concat(c.storage.snapshotBlobs, c.applied.unlistedBlobs, listEntryBlobs(c.config.Disk.listEntriesAfter(0)))
 }
 
 func (c *Core) scheduleRepairs(names []digest.Digest) {

@@ -163,6 +163,9 @@ func (c *Core) setDurableSnapshot(index uint64, names []digest.Digest, compacted
 	storage.snapshotIndex, storage.snapshotBlobs = index, names
 	storage.snapshotReferences = releaseReferences(storage.snapshotReferences, index-1)
 	storage.entryReferences = releaseReferences(storage.entryReferences, compactedIndex)
+	if index >= c.applied.unlistedIndex {
+		c.applied.releaseUnlistedBlobs()
+	}
 	c.scheduleRepairs(names)
 }
 

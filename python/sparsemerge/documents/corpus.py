@@ -406,12 +406,19 @@ class Corpus:
             execute("UPDATE contracts SET is_edited = 1 WHERE id = ? AND id != ?", [old_id, contract_id])
 
     def _has_common_text(self, old_id: int, new_id: int) -> bool:
-        """Compares two contracts exactly, which also works without a sketch and for very different lengths."""
+        """Reports whether one contract contains most of the other, even without a sketch or at very different lengths.
+
+        A record with another "contract" value is no edit, because it must get the side of its own group.
+        """
+        query = "SELECT nullif(group_key, digest) FROM contracts WHERE id = ?"
+        old_group, new_group = (self._database.execute(query, [item]).fetchone()[0] for item in (old_id, new_id))
+        if new_group not in {None, old_group}:
+            return False
         query, texts = "SELECT objective, text FROM samples WHERE contract = ? ORDER BY rowid", []
         for contract_id in (old_id, new_id):
             rows = self._database.execute(query, [contract_id])
             texts.append("".join(_get_compared_text(decode_record(objective, text)) for objective, text in rows))
-        return compute_overlap(*texts) >= MINIMUM_EDIT_SIMILARITY
+        return compute_overlap(*texts) >= MINIMUM_SIMILARITY
 
     def _get_document_sketch(self, path: bytes) -> tuple[int, bytes]:
         """Returns the id and the sketch of the only contract at `path`, or 0 and an empty sketch."""

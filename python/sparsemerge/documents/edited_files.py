@@ -23,7 +23,7 @@ class EditTracker:
         self._time_limits = collections.defaultdict[int, dict[Exclusion, tuple[int, int]]](dict)
         # Rows of a trait, two identities, a modification time, a change time and a birth time.
         self._other_files = array.array("q")
-        self._other_times = array.array("q")  # Rows of a modification time, a size and their trait.
+        self._other_times = array.array("q")  # Rows of a modification time, a size and two traits.
         self._edited_paths = {exclusion: set[int]() for exclusion in exclusions}
 
     def add_covered_file(
@@ -47,7 +47,7 @@ class EditTracker:
         times = (fingerprints.modification_time, fingerprints.change_time, birth_time)
         times_in_range = [max(-(2**63), min(value, 2**63 - 1)) for value in times]
         if fingerprints.traits:
-            self._other_times.extend([times_in_range[0], fingerprints.size, fingerprints.traits[1]])
+            self._other_times.extend([times_in_range[0], fingerprints.size, *fingerprints.traits[:2]])
         for trait in fingerprints.traits[:2]:
             self._other_files.extend([trait, file_identity, path_identity, *times_in_range])
 
@@ -87,10 +87,10 @@ class EditTracker:
 
         For an unrelated file with the same size, as in an export of one form, the same or an adjacent second suffices.
         """
-        times, sizes, traits = numpy.frombuffer(self._other_times, numpy.int64).reshape(-1, 3).T
-        is_new = numpy.isin(traits, numpy.fromiter(self._time_limits, numpy.int64))
+        times, sizes, name_traits, traits = numpy.frombuffer(self._other_times, numpy.int64).reshape(-1, 4).T
+        is_new, has_new_name = numpy.isin([traits, name_traits], numpy.fromiter(self._time_limits, numpy.int64))
         keys = (sizes << 32) + times // 10**9
-        is_common_size = numpy.isin(keys, keys[~is_new, None] + [-1, 0, 1])
+        is_common_size = numpy.isin(keys, keys[~(is_new | has_new_name), None] + [-1, 0, 1])
         is_common_time = (times % 10**9 == 0) | numpy.isin(times, times[~is_new])
         return set(traits[is_new & (is_common_size | is_common_time)].tolist())
 
