@@ -11,5 +11,6 @@
 **Cost.** A renamed copy of such an edit is read.
 
 **Failed attempt.** At first a second copy under the covered file's own name counted as unrelated, so that the renamed one was read. Another independent model found and fixed that.
+A third one showed that this excluded new forms that share their name with originals. With its patch, only a file whose name identifies a copy is not unrelated.
 
-**Tests.** `test_exported_form_with_the_size_and_time_of_a_covered_one_is_read` and `test_copy_with_the_same_name_does_not_reveal_a_renamed_copy`.
+**Tests.** `test_exported_form_with_the_size_and_time_of_a_covered_one_is_read`, its variant with one name, and `test_copy_with_the_same_name_does_not_reveal_a_renamed_copy`.

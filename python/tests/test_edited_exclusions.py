@@ -349,3 +349,14 @@ def test_original_that_is_newer_than_the_last_scan_is_read_after_it_replaces_an_
         wait_for_clock_tick()
         shutil.copy2(source, target)
     assert scan_texts() == PUBLIC | {"draft.txt"}
+
+
+def test_exported_form_with_the_name_size_and_time_of_a_covered_one_is_read(has_birth_times):
+    write_files(SECRET, existing := "data/Sales/secret.txt")
+    scan_texts("Litigation")
+    write_files(added := "data/Added/secret.txt")
+    export_time = (int(time.time()) + 1) * 10**9
+    for path, text, tick_count in [(SECRET, "form 1", 1), (added, "form 2", 1), (existing, "form 3", 2)]:
+        Path(path).write_text(text)  # Without birth times, a reused inode with the same name counts as a move.
+        os.utime(path, ns=(export_time + tick_count * 4_000_000,) * 2)
+    assert scan_texts() == scan_texts() == PUBLIC | {"form 2", "form 3"}

@@ -54,7 +54,7 @@ class EditTracker:
     def find_copied_traits(self) -> set[tuple[Exclusion, int]]:
         """Returns the new traits that other files have, unless one of those has been an original or is older."""
         copied_traits, original_traits = set[tuple[Exclusion, int]](), set[tuple[Exclusion, int]]()
-        for row in self._select_rows(0, self._time_limits.keys() - self._find_ambiguous_traits()):
+        for row in self._select_rows(0, self._time_limits.keys()):
             trait, *identities, modification_time, change_time, birth_time = row.tolist()
             markers = [compute_original_marker(identity) for identity in identities]
             for exclusion, (change_limit, birth_limit) in self._time_limits[trait].items():
@@ -62,7 +62,9 @@ class EditTracker:
                 is_older |= modification_time < exclusion.scan_time
                 is_original = is_older or not self._known_hashes[exclusion].isdisjoint(markers)
                 (original_traits if is_original else copied_traits).add((exclusion, trait))
-        return copied_traits - original_traits
+        copied_traits -= original_traits
+        ambiguous_traits = self._find_ambiguous_traits({trait for _, trait in copied_traits})
+        return {(exclusion, trait) for exclusion, trait in copied_traits if trait not in ambiguous_traits}
 
     def is_earlier_version(self, exclusion: Exclusion, trait: int) -> bool:
         """Reports whether `trait` has left the covered files since the last scan while its file has stayed."""
@@ -82,15 +84,16 @@ class EditTracker:
                     limits = (change_limit, fingerprints.modification_time)
                     self._time_limits[trait][exclusion] = min(limits, self._time_limits[trait].get(exclusion, limits))
 
-    def _find_ambiguous_traits(self) -> set[int]:
+    def _find_ambiguous_traits(self, copied_traits: set[int]) -> set[int]:
         """Returns the new traits whose modification time is a whole second, or that of an unrelated file too.
 
         For an unrelated file with the same size, as in an export of one form, the same or an adjacent second suffices.
         """
         times, sizes, name_traits, traits = numpy.frombuffer(self._other_times, numpy.int64).reshape(-1, 4).T
-        is_new, has_new_name = numpy.isin([traits, name_traits], numpy.fromiter(self._time_limits, numpy.int64))
+        is_new = numpy.isin(traits, numpy.fromiter(self._time_limits, numpy.int64))
+        has_copied_name = numpy.isin(name_traits, numpy.fromiter(copied_traits, numpy.int64))
         keys = (sizes << 32) + times // 10**9
-        is_common_size = numpy.isin(keys, keys[~(is_new | has_new_name), None] + [-1, 0, 1])
+        is_common_size = numpy.isin(keys, keys[~(is_new | has_copied_name), None] + [-1, 0, 1])
         is_common_time = (times % 10**9 == 0) | numpy.isin(times, times[~is_new])
         return set(traits[is_new & (is_common_size | is_common_time)].tolist())
 
