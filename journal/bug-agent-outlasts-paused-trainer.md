@@ -12,4 +12,4 @@
 docs/privacy.md says so. A heartbeat of the monitor was not attempted.
 
 **Test.** `test_agent_is_in_the_process_group_of_the_trainer_and_exits_with_it` replaces the test of the undone change, as the finder proposed.
-Another independent model found it, together with `TestSignalsDoNotInterruptTheStopOfASupervisedAgent`, at least as strict. No test covers SIGPIPE.
+Another independent model found it, together with `TestSignalsDoNotInterruptTheStopOfASupervisedAgent`, at least as strict. `TestClosedOutputPipeDoesNotKillASupervisedAgent` covers SIGPIPE.

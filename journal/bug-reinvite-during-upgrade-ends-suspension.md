@@ -12,7 +12,6 @@ The check is in the command because a coordinator of 0.4.0 may get the request. 
 
 **Cost.** One more request per reinvitation, and two before the upgrade. A suspended member's key can only be revoked meanwhile.
 
-**Not covered.** A suspension that starts between the check and the command. A revocation before the upgrade also still ends a suspension, and must not be refused.
-`TestSuspensionOutlastsARevocationBeforeTheUpgrade` is expected to fail for that.
+**Not covered.** A suspension that starts between the check and the command. A revocation before the upgrade must not be refused, and has [its own fix](bug-revocation-before-upgrade-ends-suspension.md).
 
 **Test.** `TestSuspendedMemberIsNotReinvitedDuringAnUpgrade`.

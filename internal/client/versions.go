@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/url"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -76,9 +77,16 @@ func (c *Client) OpenCoordinateMap(ctx context.Context, run protocol.RunID, spec
 
 // GetPlan returns the cheapest way to version for a holder of version *from, or of nothing if from is nil.
 func (c *Client) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	return c.requestPlan(ctx, run, version, from, url.Values{})
+}
+
+func (c *Client) requestPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32, query url.Values) (protocol.DownloadPlan, error) {
 	message := newRequest(protocol.RoutePlan, run, version)
 	if from != nil {
-		message.path += fmt.Sprintf("?from=%d", *from)
+		query.Set("from", fmt.Sprint(*from))
+	}
+	if len(query) > 0 {
+		message.path += "?" + query.Encode()
 	}
 	return callJSON[protocol.DownloadPlan](ctx, c, message, nil)
 }

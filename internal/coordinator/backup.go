@@ -10,7 +10,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// backupIdleTimeout is how long the blobs of an interrupted backup are kept.
+// backupIdleTimeout is how long the blobs of an interrupted backup or export are kept.
 const backupIdleTimeout = 5 * time.Minute
 
 // decidedResultTimeout bounds the delay of a backup from a cluster that cannot write.
@@ -39,9 +39,8 @@ func (c *coordinator) handleBackup(call *apiCall) (_ any, err error) {
 	_ = c.recordDecidedResult(call.request.Context()) // Full disks must not prevent a backup.
 	var backup protocol.Backup
 	c.machine.readState(func(state *round.State) {
-		// Pinning under the state's lock precedes any command that could drop these blobs.
 		backup.Blobs = state.ListBlobs()
-		c.backupLeases.addLease(backup.Blobs, backupIdleTimeout, c.node.GetStore().PinBlobs(backup.Blobs...))
+		c.leaseBlobs(backup.Blobs)
 		backup.State, err = state.EncodeSnapshot()
 	})
 	return backup, err

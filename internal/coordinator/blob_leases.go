@@ -8,7 +8,12 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// blobLeases keeps the blobs of backups in progress, which the state may no longer refer to.
+// leaseBlobs requires the state's lock, so that it precedes any command that could drop the blobs.
+func (c *coordinator) leaseBlobs(names []digest.Digest) {
+	c.backupLeases.addLease(names, backupIdleTimeout, c.node.GetStore().PinBlobs(names...))
+}
+
+// blobLeases keeps the blobs of backups and exports in progress, which the state may no longer refer to.
 type blobLeases struct {
 	mutex  sync.Mutex
 	leases []*blobLease // oldest first

@@ -87,7 +87,7 @@ func startRun(t *testing.T, memberCount int, adjust func(*protocol.RunSettings))
 	settings.TrainingSeconds = 60
 	adjust(&settings)
 	specification := protocol.Specification{
-		FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: parameterCount,
+		FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: parameterCount, AdapterConfig: []byte("{}"),
 		Tensors: []protocol.Tensor{{Name: "weight", Shape: []int{parameterCount}, DType: "F32"}},
 	}
 	f.run, err = f.cluster.Operator.CreateRun(f.getContext(), "test", settings, specification, make([]float32, parameterCount))

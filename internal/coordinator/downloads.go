@@ -126,6 +126,9 @@ func (c *coordinator) handlePlan(call *apiCall) (any, error) {
 	var plan protocol.DownloadPlan
 	err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
 		plan, err = run.PlanDownload(version, from)
+		if err == nil && call.peer.Role == identity.RoleOperator && call.request.URL.Query().Has(protocol.QueryLease) {
+			c.leaseBlobs(run.ListPlanBlobs(plan, version))
+		}
 		return err
 	})
 	return plan, err

@@ -25,25 +25,32 @@ func (p pathTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	return p.RoundTripper.RoundTrip(request)
 }
 
+// publishVersion completes the round of version with an update of the first member.
+func (f *fixture) publishVersion(version uint32) {
+	member := f.members[0]
+	f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, version), 10+int(version), 1), protocol.OutcomeSaved)
+	f.waitForRound(member, version+1)
+}
+
+// trainUntilExpired publishes the versions after newest until expiring is not retained, and returns the last one.
+func (f *fixture) trainUntilExpired(newest, expiring uint32) uint32 {
+	for {
+		newest++
+		f.publishVersion(newest)
+		if _, err := f.members[0].GetPlan(f.getContext(), f.run, expiring, nil); protocol.GetCode(err) == protocol.CodeGone {
+			return newest
+		}
+	}
+}
+
 func TestEvidenceIsCompleteIfItsVersionExpiresWhileOldManifestsAreDownloaded(t *testing.T) {
 	f := startRun(t, 1, func(settings *protocol.RunSettings) {
 		settings.Rounds, settings.CheckpointInterval, settings.VersionRetention = 10_000, 2, 2
 	})
-	member, version := f.members[0], uint32(0)
-	trainUntilExpired := func(expiring uint32) {
-		for {
-			version++
-			f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, version), 10, 1), protocol.OutcomeSaved)
-			f.waitForRound(member, version+1)
-			if _, err := member.GetPlan(f.getContext(), f.run, expiring, nil); protocol.GetCode(err) == protocol.CodeGone {
-				return
-			}
-		}
-	}
-	trainUntilExpired(1)
+	member, version := f.members[0], f.trainUntilExpired(0, 1)
 	options := evidence.ExportOptions{Run: f.run, Version: version, RoundCount: 1}
 	slow := f.connectMember(member.key, func(transport http.RoundTripper) http.RoundTripper {
-		return pathTransport{transport, protocol.RouteManifest.FormatPath(f.run, 1), sync.OnceFunc(func() { trainUntilExpired(options.Version) })}
+		return pathTransport{transport, protocol.RouteManifest.FormatPath(f.run, 1), sync.OnceFunc(func() { version = f.trainUntilExpired(version, version) })}
 	})
 	directory := t.TempDir()
 	index, err := evidence.ExportEvidence(f.getContext(), slow.Client, directory, options)
@@ -61,8 +68,7 @@ func TestEvidenceOfMoreRoundsThanAreRetainedCompletesWhileTheRunContinues(t *tes
 	member, version := f.members[0], uint32(0)
 	trainRound := func() {
 		version++
-		f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, version), 10, 1), protocol.OutcomeSaved)
-		f.waitForRound(member, version+1)
+		f.publishVersion(version)
 	}
 	for range versionCount {
 		trainRound()

@@ -11,6 +11,15 @@ import (
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
+func (f *fixture) eraseCoordinators() {
+	for _, node := range f.cluster.Coordinators {
+		node.KillProcess()
+		require.NoError(f, os.RemoveAll(node.DataDirectory))
+		require.NoError(f, os.RemoveAll(node.RuntimeDirectory))
+	}
+	clustertest.StartNodes(f.T, f.cluster)
+}
+
 func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 1, func(*protocol.RunSettings) {})
@@ -18,12 +27,7 @@ func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	update := f.signUpdate(member.key, f.createHeader(member, 1), 100, 1)
 	_, err := f.cluster.Operator.CreateBackup(ctx, backupDirectory, 0)
 	require.NoError(t, err)
-	for _, node := range f.cluster.Coordinators {
-		node.KillProcess()
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
-	}
-	clustertest.StartNodes(t, f.cluster)
+	f.eraseCoordinators()
 	_, err = f.cluster.Operator.RestoreBackup(ctx, backupDirectory)
 	require.NoError(t, err)
 
@@ -70,12 +74,7 @@ func TestRevocationAfterTheResultDoesNotChangeTheRestoredResult(t *testing.T) {
 	require.Zero(t, expected.Version)
 	_, err = operator.ChangeMember(ctx, protocol.MemberChange{Name: "firm 0", Action: protocol.ActionRevoke})
 	require.NoError(t, err)
-	for _, node := range f.cluster.Coordinators {
-		node.KillProcess()
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
-	}
-	clustertest.StartNodes(t, f.cluster)
+	f.eraseCoordinators()
 	_, err = operator.RestoreBackup(ctx, backupDirectory)
 	require.NoError(t, err)
 	actual, err := operator.Client.WaitForResult(ctx, f.run)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
 func (m *testMember) getJSON(path string, output any) error {
@@ -219,6 +221,21 @@ func TestSignalsDoNotInterruptTheStopOfASupervisedAgent(t *testing.T) {
 		return errors.Join(m.agent.SendSignal(syscall.SIGTERM), m.agent.SendSignal(syscall.SIGHUP)) != nil && !m.agent.IsRunning()
 	})
 	require.True(t, m.agent.GetExitState().Success(), "%v", m.agent.GetExitState())
+}
+
+func TestClosedOutputPipeDoesNotKillASupervisedAgent(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	agent := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "member", "agent", "--directory", m.directory, "--exit-with-stdin")
+	input, inputError := agent.StdinPipe()
+	output, outputError := agent.StderrPipe()
+	require.NoError(t, errors.Join(inputError, outputError, agent.Start()))
+	m.waitForStatus("the agent serves requests", func(member.Status) bool { return true })
+	require.NoError(t, output.Close())
+	cluster.createRun(func(*protocol.RunSettings) {})
+	m.trainRounds(1)
+	require.NoError(t, errors.Join(input.Close(), agent.Wait()))
 }
 
 // A closed terminal resumes a paused agent while the exiting trainer still has its locks, but checks no contracts.

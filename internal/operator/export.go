@@ -79,25 +79,26 @@ func (o *Operator) openRun(ctx context.Context, run protocol.RunID) (*runCopy, e
 	if err != nil {
 		return nil, err
 	}
-	version := adapter.Version{Specification: specification, Values: weights.Values}
-	if specification.HasCoordinateMap() {
-		if version.CoordinateMap, err = o.downloadCoordinateMap(ctx, run, specification); err != nil {
-			return nil, fmt.Errorf("download the coordinate map: %w", err)
-		}
-	}
-	return &runCopy{cluster: o.Client, version: version, weights: weights}, nil
+	return &runCopy{cluster: o.Client, version: adapter.Version{Specification: specification, Values: weights.Values}, weights: weights}, nil
 }
 
 // downloadVersion returns a verified version. The next call continues from its values.
 func (c *runCopy) downloadVersion(ctx context.Context, version uint32) (adapter.Version, error) {
-	if err := c.weights.SynchronizeVersion(ctx, c.cluster, version); err != nil {
+	if err := c.weights.SynchronizeVersion(ctx, client.LeasingSource{Client: c.cluster}, version); err != nil {
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
+	}
+	if c.version.Specification.HasCoordinateMap() && c.version.CoordinateMap == nil { // It never expires, so it is downloaded last.
+		coordinateMap, err := c.downloadCoordinateMap(ctx)
+		if err != nil {
+			return adapter.Version{}, fmt.Errorf("download the coordinate map: %w", err)
+		}
+		c.version.CoordinateMap = coordinateMap
 	}
 	return c.version, nil
 }
 
-func (o *Operator) downloadCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
-	content, err := o.Client.OpenCoordinateMap(ctx, run, specification)
+func (c *runCopy) downloadCoordinateMap(ctx context.Context) ([]byte, error) {
+	content, err := c.cluster.OpenCoordinateMap(ctx, c.weights.Run, c.version.Specification)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -33,8 +34,10 @@ type Invitation struct {
 
 // InviteMembers registers an invitation for every invitee, or for none.
 func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, options InvitationOptions) ([]Invitation, error) {
+	var suspensions []protocol.MemberChange
 	if options.Reinvite {
-		if err := o.checkReinvitation(ctx, invitees); err != nil {
+		var err error
+		if suspensions, err = o.checkReinvitation(ctx, invitees); err != nil {
 			return nil, err
 		}
 	}
@@ -64,24 +67,42 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 	} else if err != nil {
 		return nil, err
 	}
+	for _, suspension := range suspensions { // Nobody has the invitation yet, so the member cannot enrol in between.
+		if err := o.SendMemberChange(ctx, suspension); err != nil {
+			return nil, fmt.Errorf("the earlier keys and invitations are invalid, but the suspension of member %q is not confirmed; repeat the command: %w", suspension.Name, err)
+		}
+	}
 	return invitations, nil
 }
 
 // checkReinvitation refuses a suspended invitee until the upgrade is complete, because the earlier state format would end
 // the suspension. Other invitees are accepted, so that a stolen key can be replaced during an upgrade.
-func (o *Operator) checkReinvitation(ctx context.Context, invitees []Invitee) error {
-	if isUpgraded, err := o.Client.IsUpgraded(ctx); err != nil || isUpgraded {
-		return err
+// It returns the invitees' suspensions that only the records still have.
+func (o *Operator) checkReinvitation(ctx context.Context, invitees []Invitee) (suspensions []protocol.MemberChange, _ error) {
+	records, err := o.readRecords()
+	if err != nil {
+		return nil, err
+	}
+	overwritten := findOverwrittenSuspensions(records)
+	isUpgraded, err := o.Client.IsUpgraded(ctx)
+	if err != nil || (isUpgraded && len(overwritten) == 0) {
+		return nil, err
 	}
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, invitee := range invitees {
-		if member, err := findMember(status.Members, invitee.Name); err == nil && member.State == protocol.MemberSuspended {
-			return protocol.NewRefusal(protocol.CodeConflict, "member %q is suspended, and a reinvitation would end the suspension until every "+
+		member, _ := findMember(status.Members, invitee.Name) // The cluster refuses an unknown invitee.
+		suspension, isOverwritten := overwritten[invitee.Name]
+		isOverwritten = isOverwritten && (member.State == protocol.MemberRevoked || member.State == protocol.MemberInvited)
+		if !isUpgraded && (isOverwritten || member.State == protocol.MemberSuspended) {
+			return nil, protocol.NewRefusal(protocol.CodeConflict, "member %q is suspended, and a reinvitation would end the suspension until every "+
 				"coordinator runs the new release; complete the upgrade, and repeat the command", invitee.Name)
 		}
+		if isOverwritten {
+			suspensions = append(suspensions, suspension)
+		}
 	}
-	return nil
+	return suspensions, nil
 }

@@ -11,6 +11,9 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
+// revocationDelayLimit bounds the requests that precede a revocation.
+const revocationDelayLimit = 5 * time.Second
+
 // format1ScreeningReason matches the whole reason of each automatic suspension of state format 1, which has no SuspensionEnd.
 // Any other text, also one that quotes such a reason, is the operator's.
 var format1ScreeningReason = regexp.MustCompile(`^updates (were empty or nearly empty|repeated those of other members|opposed those of the other members)` +
@@ -97,4 +100,33 @@ func (s stateHeader) listUnrecordedRestrictions(records []memberRecord, backupTi
 		changes = append(changes, change)
 	}
 	return changes
+}
+
+// recordBeforeRevocation records the suspensions that a revocation would overwrite, as it does until the upgrade is complete.
+func (o *Operator) recordBeforeRevocation(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, revocationDelayLimit)
+	defer cancel()
+	if isUpgraded, err := o.Client.IsUpgraded(ctx); err != nil || isUpgraded {
+		return err
+	}
+	return o.recordRestrictions(ctx)
+}
+
+// findOverwrittenSuspensions returns, by member name, the suspensions that a revocation before the upgrade has removed from the state.
+func findOverwrittenSuspensions(records []memberRecord) map[string]protocol.MemberChange {
+	current, overwritten := map[string]protocol.MemberChange{}, map[string]protocol.MemberChange{}
+	for _, record := range records {
+		if !record.isRepeatable() {
+			continue
+		}
+		for _, change := range record.Changes {
+			if change.Action == protocol.ActionSuspend || change.Action == protocol.ActionReinstate {
+				current[change.Name] = change
+				delete(overwritten, change.Name)
+			} else if last := current[change.Name]; change.Action == protocol.ActionRevoke && record.Number == 0 && last.Action == protocol.ActionSuspend {
+				overwritten[change.Name] = last
+			}
+		}
+	}
+	return overwritten
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 const bulkBlobSize = 256 << 10
@@ -50,6 +51,21 @@ func TestSlowBlobLinksDoNotCountAsFailing(t *testing.T) {
 	for _, id := range followers {
 		require.Empty(t, cluster.getNode(id).GetStatus().FailingSources)
 	}
+}
+
+func TestLeaderOnASlowLinkIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, _ := cluster.findRoles()
+	cluster.replicas[leader].beforeBulkWrite.Store(new(func() error { time.Sleep(500 * time.Millisecond); return nil }))
+	require.NoError(t, cluster.submitBlob(leader, newRandomBlob(bulkBlobSize)))
+	err := errors.New("no follower reports the slow leader, so it does not step down")
+	for id := range cluster.replicas {
+		if len(cluster.getNode(id).GetStatus().FailingSources) > 0 {
+			err = nil
+		}
+	}
+	knownbug.ExpectFailure(t, "A leader on a slow link keeps leading", err)
 }
 
 func TestSourceThatWaitsForItsDiskDoesNotCountAsFailing(t *testing.T) {

@@ -111,9 +111,35 @@ func TestSuspensionOutlastsARevocationBeforeTheUpgrade(t *testing.T) {
 	c := startPreviousReleaseWithMember(t, "first")
 	c.runCommand("member", "suspend", "first")
 	c.runCommand("member", "revoke", "first")
+	c.expectError(4, "is suspended", "member", "invite", "first", "--reinvite")
 	c.upgradeOnlyCoordinator()
 	c.enrolMember("new-key", "first", "--reinvite")
-	knownbug.ExpectFailure(t, "`member revoke` ends a suspension until every coordinator has 0.5.0", c.checkFirstMemberState(protocol.MemberSuspended))
+	require.NoError(t, c.checkFirstMemberState(protocol.MemberSuspended))
+
+	c.runCommand("member", "reinstate", "first")
+	c.runCommand("member", "revoke", "first")
+	c.enrolMember("third-key", "first", "--reinvite")
+	require.NoError(t, c.checkFirstMemberState(protocol.MemberActive))
+}
+
+func TestUnrecordedSuspensionOutlastsARevocationBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startPreviousReleaseWithMember(t, "first")
+	c.changeWithoutRecord("first", protocol.ActionSuspend)
+	c.runCommand("member", "revoke", "first")
+	c.upgradeOnlyCoordinator()
+	c.enrolMember("new-key", "first", "--reinvite")
+	require.NoError(t, c.checkFirstMemberState(protocol.MemberSuspended))
+}
+
+func TestSuspensionOutlastsARevocationByThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c := startPreviousReleaseWithMember(t, "first")
+	c.changeWithoutRecord("first", protocol.ActionSuspend)
+	c.changeWithoutRecord("first", protocol.ActionRevoke)
+	c.upgradeOnlyCoordinator()
+	c.enrolMember("new-key", "first", "--reinvite")
+	knownbug.ExpectFailure(t, "`member revoke` of 0.4.0 or earlier ends a suspension", c.checkFirstMemberState(protocol.MemberSuspended))
 }
 
 func TestSuspensionThatARevocationEndedDoesNotReturnAfterARestore(t *testing.T) {

@@ -23,7 +23,7 @@ const (
 	RouteSpecification Route = "GET /v1/runs/{run}/specification"                 // Specification
 	RouteCoordinateMap Route = "GET /v1/runs/{run}/coordinate-map"                // bytes; supports Range
 	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]
-	RoutePlan          Route = "GET /v1/runs/{run}/versions/{version}/plan"       // ?from= -> DownloadPlan
+	RoutePlan          Route = "GET /v1/runs/{run}/versions/{version}/plan"       // ?from=&lease= -> DownloadPlan
 	RouteDelta         Route = "GET /v1/runs/{run}/versions/{version}/delta"      // bytes; supports Range
 	RouteCheckpoint    Route = "GET /v1/runs/{run}/versions/{version}/checkpoint" // bytes; supports Range
 )
