@@ -106,6 +106,9 @@ func countRemainingRounds(run *round.Run, roundSeconds float64) int {
 	if run.Settings.DurationSeconds == 0 {
 		return run.Settings.Rounds - run.TrainedRoundCount
 	}
+	if run.RepeatsLastRound() { // Private members have spent the rest of their budget on it.
+		return 1
+	}
 	leastCount := 1.0
 	if !run.Settings.PlannedClock {
 		roundSeconds = statistics.ComputeMedian(append(slices.Clone(run.RecentRoundTimes), protocol.ConvertSeconds(roundSeconds))).Seconds()

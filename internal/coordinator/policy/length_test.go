@@ -122,6 +122,20 @@ func TestPrivateRunCanBeExtendedOnlyBeforeItsLastRound(t *testing.T) {
 	require.Equal(t, protocol.RunFinished, c.run.GetState())
 }
 
+func TestEmptyLastRoundIsRepeatedAsTheLastAfterAChangeOfItsLength(t *testing.T) {
+	for durationSeconds, isLast := range map[float64]bool{60: true, 120: false} {
+		c := newConsortium(t, 6)
+		c.run.Settings.DurationSeconds, c.run.Settings.TrainingSeconds, c.run.Settings.PlannedClock = 60, 60, true
+		require.Equal(t, 1, c.openRound().Descriptor.RemainingRounds)
+		update := protocol.RunUpdate{Previous: c.run.Settings, Settings: c.run.Settings}
+		update.Settings.DurationSeconds, update.Settings.TrainingSeconds = durationSeconds, 20
+		require.Nil(t, c.state.ApplyCommand(&round.Command{UpdateRun: &round.UpdateRun{Update: update}}).Refusal)
+		c.publishAtDeadline()
+		require.EqualValues(t, 2, c.run.Round.Descriptor.Round)
+		require.Equal(t, isLast, c.run.Round.Descriptor.RemainingRounds == 1)
+	}
+}
+
 func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
 	c := newConsortium(t, 6)
 	c.openRound()

@@ -122,8 +122,13 @@ func (r *Run) hasOpenedLastRound() bool {
 	if r.Round != nil {
 		return r.Round.Descriptor.RemainingRounds == 1
 	}
+	return r.IsComplete() || r.RepeatsLastRound()
+}
+
+// RepeatsLastRound reports whether the next round replaces an empty one that was announced as the last.
+func (r *Run) RepeatsLastRound() bool {
 	wasRoundEmpty := r.LastPublication != nil && r.LastPublication.SavedCount == 0
-	return r.IsComplete() || (wasRoundEmpty && r.PlannedRoundCount == r.TrainedRoundCount+1)
+	return wasRoundEmpty && r.PlannedRoundCount == r.TrainedRoundCount+1
 }
 
 func refuseLowerMinimum(previous, next int, remedy string) error {
