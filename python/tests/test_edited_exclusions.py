@@ -254,7 +254,6 @@ def test_reported_copy_does_not_stop_a_scan_after_the_covered_file_is_renamed():
     assert scan_texts() == scan_texts() == PUBLIC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like the original of a new backup")
 def test_copy_of_a_covered_file_that_was_moved_and_saved_is_not_read():
     write_files("data/Litigation/Open/memo.txt")
     scan_texts("Litigation")
@@ -262,6 +261,88 @@ def test_copy_of_a_covered_file_that_was_moved_and_saved_is_not_read():
     save_by_rename(path, "revised")
     shutil.copy2(path, "data/Sales")
     assert scan_texts() == PUBLIC
+
+
+def save_and_copy_file(path, copy_file, target):
+    wait_for_clock_tick()
+    save_by_rename(path, "revised")
+    wait_for_clock_tick()
+    copy_file(path, target)
+
+
+@pytest.mark.parametrize(
+    ("directory", "copy_file", "name"),
+    [
+        ("Closed", shutil.copy, "memo.txt"),
+        ("Closed", shutil.copy2, "b.txt"),
+        ("New", shutil.copy, "memo.txt"),
+        ("New", shutil.copy2, "memo.txt"),
+        pytest.param(
+            *("New", shutil.copy2, "b.txt"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a rotating export"),
+        ),
+    ],
+)
+def test_copy_of_a_file_that_was_saved_in_another_directory_is_not_read(directory, copy_file, name, has_birth_times):
+    write_files(old_path := "data/Litigation/Open/memo.txt", "data/Litigation/Closed/other.txt")
+    scan_texts("Litigation")
+    os.renames(old_path, path := f"data/Litigation/{directory}/memo.txt")
+    save_and_copy_file(path, copy_file, f"data/Sales/{name}")
+    assert scan_texts() == scan_texts() == PUBLIC
+    assert f"Sales/{name}' is excluded: it may be a copy" in PROBLEMS_PATH.read_text()
+
+
+@pytest.mark.parametrize(
+    "moved_path",
+    [
+        "{}",
+        pytest.param(
+            "{}/memo.txt", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no name is missing")
+        ),
+    ],
+)
+def test_copy_of_a_moved_and_saved_file_with_a_common_name_is_not_read(moved_path):
+    if not fingerprints.compute_fingerprints("data").is_permanent:
+        pytest.skip("the file system reports no birth times")
+    write_files("data/Litigation/Open/memo.txt", "data/Litigation/Other/memo.txt")
+    scan_texts("Litigation")
+    os.renames(moved_path.format("data/Litigation/Open"), moved_path.format("data/Litigation/Closed"))
+    save_and_copy_file("data/Litigation/Closed/memo.txt", shutil.copy2, "data/Sales")
+    assert scan_texts() == scan_texts() == PUBLIC
+
+
+def test_original_is_read_if_its_backup_has_the_name_of_a_deleted_backup(has_birth_times):
+    write_files("data/Backup/1/a.txt")
+    scan_texts("Backup")
+    write_files("download/a.txt")
+    for source, target in [("download", "data/Share"), ("data/Share", "data/Backup/2")]:
+        wait_for_clock_tick()
+        time.sleep(0.05)  # has_birth_times subtracts the inode number.
+        shutil.copytree(source, target)
+    shutil.rmtree("data/Backup/1")
+    assert scan_texts() == scan_texts() == PUBLIC | {"download/a.txt"}
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+@pytest.mark.parametrize(
+    ("archived_path", "published_path"), [("{}.txt", "{}.txt"), ("{}/a.txt", "{}.txt"), ("{}/a.txt", "{}/a.txt")]
+)
+def test_export_that_is_published_from_an_excluded_archive_is_read(
+    archived_path, published_path, has_outage, has_birth_times
+):
+    for index in range(3):
+        old_paths = [*Path("data/Archive").glob("*"), *Path("data/Share").glob("*")]
+        write_files(source := f"data/Archive/{archived_path.format(index)}")
+        Path(source).write_text(text := "export" + "!" * index)
+        wait_for_clock_tick()
+        (target := Path("data/Share", published_path.format(index))).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy2(source, target)
+        for path in old_paths:
+            path.rename(f"deleted {path.parent.name} {index}")  # Keeps the inodes from being reused.
+        assert scan_texts("Archive") == PUBLIC | {text}
+        if has_outage:
+            with unmount_share():
+                scan_texts()
 
 
 def test_scan_of_one_covered_file_does_not_exclude_its_name_below_another_root(has_birth_times):

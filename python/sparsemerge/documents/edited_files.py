@@ -25,17 +25,36 @@ class EditTracker:
         self._other_files = array.array("q")
         self._other_times = array.array("q")  # Rows of a modification time, a size and two traits.
         self._edited_paths = {exclusion: set[int]() for exclusion in exclusions}
+        # The names that only an exclusion had at the last scan, and that none of its known files has now.
+        self._missing_names = {exclusion: exclusion.name_traits.copy() for exclusion in exclusions}
+        # New covered files with a name of the last scan, its trait, and whether their directory is known and has moved.
+        self._move_candidates: list[tuple[Exclusion, Fingerprints, int, bool, bool]] = []
 
     def add_covered_file(
-        self, fingerprints: Fingerprints, path_identities: Collection[int], exclusions: Iterable[Exclusion]
+        self,
+        fingerprints: Fingerprints,
+        path_identities: Collection[int],
+        name_trait: int,
+        parent_identities: tuple[int, int],
+        exclusions: Collection[Exclusion],
     ) -> None:
-        """Omits the exclusions to which the file is new, because it can be the first backup of another file."""
+        """Omits the exclusions to which the file is new, because it can be the first backup of another file.
+
+        `parent_identities` are the identity and the path identity of its directory.
+        """
         identities = (fingerprints.identity, *path_identities)
         known_exclusions = [item for item in exclusions if not self._known_hashes[item].isdisjoint(identities)]
         self._add_new_traits(fingerprints, known_exclusions, fingerprints.change_time - 1)
-        for exclusion in known_exclusions:
-            if not self._known_hashes[exclusion].issuperset(fingerprints.traits):
-                self._edited_paths[exclusion].update(identities)
+        for exclusion in exclusions:
+            known_hashes = self._known_hashes[exclusion]
+            if exclusion in known_exclusions:
+                self._missing_names[exclusion].discard(name_trait)
+                if not known_hashes.issuperset(fingerprints.traits):
+                    self._edited_paths[exclusion].update(identities)
+            elif name_trait in exclusion.name_traits and compute_original_marker(name_trait) not in known_hashes:
+                has_identity, has_path = (identity in known_hashes for identity in parent_identities)
+                is_parent_known, has_parent_moved = has_identity or has_path, has_identity and not has_path
+                self._move_candidates.append((exclusion, fingerprints, name_trait, is_parent_known, has_parent_moved))
 
     def add_copy(self, fingerprints: Fingerprints, exclusions: Iterable[Exclusion]) -> None:
         """Unlike for a covered file, another file with an equal change time can be the source of its content."""
@@ -53,6 +72,7 @@ class EditTracker:
 
     def find_copied_traits(self) -> set[tuple[Exclusion, int]]:
         """Returns the new traits that other files have, unless one of those has been an original or is older."""
+        self._add_moved_files()
         copied_traits, original_traits = set[tuple[Exclusion, int]](), set[tuple[Exclusion, int]]()
         for row in self._select_rows(0, self._time_limits.keys()):
             trait, *identities, modification_time, change_time, birth_time = row.tolist()
@@ -78,11 +98,24 @@ class EditTracker:
 
     def _add_new_traits(self, fingerprints: Fingerprints, exclusions: Iterable[Exclusion], change_limit: int) -> None:
         for exclusion in exclusions:
-            known_hashes = self._known_hashes[exclusion]
-            for trait in fingerprints.traits[:2]:
-                if trait not in known_hashes and compute_original_marker(trait) not in known_hashes:
-                    limits = (change_limit, fingerprints.modification_time)
-                    self._time_limits[trait][exclusion] = min(limits, self._time_limits[trait].get(exclusion, limits))
+            self._add_time_limits(exclusion, fingerprints.traits[:2], (change_limit, fingerprints.modification_time))
+
+    def _add_moved_files(self) -> None:
+        """Adds the traits of covered files that a move and a save have given a new path and a new inode.
+
+        Any file that was born earlier can be their source. In a new directory, only the name and size identify a copy,
+        because a rotating export can replace its excluded directory and publish each file under another name.
+        """
+        for exclusion, fingerprints, name_trait, is_parent_known, has_parent_moved in self._move_candidates:
+            if has_parent_moved or name_trait in self._missing_names[exclusion]:
+                limits = (2**63, (fingerprints.birth_time or fingerprints.change_time) - 1)
+                self._add_time_limits(exclusion, fingerprints.traits[: 2 if is_parent_known else 1], limits)
+
+    def _add_time_limits(self, exclusion: Exclusion, traits: Iterable[int], limits: tuple[int, int]) -> None:
+        known_hashes = self._known_hashes[exclusion]
+        for trait in traits:
+            if trait not in known_hashes and compute_original_marker(trait) not in known_hashes:
+                self._time_limits[trait][exclusion] = min(limits, self._time_limits[trait].get(exclusion, limits))
 
     def _find_ambiguous_traits(self, copied_traits: set[int]) -> set[int]:
         """Returns the new traits whose modification time is a whole second, or that of an unrelated file too.

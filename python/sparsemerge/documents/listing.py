@@ -84,6 +84,7 @@ class _Entry:
     `is_retained` holds in a skipped directory, such as a recycle bin, and `is_denied` after a PermissionError.
     `may_be_snapshot` holds on another device, in a directory with a skipped name or with the identity of the root or
     of one of its parents. Without birth times, the identity includes the device, so it never holds.
+    `parent` is the directory in which the walk has listed it.
     """
 
     path: Path
@@ -97,6 +98,12 @@ class _Entry:
     is_retained: bool = False
     is_denied: bool = False
     may_be_snapshot: bool = False
+    parent: "_Entry | None" = None
+
+    @functools.cached_property
+    def identities(self) -> tuple[int, int]:
+        """The identity, or 0 without fingerprints, and the path identity."""
+        return self.fingerprints.identity if self.fingerprints else 0, compute_path_identity(self.real_path)
 
 
 class FileSelection(Iterator[Path | Problem]):
@@ -288,9 +295,11 @@ class _Walker:
                 self._add_covers([] if entry.may_be_snapshot else [fingerprints.identity], entry.covers)
                 (retained_traits if entry.is_retained else covered_traits).update(traits)
                 markers: list[int] = []
-                if traits and not (entry.is_retained or entry.may_be_snapshot):
+                if traits and entry.parent and not (entry.is_retained or entry.may_be_snapshot):
                     marker = compute_covered_marker(self._real_root, entry.real_path)
-                    edits.add_covered_file(fingerprints, [*path_identities, marker], entry.covers)
+                    edits.add_covered_file(
+                        fingerprints, [*path_identities, marker], name_traits[0], entry.parent.identities, entry.covers
+                    )
                     keys = [marker, fingerprints.identity] if fingerprints.is_permanent else [marker]
                     versions = itertools.product(keys, fingerprints.traits)
                     markers = [marker, *itertools.starmap(compute_version_identity, versions)]
@@ -466,7 +475,7 @@ class _Walker:
         if (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name):
             return None
         location = _join_path(parent.real_path, name)
-        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory)
+        entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory, parent=parent)
         entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
         try:
             if is_link:
