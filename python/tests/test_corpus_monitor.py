@@ -152,6 +152,20 @@ def test_new_link_withdraws_its_target_by_each_route(arguments, pattern, link_na
         assert list_texts(monitor._corpus) == {"lease", "record"}
 
 
+@pytest.mark.parametrize("link_name", ["Acme/Litigation", "Acme/2027/Litigation"])
+def test_new_link_to_a_parent_withdraws_the_files_that_match_through_it(arguments, link_name):
+    for name in ("Litigation", "Acme"):
+        (arguments.data / name).mkdir()
+        (arguments.data / name / f"{name}.txt").write_text(name)
+    arguments.exclude, link = ["Litigation/*.txt"], arguments.data / link_name
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        link.parent.mkdir(exist_ok=True)
+        link.symlink_to(arguments.data / "Acme")
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"lease", "record"}
+
+
 @pytest.mark.parametrize("is_link_new", [False, True])
 def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_link_new):
     for directory in (archive := arguments.data.parent / "archive", arguments.data / "Litigation"):

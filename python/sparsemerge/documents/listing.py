@@ -462,7 +462,11 @@ class _Walker:
     def _add_linked_directory(self, directory: _Entry, listed_directories: set[object]) -> bool:
         """Adds `directory` if a link may cover its files. Returns whether it is new with its exclusions."""
         remainders = [*self._remainders.get_remainders(directory.real_path), *((item, "") for item in directory.covers)]
-        if directory.route == directory.real_path or not (remainders and directory.fingerprints):
+        if directory.route == directory.real_path or not directory.fingerprints:
+            return False
+        # A link to a parent directory has no remainders, but a pattern can still match its route.
+        route_matches, real_matches = map(self._matcher.list_partial_matches, (directory.route, directory.real_path))
+        if not remainders and route_matches == real_matches:
             return False
         patterns = frozenset((exclusion.pattern, remainder) for exclusion, remainder in remainders)
         key = (directory.route, directory.real_path, directory.fingerprints.identity, patterns)
