@@ -15,6 +15,7 @@ import numpy
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
+from sparsemerge.documents.access_thread import AccessThread, call_in_access_thread, record_access
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import Link, iterate_links, resolve_data_directory
@@ -25,7 +26,11 @@ logger = logging.getLogger(__name__)
 
 # The thread pauses for this multiple of its last check's duration, which bounds the load on the file server.
 PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
+# A check that has blocked counts with at most this duration, so that a long outage causes no long pause.
+MAXIMUM_BLOCKED_CHECK_SECONDS = 20
 MISSING_FILE_DETAIL = "it was missing at the last scan; if it returns, restart the trainer to read it"
+
+Checker = tuple[AccessThread, Corpus]  # An SQLite connection belongs to the thread that has opened it.
 
 
 @contextlib.contextmanager
@@ -42,7 +47,8 @@ def monitor_corpus(
     links = _list_links(arguments, exclusions)
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
-        contextlib.closing(CorpusMonitor(arguments, corpus, exclusions, links, hold)) as monitor,
+        _open_checker(arguments.directory) as checker,
+        contextlib.closing(CorpusMonitor(arguments, corpus, checker, exclusions, links, hold)) as monitor,
     ):
         if used_file_keys is not None:
             monitor.used_file_keys = numpy.union1d(monitor.used_file_keys, used_file_keys)
@@ -51,10 +57,30 @@ def monitor_corpus(
         yield monitor
 
 
+@contextlib.contextmanager
+def _open_checker(directory: Path) -> Iterator[Checker]:
+    with contextlib.closing(AccessThread()) as thread:
+        corpus = thread.call_function(lambda: Corpus(directory / "corpus.sqlite"))
+        try:
+            yield thread, corpus
+        finally:
+            thread.submit_function(corpus.close)  # The thread may be blocked.
+
+
+@contextlib.contextmanager
+def _create_temporary_hold(directory: Path) -> Iterator[UpdateHold]:
+    """Yields a hold that has not begun, and that ends with the context."""
+    hold = UpdateHold(directory)
+    try:
+        yield hold
+    finally:
+        hold.release()
+
+
 def _list_links(arguments: argparse.Namespace, exclusions: list[str]) -> set[object]:
     """Returns the files and the directories that `exclusions` cover through a link."""
     directories = set[object]()
-    return directories.union(list(_iterate_links(arguments, exclusions, directories)))
+    return directories.union(call_in_access_thread(lambda: list(_iterate_links(arguments, exclusions, directories))))
 
 
 def _iterate_links(
@@ -67,17 +93,19 @@ def _iterate_links(
 
 def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
     """Yields the device and the inode of each accessible one of `paths`."""
-    for path in paths:
+    for path in map(os.fsdecode, paths):
+        record_access(path)
         with contextlib.suppress(OSError):
-            status = Path(os.fsdecode(path)).stat()
+            status = Path(path).stat()
             yield status.st_dev, status.st_ino
+    record_access(None)
 
 
 class CorpusMonitor:
     """Compares `corpus`, which was scanned with `exclusions` and `links`, with the files and the stored exclusions.
 
     The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `hold` at a
-    change. Only the trainer's thread scans, because it reads the corpus.
+    change. Only the trainer's thread scans, because it reads the corpus. It compares through `checker`.
 
     Attributes:
         file_keys: The files that later scans may read. Other commands change the corpus between two monitors.
@@ -88,12 +116,14 @@ class CorpusMonitor:
         self,
         arguments: argparse.Namespace,
         corpus: Corpus,
+        checker: Checker,
         exclusions: list[str],
         links: set[object],
         hold: UpdateHold,
     ) -> None:
         self._arguments = arguments
         self._corpus = corpus
+        self._checker = checker
         self._exclusions = exclusions
         self._links = links
         self._hold = hold
@@ -114,8 +144,10 @@ class CorpusMonitor:
 
     def check_contracts(self) -> None:
         """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
-        if self._find_change(self._corpus):
-            self._scan_again()
+        with _create_temporary_hold(self._arguments.directory) as hold:
+            is_changed, _ = self._run_check(self._checker, hold)
+            if is_changed:
+                self._scan_again()
         self.resolve_change()
 
     def resolve_change(self) -> None:
@@ -184,8 +216,30 @@ class CorpusMonitor:
             yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
         self._links = known_links  # _find_change does not continue after True.
 
+    def _iterate_file_checks(self, corpus: Corpus) -> Iterator[bool]:
+        record_access(description := f"a contract below {self._arguments.data}")
+        for is_changed in corpus.iterate_file_checks():
+            yield is_changed
+            record_access(description)
+
+    def _run_check(self, checker: Checker, hold: UpdateHold) -> tuple[bool, float]:
+        """Returns whether there is a change, and the duration in seconds. Acquires `hold` if an access blocks.
+
+        A check that has blocked is repeated, because its earlier results are outdated. It is repeated only once,
+        because `hold` would never end beside a mount whose every request times out.
+        """
+        thread, corpus = checker
+        for _ in range(2):
+            start_time = time.monotonic()
+            is_changed = thread.call_function(lambda: self._find_change(corpus), on_block=hold.acquire)
+            duration_seconds = time.monotonic() - start_time
+            if is_changed or not thread.was_blocked:
+                return is_changed, duration_seconds
+        return False, min(duration_seconds, MAXIMUM_BLOCKED_CHECK_SECONDS)
+
     def _find_change(self, corpus: Corpus) -> bool:
-        for is_changed in itertools.chain(corpus.iterate_file_checks(), self._iterate_link_checks(corpus)):
+        """Checks the used files after the links, so that a slow excluded directory does not outdate their result."""
+        for is_changed in itertools.chain(self._iterate_link_checks(corpus), self._iterate_file_checks(corpus)):
             if is_changed or self._stop_request.is_set():
                 return is_changed
         return self._is_selection_changed()
@@ -196,15 +250,16 @@ class CorpusMonitor:
         return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
 
     def _wait_for_change(self) -> None:
-        try:
-            with contextlib.closing(Corpus(self._arguments.directory / "corpus.sqlite")) as corpus:
-                while True:
-                    start_time = time.monotonic()
-                    if self._find_change(corpus):
-                        break
-                    pause_seconds = max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * (time.monotonic() - start_time))
-                    if self._stop_request.wait(pause_seconds):
-                        return
-        except Exception as error:  # The scan raises it again if it lasts.
-            logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)
-        self._hold.begin_scan()
+        with _create_temporary_hold(self._arguments.directory) as hold:
+            try:
+                with _open_checker(self._arguments.directory) as checker:
+                    while True:
+                        is_changed, duration_seconds = self._run_check(checker, hold)
+                        if is_changed:
+                            break
+                        hold.release()
+                        if self._stop_request.wait(max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * duration_seconds)):
+                            return
+            except Exception as error:  # The scan raises it again if it lasts.
+                logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)
+            self._hold.begin_scan()

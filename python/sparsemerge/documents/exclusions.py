@@ -9,6 +9,8 @@ import unicodedata
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from sparsemerge.documents.access_thread import record_access
+
 
 @dataclasses.dataclass(eq=False)
 class Exclusion:
@@ -109,6 +111,7 @@ class PathMatcher:
         """The pattern may be relative to the root or to the working directory, or absolute."""
         normalized = os.path.normpath(exclusion.pattern.replace("\\", "/"))
         forms = {normalized, normalized.lstrip("/"), *exclusion.forms}
+        record_access(normalized)
         with contextlib.suppress(FileNotFoundError):  # The working directory was deleted.
             forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
             forms.update(os.path.relpath(normalized, root) for root in self._roots)

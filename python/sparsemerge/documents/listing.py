@@ -17,6 +17,7 @@ from typing import TypeVar
 import numpy
 from tqdm import tqdm
 
+from sparsemerge.documents.access_thread import call_in_access_thread, record_access
 from sparsemerge.documents.edited_files import EditTracker
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, load_exclusions, save_exclusions
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
@@ -147,9 +148,9 @@ def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is
     Raises SparsemergeError if a pattern has never matched, or if a file may be one that a pattern has covered.
     """
     exclusions = load_exclusions(own_directory, patterns)
-    walker = _Walker(root, exclusions, own_directory, resolves_root=not is_review)
+    walker = call_in_access_thread(lambda: _Walker(root, exclusions, own_directory, resolves_root=not is_review))
     if exclusions:
-        errors = walker.find_covered_files()
+        errors = call_in_access_thread(walker.find_covered_files)
         if not is_review:
             save_exclusions(own_directory, exclusions)
         if errors:
@@ -172,23 +173,28 @@ def iterate_links(
 
 def resolve_data_directory(root: Path) -> str:
     """Returns the directory below which select_files gives its paths, except for a review."""
+    record_access(str(root))
     return os.path.realpath(root if root.is_dir() else root.parent)
 
 
 def record_covered_files(root: Path, patterns: Sequence[str], own_directory: Path) -> None:
     """Stores what those of `patterns` that no scan has matched cover now. select_files reports any errors."""
     if exclusions := [exclusion for exclusion in load_exclusions(own_directory, patterns) if not exclusion.roots]:
-        _Walker(root, exclusions, own_directory).find_covered_files()
+        call_in_access_thread(lambda: _Walker(root, exclusions, own_directory).find_covered_files())
         save_exclusions(own_directory, exclusions)
 
 
 def check_exclusions(root: Path, patterns: Sequence[str], own_directory: Path) -> None:
     """Raises SparsemergeError unless each of `patterns` matches a path below `root`."""
-    unmatched = {Exclusion(pattern) for pattern in patterns}
-    for entry in _Walker(root, list(unmatched), own_directory).walk_entries(visits_all_routes=True) if patterns else ():
-        if not (unmatched := unmatched - entry.matches):
-            return
-    if unmatched:
+
+    def find_unmatched() -> set[Exclusion]:
+        unmatched = {Exclusion(pattern) for pattern in patterns}
+        for entry in _Walker(root, list(unmatched), own_directory).walk_entries(visits_all_routes=True):
+            if not (unmatched := unmatched - entry.matches):
+                break
+        return unmatched
+
+    if patterns and (unmatched := call_in_access_thread(find_unmatched)):
         raise SparsemergeError(_describe_unmatched(unmatched, root))
 
 
@@ -214,6 +220,7 @@ class _Walker:
     def __init__(
         self, root: Path, exclusions: Sequence[Exclusion], own_directory: Path | None, resolves_root: bool = False
     ) -> None:
+        record_access(str(root))
         if not root.exists():
             raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
         self._root, self._directory = root, root if root.is_dir() else root.parent
@@ -439,6 +446,7 @@ class _Walker:
             if key in visited or (directory.covers and not visits_all_routes):
                 continue
             visited.add(key)
+            record_access(directory.real_path)
             try:
                 with os.scandir(directory.real_path) as items:
                     children = sorted((_is_directory(item), item.name, item.is_symlink()) for item in items)
@@ -458,6 +466,7 @@ class _Walker:
                     is_entered = not entry.problem or (entry.is_retained and entry.covers)
                     subdirectories += [entry] if is_directory and is_entered else []
             pending += reversed(subdirectories)
+        record_access(None)
 
     def _add_linked_directory(self, directory: _Entry, listed_directories: set[object]) -> bool:
         """Adds `directory` if a link may cover its files. Returns whether it is new with its exclusions."""
@@ -479,6 +488,7 @@ class _Walker:
         if (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name):
             return None
         location = _join_path(parent.real_path, name)
+        record_access(location)
         entry = _Entry(parent.path / name, _join_path(parent.route, name), location, is_directory, parent=parent)
         entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
         try:
@@ -633,6 +643,7 @@ def _get_skip_reason(path: str) -> str | None:
 
 
 def _is_directory(item: os.DirEntry[str]) -> bool:
+    record_access(item.path)
     try:
         return item.is_dir()
     except OSError:

@@ -1,0 +1,82 @@
+"""Accesses files in another thread, so that a mount that hangs is reported and does not delay a stop signal.
+
+Only a fatal signal ends a system call on a hard NFS mount or on FUSE, and Python handles signals in the main thread.
+"""
+
+import concurrent.futures
+import contextlib
+import logging
+import queue
+import threading
+from collections.abc import Callable
+from typing import TypeVar
+
+logger = logging.getLogger(__name__)
+
+# An access counts as blocked after this many polls. Unlike a clock, they do not advance while the process is paused.
+BLOCKED_POLL_COUNT, POLL_INTERVAL_SECONDS = 20, 0.25
+
+Result = TypeVar("Result")
+
+
+class AccessThread(threading.Thread):
+    """Calls functions in order until it is closed. Unlike an executor's thread, it is not joined at exit.
+
+    Attributes:
+        access: A new tuple for each call of record_access.
+        was_blocked: Whether an access blocked during the last call_function.
+    """
+
+    def __init__(self) -> None:
+        super().__init__(daemon=True)
+        self.access: tuple[str | None] = (None,)
+        self.was_blocked = False
+        self._jobs = queue.SimpleQueue[Callable[[], None] | None]()
+        self.start()
+
+    def run(self) -> None:
+        """Overrides Thread.run."""
+        while job := self._jobs.get():
+            job()
+
+    def close(self) -> None:
+        """Ends the thread after the submitted functions, without waiting for them."""
+        self._jobs.put(None)
+
+    def submit_function(self, function: Callable[[], Result]) -> concurrent.futures.Future[Result]:
+        """Returns at once."""
+        future = concurrent.futures.Future[Result]()
+
+        def set_outcome() -> None:
+            record_access(None)
+            try:
+                future.set_result(function())
+            except BaseException as error:
+                future.set_exception(error)
+
+        self._jobs.put(set_outcome)
+        return future
+
+    def call_function(self, function: Callable[[], Result], on_block: Callable[[], None] = lambda: None) -> Result:
+        """Waits for the result of `function`. For each access that blocks, calls `on_block` and logs the path."""
+        future, access, poll_count, self.was_blocked = self.submit_function(function), self.access, 0, False
+        while concurrent.futures.wait([future], POLL_INTERVAL_SECONDS).not_done:
+            previous_access, access = access, self.access
+            poll_count = poll_count + 1 if access is previous_access else 0
+            if poll_count == BLOCKED_POLL_COUNT and access[0]:
+                self.was_blocked = True
+                on_block()
+                logger.warning("waiting for %s, whose file system does not respond; restore or unmount it", access[0])
+        return future.result()
+
+
+def call_in_access_thread(function: Callable[[], Result]) -> Result:
+    """Is AccessThread.call_function in a new thread."""
+    with contextlib.closing(AccessThread()) as thread:
+        return thread.call_function(function)
+
+
+def record_access(description: str | None) -> None:
+    """Names what the current thread accesses until its next call, usually by a path. None precedes other long work."""
+    if isinstance(thread := threading.current_thread(), AccessThread):
+        thread.access = (description,)
