@@ -263,6 +263,13 @@ def test_copy_of_a_covered_file_that_was_moved_and_saved_is_not_read():
     assert scan_texts() == PUBLIC
 
 
+@pytest.fixture(params=[True, False], ids=["birth times", "no birth times"])
+def has_exact_birth_times(request, monkeypatch):
+    """Unlike has_birth_times, keeps their order."""
+    if not request.param:
+        monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
+
+
 def save_and_copy_file(path, copy_file, target):
     wait_for_clock_tick()
     save_by_rename(path, "revised")
@@ -283,7 +290,9 @@ def save_and_copy_file(path, copy_file, target):
         ),
     ],
 )
-def test_copy_of_a_file_that_was_saved_in_another_directory_is_not_read(directory, copy_file, name, has_birth_times):
+def test_copy_of_a_file_that_was_saved_in_another_directory_is_not_read(
+    directory, copy_file, name, has_exact_birth_times
+):
     write_files(old_path := "data/Litigation/Open/memo.txt", "data/Litigation/Closed/other.txt")
     scan_texts("Litigation")
     os.renames(old_path, path := f"data/Litigation/{directory}/memo.txt")
@@ -311,13 +320,12 @@ def test_copy_of_a_moved_and_saved_file_with_a_common_name_is_not_read(moved_pat
     assert scan_texts() == scan_texts() == PUBLIC
 
 
-def test_original_is_read_if_its_backup_has_the_name_of_a_deleted_backup(has_birth_times):
+def test_original_is_read_if_its_backup_has_the_name_of_a_deleted_backup(has_exact_birth_times):
     write_files("data/Backup/1/a.txt")
     scan_texts("Backup")
     write_files("download/a.txt")
     for source, target in [("download", "data/Share"), ("data/Share", "data/Backup/2")]:
         wait_for_clock_tick()
-        time.sleep(0.05)  # has_birth_times subtracts the inode number.
         shutil.copytree(source, target)
     shutil.rmtree("data/Backup/1")
     assert scan_texts() == scan_texts() == PUBLIC | {"download/a.txt"}
@@ -328,7 +336,7 @@ def test_original_is_read_if_its_backup_has_the_name_of_a_deleted_backup(has_bir
     ("archived_path", "published_path"), [("{}.txt", "{}.txt"), ("{}/a.txt", "{}.txt"), ("{}/a.txt", "{}/a.txt")]
 )
 def test_export_that_is_published_from_an_excluded_archive_is_read(
-    archived_path, published_path, has_outage, has_birth_times
+    archived_path, published_path, has_outage, has_exact_birth_times
 ):
     for index in range(3):
         old_paths = [*Path("data/Archive").glob("*"), *Path("data/Share").glob("*")]
