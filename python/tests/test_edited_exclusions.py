@@ -1,7 +1,9 @@
 """An edit of an excluded file reveals neither it nor its copies, and an updated backup spares its original."""
 
+import contextlib
 import os
 import shutil
+import sqlite3
 import time
 from pathlib import Path
 
@@ -18,10 +20,23 @@ from test_share_outages import (
 )
 
 from sparsemerge.documents import fingerprints
-from sparsemerge.documents.listing import select_files
+from sparsemerge.documents.exclusion_store import load_exclusions, store_patterns
+from sparsemerge.documents.listing import CLOCK_LAG_NANOSECONDS, select_files
 from sparsemerge.errors import SparsemergeError
 
 __all__ = ["changes", "enter_directory", "has_birth_times"]
+
+DOWNGRADE_TO_VERSION_1 = """
+ALTER TABLE exclusions RENAME TO current;
+CREATE TABLE exclusions (
+    pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0,
+    may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
+    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'',
+    denial_time INTEGER DEFAULT 0, other_identities BLOB DEFAULT x'', scan_time INTEGER DEFAULT 0);
+INSERT INTO exclusions SELECT pattern, lift_count, is_lifted, may_have_character_class, roots, forms, identities,
+    traits, name_traits, denial_time, other_identities, {} FROM current;
+DROP TABLE current; DROP TABLE selected_files; PRAGMA user_version = 1;
+"""
 
 
 def wait_for_clock_tick():
@@ -221,6 +236,65 @@ def test_copy_of_an_edit_that_is_synchronized_after_a_later_scan_is_not_read():
     Path(SECRET).write_text("revised")
     os.utime(SECRET, ns=(10**18 + 1000,) * 2)
     shutil.copy2(SECRET, "data/Sales")
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize("data", ["data/Litigation/Other", "data/Litigation/Other/memo.bak", "data/old.bak"])
+def test_copy_of_an_edit_is_not_read_after_a_scan_of_a_narrower_root(data, has_birth_times):
+    write_files(source := "data/Litigation/secret.bak", "data/Litigation/Other/memo.bak", "data/old.bak")
+    scan_texts(pattern := "*.bak" if data.endswith(".bak") else "Litigation")
+    Path(source).write_text("revised")
+    shutil.copy2(source, "data/Sales/b.txt")
+    time.sleep(2 * CLOCK_LAG_NANOSECONDS / 10**9)
+    list(select_files(Path(data), [pattern], Path("member"), is_review=False))
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize("change_root", [shutil.move, shutil.copytree])
+def test_moved_and_saved_file_stops_a_scan_below_another_real_path_of_the_root(change_root, has_birth_times):
+    write_files(SECRET, "data/Litigation/other.txt")
+    scan_texts("Litigation")
+    save_by_rename(Path(SECRET).rename("data/Sales/secret.txt"), "revised")
+    change_root("data", "export")
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match=r"Sales/secret.txt may be a file that --exclude 'Litigation'"):
+            scan_texts(data="export")
+    assert scan_texts("Sales/secret.txt", data="export") == scan_texts(data="export") == PUBLIC
+
+
+@pytest.mark.parametrize("circumstance", ["older file", "name is still covered", "name was shared"])
+def test_name_of_a_covered_file_alone_does_not_stop_a_scan_below_another_root(circumstance, has_birth_times):
+    write_files(SECRET, *(["data/secret.txt"] if circumstance == "name was shared" else []))
+    scan_texts("Litigation")
+    covered_name = "secret.txt" if circumstance == "name is still covered" else "other.txt"
+    write_files(path := "other/secret.txt", f"other/Litigation/{covered_name}")
+    if circumstance == "older file":
+        os.utime(path, (1, 1))
+    assert scan_texts(data="other") == scan_texts(data="other") == {path}
+
+
+def test_name_of_a_covered_file_outside_a_narrower_root_does_not_stop_a_scan(has_birth_times):
+    write_files(SECRET, "data/Sales/Litigation/other.txt")
+    scan_texts("Litigation")
+    write_files(path := "data/Sales/secret.txt")
+    assert scan_texts(data="data/Sales") == PUBLIC | {path}
+
+
+def test_database_of_version_1_keeps_its_records(has_birth_times):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    (expected,), path = load_exclusions(Path("member"), ["Litigation"]), Path("member/covered-files.sqlite")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(DOWNGRADE_TO_VERSION_1.format(*expected.scan_times.values()))
+    expected_content = path.read_bytes()
+    list(select_files(Path("data"), ["Litigation"], Path("member"), is_review=True))
+    assert path.read_bytes() == expected_content
+    for expected_version in (1, 2):
+        assert vars(load_exclusions(Path("member"), ["Litigation"])[0]) == vars(expected)
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            assert database.execute("PRAGMA user_version").fetchone() == (expected_version,)
+        store_patterns(Path("member"), [])
+    shutil.copy2(SECRET, "data/b.txt")
     assert scan_texts() == PUBLIC
 
 

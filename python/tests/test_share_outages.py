@@ -17,7 +17,7 @@ from test_exclusions import PUBLIC, enter_directory, save_by_rename, scan_texts,
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus
-from sparsemerge.documents import fingerprints
+from sparsemerge.documents import exclusion_store, fingerprints
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
 
@@ -91,14 +91,58 @@ def test_new_pattern_does_not_make_a_copy_an_original(has_birth_times):
     assert scan_texts("b.txt") == PUBLIC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no scan has seen the original beside its backup")
-def test_original_is_read_if_its_backup_is_first_seen_during_an_outage():
+def test_original_is_read_if_its_backup_is_first_seen_during_an_outage(has_birth_times):
     write_files(ORIGINAL, "data/Backup/old.txt")
     scan_texts("Backup")
     shutil.copy2(ORIGINAL, "data/Backup")
     with unmount_share():
         scan_texts()
     assert scan_texts() == PUBLIC | {ORIGINAL}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy that was made during the outage")
+def test_original_that_no_scan_has_seen_is_read_if_its_backup_is_first_seen_during_an_outage():
+    write_files("data/Backup/old.txt")
+    scan_texts("Backup")
+    write_files(ORIGINAL)
+    shutil.copy2(ORIGINAL, "data/Backup")
+    with unmount_share():
+        scan_texts()
+    assert scan_texts() == PUBLIC | {ORIGINAL}
+
+
+@pytest.mark.parametrize("name", ["a.txt", "b.txt"])
+def test_copy_that_is_made_during_an_outage_of_its_share_is_not_read(name, has_birth_times):
+    write_files(ORIGINAL, "data/Acme/old.txt")
+    scan_texts("Acme")
+    write_files("data/Acme/secret.txt")
+    with unmount_share():
+        scan_texts()
+        shutil.copy2("data/Acme/secret.txt", f"unmounted Share/{name}")
+    assert scan_texts() == scan_texts() == PUBLIC | ({ORIGINAL} - {f"data/Share/{name}"})
+
+
+def test_used_file_that_is_moved_into_an_exclusion_and_back_is_not_read(has_birth_times):
+    write_files(ORIGINAL, "data/Acme/Other/a.txt")
+    scan_texts("Acme")
+    path = Path(ORIGINAL).rename("data/Acme/a.txt")
+    scan_texts()
+    path.rename(ORIGINAL)
+    with contextlib.suppress(SparsemergeError):
+        assert scan_texts() == PUBLIC
+
+
+def test_record_of_selected_files_is_bounded_and_keeps_the_current_ones(monkeypatch):
+    monkeypatch.setattr(exclusion_store, "MAXIMUM_SELECTED_FILE_COUNT", 4)
+    write_files(ORIGINAL, "data/Backup/old.txt")
+    for index in range(1, 6):
+        Path("data/draft.txt").write_text("x" * index)
+        scan_texts("Backup")
+    assert len(exclusion_store.load_selected_files(Path("member"))) == 4
+    shutil.copy2(ORIGINAL, "data/Backup")
+    with unmount_share():
+        scan_texts()
+    assert ORIGINAL in scan_texts()
 
 
 def create_edited_copy():

@@ -17,7 +17,8 @@ from sparsemerge.documents.fingerprints import Fingerprints, compute_original_ma
 class EditTracker:
     """Collects the files of one walk. It must be created before that walk changes `exclusions`."""
 
-    def __init__(self, exclusions: Sequence[Exclusion]) -> None:
+    def __init__(self, exclusions: Sequence[Exclusion], real_root: str) -> None:
+        self._scan_times = {exclusion: exclusion.get_scan_time(real_root) for exclusion in exclusions}
         self._known_hashes = {exclusion: exclusion.identities | exclusion.traits for exclusion in exclusions}
         # For each new trait, the latest change time and birth time that the source of its content can have.
         self._time_limits = collections.defaultdict[int, dict[Exclusion, tuple[int, int]]](dict)
@@ -79,7 +80,7 @@ class EditTracker:
             markers = [compute_original_marker(identity) for identity in identities]
             for exclusion, (change_limit, birth_limit) in self._time_limits[trait].items():
                 is_older = change_time <= change_limit and birth_time <= birth_limit
-                is_older |= modification_time < exclusion.scan_time
+                is_older |= modification_time < self._scan_times[exclusion]
                 is_original = is_older or not self._known_hashes[exclusion].isdisjoint(markers)
                 (original_traits if is_original else copied_traits).add((exclusion, trait))
         copied_traits -= original_traits

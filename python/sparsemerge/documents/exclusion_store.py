@@ -12,6 +12,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy
+from numpy.typing import NDArray
 
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.durable import replace_file
@@ -23,14 +24,21 @@ DATABASE_FILE_NAME = "covered-files.sqlite"
 MARKER_FILE_NAME = "covered-files.created"
 # Only a line with the first prefix ends an exclusion, because a deleted line looks like a restored file.
 LIFTED_PREFIX, CONFIRMED_PREFIX = "lifted:", "confirmed:"
-FORMAT_VERSION = 1
-# `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from
+FORMAT_VERSION = 2
+# Version 1. `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from
 # a lift until then. The other columns are those of Exclusion.
 SCHEMA = """CREATE TABLE exclusions (
     pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0,
     may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
     identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'',
     denial_time INTEGER DEFAULT 0, other_identities BLOB DEFAULT x'', scan_time INTEGER DEFAULT 0)"""
+# Version 2. `scan_time` applies only while `scan_times` is NULL. `selected_files` has the row of load_selected_files.
+MIGRATION_STATEMENTS = (
+    "ALTER TABLE exclusions ADD COLUMN scan_times TEXT",
+    "CREATE TABLE selected_files (hashes BLOB)",
+    "INSERT INTO selected_files VALUES (x'')",
+)
+MAXIMUM_SELECTED_FILE_COUNT = 4_000_000  # Twice the files of the largest member.
 LOCK_TIMEOUT_SECONDS = 60
 
 
@@ -81,26 +89,51 @@ def store_patterns(directory: Path, flags: Sequence[str]) -> None:
 def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]:
     """Returns `patterns` with what is stored about them. Writes nothing."""
     with _open_database(directory, is_writable=False) as database:
-        query = """SELECT roots, forms, identities, traits, name_traits, denial_time, other_identities,
-            may_have_character_class, scan_time FROM exclusions WHERE pattern = ?"""
+        scan_times = "scan_times" if _get_format_version(database) > 1 else "NULL"
+        query = f"""SELECT roots, forms, identities, traits, name_traits, denial_time, other_identities,
+            may_have_character_class, scan_time, {scan_times} FROM exclusions WHERE pattern = ?"""
         rows = {pattern: database.execute(query, [os.fsencode(pattern)]).fetchone() for pattern in patterns}
     return [_decode_exclusion(pattern, *row) if row else Exclusion(pattern) for pattern, row in rows.items()]
 
 
-def save_exclusions(directory: Path, exclusions: Sequence[Exclusion]) -> None:
-    """Stores what a complete walk has learned about those of `exclusions` that are in the text file."""
+def load_selected_files(directory: Path) -> NDArray[numpy.int64]:
+    """Returns the sorted hashes of the file versions that a scan with all patterns has selected for reading."""
+    with _open_database(directory, is_writable=False) as database:
+        return numpy.sort(_select_file_hashes(database))
+
+
+def save_exclusions(directory: Path, exclusions: Sequence[Exclusion], selected_files: Sequence[int] = ()) -> None:
+    """Stores what a complete walk has learned about those of `exclusions` that are in the text file.
+
+    Adds `selected_files` to the result of load_selected_files, which loses the hashes that were added longest ago.
+    """
     if not _parse_lines(directory)[0]:
         return
-    query = """UPDATE exclusions SET scan_time = ?, denial_time = ?, may_have_character_class = ?, roots = ?, forms = ?,
-        identities = ?, traits = ?, name_traits = ?, other_identities = ? WHERE NOT is_lifted AND pattern = ?"""
+    query = """UPDATE exclusions SET scan_times = ?, denial_time = ?, may_have_character_class = ?, roots = ?,
+        forms = ?, identities = ?, traits = ?, name_traits = ?, other_identities = ?
+        WHERE NOT is_lifted AND pattern = ?"""
     with _open_database(directory, is_writable=True) as database:
         _insert_lines(database, directory)
         for item in exclusions:
             texts = [json.dumps(sorted(values)) for values in (item.roots, item.forms)]
             hash_sets = (item.identities, item.traits, item.name_traits, item.other_identities)
             blobs = [numpy.fromiter(values, "<i8").tobytes() for values in hash_sets]
-            numbers = [item.scan_time, item.denial_time, item.may_have_character_class]
-            database.execute(query, [*numbers, *texts, *blobs, os.fsencode(item.pattern)])
+            fields = [json.dumps(item.scan_times), item.denial_time, item.may_have_character_class]
+            database.execute(query, [*fields, *texts, *blobs, os.fsencode(item.pattern)])
+        if selected_files:
+            old_hashes, new_hashes = _select_file_hashes(database), numpy.asarray(selected_files, "<i8")
+            hashes = numpy.concatenate([old_hashes[numpy.isin(old_hashes, new_hashes, invert=True)], new_hashes])
+            database.execute("UPDATE selected_files SET hashes = ?", [hashes[-MAXIMUM_SELECTED_FILE_COUNT:].tobytes()])
+
+
+def _select_file_hashes(database: sqlite3.Connection) -> NDArray[numpy.int64]:
+    if _get_format_version(database) == 1:
+        return numpy.empty(0, "<i8")
+    return numpy.frombuffer(database.execute("SELECT hashes FROM selected_files").fetchone()[0], "<i8")
+
+
+def _get_format_version(database: sqlite3.Connection) -> int:
+    return int(database.execute("PRAGMA user_version").fetchone()[0])
 
 
 def _decode_exclusion(
@@ -114,7 +147,9 @@ def _decode_exclusion(
     other_identities: bytes,
     may_have_character_class: int,
     scan_time: int,
+    scan_times: str | None,
 ) -> Exclusion:
+    """Version 1 has not stored the root of its last scan. Among dated exports, that is the last one in sorted order."""
     return Exclusion(
         pattern,
         roots=set(json.loads(roots)),
@@ -125,7 +160,7 @@ def _decode_exclusion(
         denial_time=denial_time,
         other_identities=set(numpy.frombuffer(other_identities, "<i8").tolist()),
         may_have_character_class=bool(may_have_character_class),
-        scan_time=scan_time,
+        scan_times=json.loads(scan_times) if scan_times else dict.fromkeys(json.loads(roots)[-1:], scan_time),
     )
 
 
@@ -177,7 +212,10 @@ def _insert_lines(database: sqlite3.Connection, directory: Path) -> None:
 
 @contextlib.contextmanager
 def _open_database(directory: Path, is_writable: bool) -> Iterator[sqlite3.Connection]:
-    """Yields a transaction. A new database has the lines of the text file, and is in memory unless `is_writable`."""
+    """Yields a transaction. A new database has the lines of the text file, and is in memory unless `is_writable`.
+
+    Only a writable one is migrated from version 1.
+    """
     path, marker_path = directory / DATABASE_FILE_NAME, directory / MARKER_FILE_NAME
     remedy = "restore it, or replace it with an empty file and review the contracts with --print-text"
     if marker_path.exists() and not path.exists():
@@ -188,16 +226,19 @@ def _open_database(directory: Path, is_writable: bool) -> Iterator[sqlite3.Conne
     try:
         with contextlib.closing(sqlite3.connect(location, LOCK_TIMEOUT_SECONDS)) as database, database:
             database.execute("BEGIN IMMEDIATE" if is_writable else "BEGIN")
-            (format_version,) = database.execute("PRAGMA user_version").fetchone()
+            format_version = _get_format_version(database)
             if format_version > FORMAT_VERSION:
                 raise sqlite3.DatabaseError(
                     f"its format version is {format_version}, expected at most {FORMAT_VERSION}"
                 )
             if not format_version:
                 database.execute(SCHEMA)
-                database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                database.execute("PRAGMA user_version = 1")
                 _insert_lines(database, directory)
                 database.execute("UPDATE exclusions SET may_have_character_class = 1")
+            if is_writable and format_version < FORMAT_VERSION:
+                for statement in (*MIGRATION_STATEMENTS, f"PRAGMA user_version = {FORMAT_VERSION}"):
+                    database.execute(statement)
             yield database
     except sqlite3.OperationalError as error:
         raise SparsemergeError(f"cannot use {path}: {error}") from error

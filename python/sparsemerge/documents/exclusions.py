@@ -27,7 +27,8 @@ class Exclusion:
         denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
         other_identities: With `denial_time`, the identities and path identities of all that it has not covered.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
-        scan_time: The start of the last scan that saw one of its files, in nanoseconds.
+        scan_times: The start of the last scan that saw one of its files, in nanoseconds, by the real path of --data.
+            It has the path of the last such scan, and those of earlier ones that contain it.
     """
 
     pattern: str
@@ -39,7 +40,19 @@ class Exclusion:
     denial_time: int = 0
     other_identities: set[int] = dataclasses.field(default_factory=set)
     may_have_character_class: bool = False
-    scan_time: int = 0
+    scan_times: dict[str, int] = dataclasses.field(default_factory=dict)
+
+    def get_scan_time(self, real_root: str) -> int:
+        """Returns the start of the last scan, if possible of one that was not limited to a part of `real_root`."""
+        times = [
+            value for root, value in self.scan_times.items() if root == real_root or not is_inside(root, real_root)
+        ]
+        return max(times, default=min(self.scan_times.values(), default=0))
+
+    def record_scan_time(self, real_root: str, scan_time: int) -> None:
+        """Updates `scan_times`."""
+        self.scan_times = {root: value for root, value in self.scan_times.items() if is_inside(real_root, root)}
+        self.scan_times[real_root] = scan_time
 
 
 def compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:

@@ -109,7 +109,7 @@ def compute_covered_marker(real_root: str, real_path: str) -> int:
 
 
 def compute_version_identity(identity: int, trait: int) -> int:
-    """Records that the covered file or path with `identity` has had `trait`. Both arguments are hashes already."""
+    """Records that the file or path with `identity` has had `trait`. Both arguments are hashes already."""
     return identity ^ trait
 
 

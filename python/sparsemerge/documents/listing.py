@@ -15,11 +15,18 @@ from pathlib import Path
 from typing import TypeVar
 
 import numpy
+from numpy.typing import NDArray
 from tqdm import tqdm
 
 from sparsemerge.documents.access_thread import call_in_access_thread, record_access
 from sparsemerge.documents.edited_files import EditTracker
-from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, load_exclusions, save_exclusions
+from sparsemerge.documents.exclusion_store import (
+    EXCLUSIONS_FILE_NAME,
+    LIFTED_PREFIX,
+    load_exclusions,
+    load_selected_files,
+    save_exclusions,
+)
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import (
@@ -152,7 +159,7 @@ def select_files(root: Path, patterns: Sequence[str], own_directory: Path, *, is
     if exclusions:
         errors = call_in_access_thread(walker.find_covered_files)
         if not is_review:
-            save_exclusions(own_directory, exclusions)
+            save_exclusions(own_directory, exclusions, () if errors else walker.selected_files)
         if errors:
             raise SparsemergeError("; ".join(errors))
     return FileSelection(walker, is_review)
@@ -231,6 +238,8 @@ class _Walker:
         self._remainders = RemainderMatcher(self._matcher.forms)
         self._covers: dict[int, frozenset[Exclusion]] = {}  # By identity.
         self._checked_states = numpy.empty(0, numpy.int64)  # Sorted. Of the files that find_covered_files has compared.
+        self.selected_files = array.array("q")  # The version hashes of those that are neither covered nor copies.
+        self._earlier_selected_files = numpy.empty(0, numpy.int64)  # Sorted.
         self._has_new_paths = False
         self._root_covers = set[Exclusion]()
         for exclusion in exclusions:
@@ -272,8 +281,20 @@ class _Walker:
 
     def find_covered_files(self, earlier_edits: EditTracker | None = None) -> list[str]:
         """Adds all that the exclusions cover now to them. Returns the reasons for which no file may be read."""
+        record_access(None)
         known_traits = {exclusion: exclusion.traits.copy() for exclusion in self._exclusions}
-        edits = earlier_edits or EditTracker(self._exclusions)
+        scanned_path = (
+            self._real_root if self._root == self._directory else _join_path(self._real_root, self._root.name)
+        )
+        edits = earlier_edits or EditTracker(self._exclusions, scanned_path)
+        # This scan cannot tell which names have left the covered files of a root that contains its own.
+        earlier_roots = {
+            root for item in self._exclusions for root in item.scan_times if not is_inside(self._real_root, root)
+        }
+        if self._own_directory:
+            self._earlier_selected_files = load_selected_files(Path(self._own_directory))
+        other_versions = array.array("q")  # Pairs of an identity and a version hash.
+        earlier_names: list[tuple[_Entry, Fingerprints, int]] = []  # The int is a name trait of one of `earlier_roots`.
         covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
         covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
         other_traits = array.array("q")  # Triples of an identity, a file identity and a trait.
@@ -294,13 +315,14 @@ class _Walker:
             name_traits = [compute_name_trait(self._real_root, entry.real_path)] if fingerprints.traits else []
             if name_traits and fingerprints.birth_time and not (entry.covers and fingerprints.birth_time > start_time):
                 name_traits.append(compute_birth_trait(self._real_root, fingerprints.birth_time))
+            earlier_traits = [compute_name_trait(root, entry.real_path) for root in earlier_roots if name_traits]
             traits = (*fingerprints.traits, *name_traits)
             # Each snapshot has new paths, and outlasts a move of its files.
             path_identities = [] if entry.is_retained else [compute_path_identity(entry.real_path)]
             if entry.covers:
                 self._add_covers(path_identities, entry.covers)
                 self._add_covers([] if entry.may_be_snapshot else [fingerprints.identity], entry.covers)
-                (retained_traits if entry.is_retained else covered_traits).update(traits)
+                (retained_traits if entry.is_retained else covered_traits).update(traits, earlier_traits)
                 markers: list[int] = []
                 if traits and entry.parent and not (entry.is_retained or entry.may_be_snapshot):
                     marker = compute_covered_marker(self._real_root, entry.real_path)
@@ -323,13 +345,18 @@ class _Walker:
                 other_identities.extend([fingerprints.identity, *path_identities])
                 file_identity = compute_file_identity(entry.real_path, fingerprints) if traits else 0
                 other_traits.extend(item for trait in traits for item in (fingerprints.identity, file_identity, trait))
+                if traits:
+                    other_versions.extend([fingerprints.identity, _compute_version_hash(file_identity, fingerprints)])
                 class_matches = self._matcher.match_character_classes(entry.route)
                 if copy_covers := self._get_copy_covers(entry):
-                    covered_traits.update(name_traits)
+                    covered_traits.update(name_traits, earlier_traits)
                     edits.add_copy(fingerprints, copy_covers)
                 else:
                     relative_identity = compute_relative_identity(self._real_root, entry.real_path)
                     edits.add_other_file(fingerprints, file_identity, relative_identity)
+                    earlier_names += [
+                        (entry, fingerprints, trait) for trait in suspect_traits.intersection(earlier_traits)
+                    ]
                 if class_matches or copy_covers or not suspect_traits.isdisjoint(traits):
                     suspects.append((entry, fingerprints, traits, class_matches))
 
@@ -380,6 +407,16 @@ class _Walker:
                 copy_traits[exclusion].update(fingerprints.traits)
                 name_traits = list(traits[len(fingerprints.traits) :])
                 covered_names[exclusion].update(name_traits[: 1 if fingerprints.birth_time > start_time else None])
+        for (entry, fingerprints, trait), exclusion in itertools.product(earlier_names, self._exclusions):
+            # The root can hold unrelated files, so the exclusion must cover some here, and the file must be a new save.
+            if (
+                trait in exclusion.name_traits
+                and trait not in covered_traits
+                and fingerprints.identity not in self._covers
+                and (exclusion in matched or covered_names[exclusion])
+                and fingerprints.modification_time >= exclusion.get_scan_time(scanned_path)
+            ):
+                errors.setdefault(exclusion, _describe_moved_file(exclusion, entry.path))
         # A scan that missed an original has recorded its traits. They are shared again once it returns.
         reserved_traits = set[int]().union(*known_traits.values()) - (set() if errors else returned_traits)
         seen_traits = covered_traits.union(
@@ -387,7 +424,10 @@ class _Walker:
         )
         rows = numpy.frombuffer(other_traits, numpy.int64).reshape(-1, 3)
         is_shared = numpy.isin(rows[:, 2], numpy.fromiter(seen_traits - reserved_traits, numpy.int64))
-        is_shared &= numpy.isin(rows[:, 0], numpy.fromiter([*self._covers, *copy_identities], numpy.int64), invert=True)
+        omitted_identities = numpy.fromiter([*self._covers, *copy_identities], numpy.int64)
+        is_shared &= numpy.isin(rows[:, 0], omitted_identities, invert=True)
+        identities, hashes = numpy.frombuffer(other_versions, numpy.int64).reshape(-1, 2).T
+        self.selected_files = array.array("q", hashes[~numpy.isin(identities, omitted_identities)].tobytes())
         originals = rows[is_shared, 1:]
         shared_traits = set(originals[:, 1].tolist())
         for exclusion in self._exclusions:
@@ -403,8 +443,8 @@ class _Walker:
                 exclusion.denial_time = 0
             elif exclusion.roots:
                 logger.warning("--exclude %r no longer matches a path below %s", exclusion.pattern, self._root)
-            if covered_names[exclusion]:
-                exclusion.scan_time = scan_time
+            if covered_names[exclusion] and exclusion not in errors:  # The next scan must repeat an error.
+                exclusion.record_scan_time(scanned_path, scan_time)
             if exclusion in denied:
                 exclusion.denial_time = start_time
                 exclusion.other_identities.update(other_identities)
@@ -559,8 +599,7 @@ class _Walker:
         """Reports whether find_covered_files has compared the file, in its current state, with the exclusions."""
         if not fingerprints:
             return False
-        state = compute_state_hash(real_path, fingerprints)
-        return bool(self._checked_states.searchsorted(state, "right") > self._checked_states.searchsorted(state))
+        return _has_hash(self._checked_states, compute_state_hash(real_path, fingerprints))
 
     def _get_copy_covers(self, entry: _Entry) -> set[Exclusion]:
         if not (entry.fingerprints and entry.fingerprints.traits):
@@ -577,8 +616,13 @@ class _Walker:
 
     def _get_sparing_exclusions(self, real_path: str, fingerprints: Fingerprints, trait: int) -> frozenset[Exclusion]:
         """Returns the exclusions for which the file is an original with `trait`. For others it can be a copy."""
-        identity = compute_original_identity(compute_file_identity(real_path, fingerprints), trait)
-        return self._covers.get(identity, frozenset())
+        file_identity = compute_file_identity(real_path, fingerprints)
+        # The trait of the inode and name reveals a selected file that was moved into an exclusion and back.
+        if trait not in fingerprints.traits[2:] and _has_hash(
+            self._earlier_selected_files, _compute_version_hash(file_identity, fingerprints)
+        ):
+            return frozenset(self._exclusions)
+        return self._covers.get(compute_original_identity(file_identity, trait), frozenset())
 
     def _record_moved_entry(self, entry: _Entry) -> None:
         """Records the path of a covered entry, which can have moved since find_covered_files."""
@@ -607,6 +651,15 @@ class _Walker:
         added = frozenset(exclusions)
         for identity in identities:
             self._covers[identity] = self._covers[identity] | added if identity in self._covers else added
+
+
+def _compute_version_hash(file_identity: int, fingerprints: Fingerprints) -> int:
+    """Changes with the size and the modification time of a file with traits."""
+    return compute_version_identity(file_identity, fingerprints.traits[1])
+
+
+def _has_hash(sorted_hashes: NDArray[numpy.int64], value: int) -> bool:
+    return bool(sorted_hashes.searchsorted(value, "right") > sorted_hashes.searchsorted(value))
 
 
 def _may_come_from_denied_directory(real_path: str, fingerprints: Fingerprints, exclusion: Exclusion) -> bool:
