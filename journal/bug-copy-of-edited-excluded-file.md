@@ -21,5 +21,12 @@ listing 15,000 files and their excluded backup took 2.9 to 3.3 s of CPU instead 
 
 **Limit.** A copy is read if no scan has seen the covered file before, or if it overwrites an earlier original, which includes any used file that had a covered file's name.
 
+**Failed attempts** at those two limits, both undone.
+
+| Attempt | Result |
+| --- | --- |
+| A new covered file that was written in a known directory is the source of each later file with its size and time | The copy was left out if a clock tick separated the two. But so was a new export that is written to an excluded archive and published by `cp -p`, which ends a trainer without other contracts. The operations are the same: `test_export_that_is_published_from_an_excluded_archive_is_read`. |
+| The identity and path of an earlier original spare nothing | The overwriting copy was left out, but 16 cases lost an original. Editing the covered file and copying it over its namesake leaves the same metadata as editing the namesake, backing it up and changing its mode: `test_original_of_an_updated_backup_is_read`. |
+
 **Tests.** `python/tests/test_edited_exclusions.py`. 150 seeded sequences of edits, copies, backups and outages, with and without birth times, revealed nothing and lost no original.
 `test_copy_of_a_covered_file_that_no_scan_has_seen_is_not_read` and `test_copy_of_an_edited_file_that_overwrites_a_file_with_its_name_is_not_read` are expected to fail.

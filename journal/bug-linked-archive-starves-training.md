@@ -8,8 +8,8 @@
 
 **Fix.** The regular files of a linked directory are compared once. A used file that enters it gets a new signature, which the other check detects.
 
-**Cost.** Such a check still takes 0.8 s, and that trainer makes 42 steps. By reading, an excluded share that hangs blocks each check, and so the training.
+**Cost.** Such a check still takes 0.8 s, and that trainer makes 42 steps. By reading, an excluded share that hangs [blocks each check](bug-hung-mount-blocks-checks.md), and so the training.
 
-**Lead.** In one process, the monitor missed a new link `A/Lit` to `A` under the pattern `Lit/*.txt`.
+**Lead.** In one process, the monitor [missed a new link](bug-new-link-to-parent-is-not-noticed.md) `A/Lit` to `A` under the pattern `Lit/*.txt`.
 
 **Test.** `test_files_of_an_excluded_linked_directory_are_compared_once`.

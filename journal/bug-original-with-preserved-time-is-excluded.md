@@ -8,7 +8,7 @@
 
 **Fix.** An exclusion stores the time of the last scan that saw its files. A file with an earlier modification time is no copy of an edit since then.
 
-**Cost.** `covered-files.sqlite` has the new column `scan_time`, still at the unreleased version 1. A copy is read if the edit precedes a scan that did not see it, as after a late synchronization or with a narrower `--data`.
+**Cost.** `covered-files.sqlite` has the new column `scan_time`, still at the unreleased version 1. A copy is read if the edit precedes a scan that did not see it, as after a late synchronization. That leaves the same metadata as an old outside file that is copied over a covered file and to a used path. A narrower `--data` [had this effect too](bug-narrower-scan-hides-edit.md).
 
 **Failed attempt.** An original that is newer than the last scan is still excluded. Removing the comparison of birth times fixed that, but a copy was then read
 if a move, a `chmod` or an export changed the covered file after it. A reported omission is the smaller fault, so the comparison stays.

@@ -14,6 +14,6 @@ with which one scan of an excluded subdirectory would exclude files of its paren
 
 **Cost.** An unrelated file at such a path below another `--data` is excluded, and reported. A scan with a new path writes `covered-files.sqlite` twice.
 
-**Limit.** Names are still kept per root, so a move, a save and a new root between the same two scans reveal the file.
+**Limit.** A move, a save and a new root between the same two scans [still revealed the file](bug-new-root-forgets-names.md).
 
 **Tests.** `test_file_that_moves_during_a_scan_stays_excluded_after_a_save` and `test_saved_file_stays_excluded_below_another_real_path_of_the_root`.
