@@ -345,6 +345,7 @@ def has_exact_birth_times(request, monkeypatch):
 
 
 def save_and_copy_file(path, copy_file, target):
+    Path("old inode").hardlink_to(path)  # Without birth times, a reused inode with the same name counts as a move.
     wait_for_clock_tick()
     save_by_rename(path, "revised")
     wait_for_clock_tick()
@@ -375,15 +376,7 @@ def test_copy_of_a_file_that_was_saved_in_another_directory_is_not_read(
     assert f"Sales/{name}' is excluded: it may be a copy" in PROBLEMS_PATH.read_text()
 
 
-@pytest.mark.parametrize(
-    "moved_path",
-    [
-        "{}",
-        pytest.param(
-            "{}/memo.txt", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no name is missing")
-        ),
-    ],
-)
+@pytest.mark.parametrize("moved_path", ["{}", "{}/memo.txt"])
 def test_copy_of_a_moved_and_saved_file_with_a_common_name_is_not_read(moved_path):
     if not fingerprints.compute_fingerprints("data").is_permanent:
         pytest.skip("the file system reports no birth times")

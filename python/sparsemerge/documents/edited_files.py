@@ -11,7 +11,12 @@ import numpy
 from numpy.typing import NDArray
 
 from sparsemerge.documents.exclusions import Exclusion
-from sparsemerge.documents.fingerprints import Fingerprints, compute_original_marker, compute_version_identity
+from sparsemerge.documents.fingerprints import (
+    Fingerprints,
+    compute_occurrence_trait,
+    compute_original_marker,
+    compute_version_identity,
+)
 
 
 class EditTracker:
@@ -26,8 +31,7 @@ class EditTracker:
         self._other_files = array.array("q")
         self._other_times = array.array("q")  # Rows of a modification time, a size and two traits.
         self._edited_paths = {exclusion: set[int]() for exclusion in exclusions}
-        # The names that only an exclusion had at the last scan, and that none of its known files has now.
-        self._missing_names = {exclusion: exclusion.name_traits.copy() for exclusion in exclusions}
+        self._known_name_counts = {exclusion: collections.Counter[int]() for exclusion in exclusions}
         # New covered files with a name of the last scan, its trait, and whether their directory is known and has moved.
         self._move_candidates: list[tuple[Exclusion, Fingerprints, int, bool, bool]] = []
 
@@ -49,7 +53,7 @@ class EditTracker:
         for exclusion in exclusions:
             known_hashes = self._known_hashes[exclusion]
             if exclusion in known_exclusions:
-                self._missing_names[exclusion].discard(name_trait)
+                self._known_name_counts[exclusion][name_trait] += 1
                 if not known_hashes.issuperset(fingerprints.traits):
                     self._edited_paths[exclusion].update(identities)
             elif name_trait in exclusion.name_traits and compute_original_marker(name_trait) not in known_hashes:
@@ -108,7 +112,8 @@ class EditTracker:
         because a rotating export can replace its excluded directory and publish each file under another name.
         """
         for exclusion, fingerprints, name_trait, is_parent_known, has_parent_moved in self._move_candidates:
-            if has_parent_moved or name_trait in self._missing_names[exclusion]:
+            occurrence_trait = compute_occurrence_trait(name_trait, self._known_name_counts[exclusion][name_trait])
+            if has_parent_moved or occurrence_trait in exclusion.name_traits:  # A file of the last scan is missing.
                 limits = (2**63, (fingerprints.birth_time or fingerprints.change_time) - 1)
                 self._add_time_limits(exclusion, fingerprints.traits[: 2 if is_parent_known else 1], limits)
 

@@ -23,7 +23,8 @@ class Exclusion:
             the identities and traits of their copies, the identities and markers of their originals, the relative
             identities of what has moved, and the identities of documents.pattern_remainders.
         traits: The traits of the files that it has covered, except those that another file already had.
-        name_traits: The name and birth traits of its files and their copies at the last scan, except other files'.
+        name_traits: The name and birth traits of its files and their copies at the last scan, except other files',
+            and the occurrence traits of its files.
         denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
         other_identities: With `denial_time`, the identities and path identities of all that it has not covered.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.

@@ -74,6 +74,11 @@ def compute_name_trait(real_root: str, real_path: str) -> int:
     return _compute_hash(("name", real_root, real_path.rpartition("/")[2]))
 
 
+def compute_occurrence_trait(name_trait: int, index: int) -> int:
+    """Records that more than `index` covered files have a name. For `index` 0 it is `name_trait`."""
+    return name_trait ^ index
+
+
 def compute_birth_trait(real_root: str, birth_time: int) -> int:
     """Also survives a new name if the save keeps the birth time, as Word's does on a Windows or macOS share."""
     return _compute_hash(("birth", real_root, birth_time))

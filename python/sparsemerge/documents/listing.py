@@ -37,6 +37,7 @@ from sparsemerge.documents.fingerprints import (
     compute_file_identity,
     compute_fingerprints,
     compute_name_trait,
+    compute_occurrence_trait,
     compute_original_identity,
     compute_path_identity,
     compute_relative_identity,
@@ -296,6 +297,7 @@ class _Walker:
         other_versions = array.array("q")  # Pairs of an identity and a version hash.
         earlier_names: list[tuple[_Entry, Fingerprints, int]] = []  # The int is a name trait of one of `earlier_roots`.
         covered_names = {exclusion: set[int]() for exclusion in self._exclusions}
+        name_counts = {exclusion: collections.Counter[int]() for exclusion in self._exclusions}
         covered_traits, retained_traits, matched, denied = set[int](), set[int](), set[Exclusion](), set[Exclusion]()
         other_traits = array.array("q")  # Triples of an identity, a file identity and a trait.
         other_identities = array.array("q")  # Pairs of an identity and a path identity.
@@ -329,6 +331,10 @@ class _Walker:
                     edits.add_covered_file(
                         fingerprints, [*path_identities, marker], name_traits[0], entry.parent.identities, entry.covers
                     )
+                    for exclusion in entry.covers:
+                        index = name_counts[exclusion][name_traits[0]]
+                        name_counts[exclusion][name_traits[0]] += 1
+                        covered_names[exclusion].add(compute_occurrence_trait(name_traits[0], index))
                     keys = [marker, fingerprints.identity] if fingerprints.is_permanent else [marker]
                     versions = itertools.product(keys, fingerprints.traits)
                     markers = [marker, *itertools.starmap(compute_version_identity, versions)]
