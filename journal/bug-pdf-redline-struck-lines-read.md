@@ -36,5 +36,5 @@ during the work, so they are not held out. The same 75 are refused, and no agree
 
 - Reading 100 agreements took 6.4 to 8.4 CPU seconds instead of 5.3 to 6.5, in four alternating runs on a busy machine, before the test for borders was added.
 - A rule of the page that extends beyond both ends of its text, and is over twice as long, counts as a table border. So does a
-  rule that precedes its text and extends beyond it. The text is read without a report. An expected-to-fail test shows the first.
+  rule that precedes its text and extends beyond it. The text is read without a report. The first is [partly fixed](bug-pdf-long-strike-read.md).
 - Chromium draws the strike of a much larger word inside a struck span along the top of that word. It looks like a signature rule, and the word is read.

@@ -18,5 +18,4 @@
 ## Costs and limits
 
 - A page with hidden text is split twice.
-- With a character spacing of 2 points, PDFium separates the letters, and the space between two runs can count as a gutter. Such text is still reordered.
-  No fix was attempted. An expected-to-fail test shows it.
+- With a character spacing of 2 points, PDFium separates the letters, and the space between two runs can count as a gutter. That has [its own fix](bug-pdf-character-spacing.md).

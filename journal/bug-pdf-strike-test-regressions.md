@@ -15,3 +15,4 @@
 - **Result:** None of 4,787 struck words of random redlines is read, and no other word is lost. Of 2,270 public PDF files, three
   change: a chart regains a label, sheet music regains two symbols, and a map loses two characters. No agreement changes.
 - **Limit:** An underline under a subscript alone has the position of a strike, and removes it. An expected-to-fail test shows it.
+  Its rule is 0.3 of the subscript's size above the subscript's baseline, so a struck subscript has the same operators, and no reader can tell them apart.

@@ -114,9 +114,21 @@ def test_justified_paragraph_of_a_redline_is_skipped():
     assert extract_pdf_text(convert_with_libreoffice(create_word_file(body), "pdf", "test")).text == "Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rule far beyond both ends counts as a table border")
 def test_text_under_a_much_longer_strike_is_skipped():
     assert extract_pdf_text(create_pdf(KEPT_LINE + SECRET + draw_rule(60, 216))).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a form or table draws the same rule")
+@pytest.mark.parametrize(
+    "operators",
+    [
+        pytest.param(draw_rule(118, 300) + SECRET, id="form rule"),
+        pytest.param(SECRET + draw_rule(20, 570), id="table rule"),
+        pytest.param(SECRET + "".join(draw_rule(left, left + 50) for left in (65, 115, 165)), id="cell borders"),
+    ],
+)
+def test_text_under_a_strike_that_looks_like_another_rule_is_skipped(operators):
+    assert extract_pdf_text(create_pdf(KEPT_LINE + operators)).text == "Rent"
 
 
 def test_strike_before_its_text_under_a_curved_clipping_path_is_skipped():
@@ -224,14 +236,12 @@ def test_strike_of_a_table_row_continues_across_the_cell_spacing():
     assert extract_pdf_text(create_pdf(KEPT_LINE + cells + rules)).text == "Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a strike that consists of glyphs is no rule")
 @pytest.mark.parametrize("character", "/X")
 def test_text_under_a_strike_of_characters_is_skipped(character):
     operators = draw_lines("secret sum", left=120) + draw_lines(character * 10, left=120)
     assert extract_pdf_text(create_pdf(KEPT_LINE + operators)).text == "Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rule is too high, too short or clipped")
 @pytest.mark.parametrize(
     "style",
     [
@@ -246,7 +256,6 @@ def test_text_under_a_decorative_strike_is_skipped(style):
     assert extract_pdf_text(print_with_chromium(markup)).text == "Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expanded spaces count as gaps between columns")
 def test_redline_with_expanded_character_spacing_keeps_its_order():
     line = (
         "The |Seller|Buyer shall give notice|s| and pay the invoice within |30|45 days after delivery. "

@@ -6,7 +6,7 @@ import itertools
 import math
 import re
 import statistics
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy
 import pypdfium2
@@ -18,6 +18,8 @@ from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remov
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
 from sparsemerge.documents.pdf_forms import FlattenedForm, FormDocument, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
+from sparsemerge.documents.pdf_overprints import select_overprinted_glyphs
+from sparsemerge.documents.pdf_spacing import CharacterSpacing, measure_character_spacing
 from sparsemerge.documents.pdf_strikes import select_strike_formatted_glyphs
 from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
@@ -41,7 +43,7 @@ MAXIMUM_CONTROL_SHARE = 0.1
 def extract_pdf_text(content: bytes) -> Extraction:
     """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
     pages, scanned_indices, words_on_images, hidden_count = [], set(), set(), 0
-    omissions, unmapped_count = {}, 0
+    omissions, unmapped_count, ambiguous_count = {}, 0, 0
     with contextlib.closing(FormDocument(content)) as document:
         if document.is_dynamic_form:
             return Extraction("", {"unsupported": "it is a dynamic XFA form; print it to PDF in Adobe Reader"})
@@ -60,7 +62,9 @@ def extract_pdf_text(content: bytes) -> Extraction:
                 unmapped_count += len(unmapped)
                 control_count = sum(not text.text[position].isprintable() for position in unmapped)
                 garbled = unmapped if control_count > MAXIMUM_CONTROL_SHARE * len(unmapped) else set()
-                pages.append(_read_page(pdf_page, text, direction := text.direction, garbled, hidden))
+                spacing = measure_character_spacing(text)
+                ambiguous_count += len({position - 1 for position in spacing.ambiguous_spaces} - garbled - hidden)
+                pages.append(_read_page(pdf_page, text, spacing, direction := text.direction, garbled, hidden))
                 if not (fields := list_text_fields(pdf_page)):
                     continue
                 form = FlattenedForm(pdf_page, fields)
@@ -68,10 +72,15 @@ def extract_pdf_text(content: bytes) -> Extraction:
                 objects, text = _load_page(pdf_page)
                 own, hidden = form.classify_characters(pdf_page, objects, text)
                 hidden_count += len(hidden - own)
-                for fragment in _read_page(pdf_page, text, direction, own, hidden - own).fragments:
+                spacing = measure_character_spacing(text)
+                ambiguous_count += len({position - 1 for position in spacing.ambiguous_spaces} - own - hidden)
+                for fragment in _read_page(pdf_page, text, spacing, direction, own, hidden - own).fragments:
                     pages[-1].insert_fragment(fragment)
     if unmapped_count:
         omissions["possibly garbled"] = f"{unmapped_count} characters have no Unicode value; run OCR on it"
+    if ambiguous_count:
+        detail = f"{ambiguous_count} gaps between characters may be either spaces or expanded character spacing"
+        omissions["possibly garbled"] = "; ".join(filter(None, [omissions.get("possibly garbled"), detail]))
     if scanned_indices:
         omissions["scanned"] = f"{len(scanned_indices)} of {len(pages)} pages are images; run OCR on it"
     if hidden_count:
@@ -88,17 +97,23 @@ def read_characters(content: bytes) -> tuple[str, set[int], set[int]]:
     """Returns the text of LibreOffice's export in drawing order, and two sets of indices into it.
 
     The first has the characters that a reader cannot see, and the second those with strike formatting.
+    The text omits what the source file lacks: the glyphs of a strike, and the spaces that PDFium adds inside words.
     """
     characters, hidden_indices, struck_indices = "", set[int](), set[int]()
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         for page in document:
             with contextlib.closing(page):
                 objects, text = _load_page(page)
+                is_hidden, is_struck, is_added = numpy.zeros((3, len(text.text)), bool)
+                is_added[list(measure_character_spacing(text).inner_spaces)] = True
                 if indices := find_hidden_characters(page, objects, text):
-                    hidden_indices.update(len(characters) + index for index in indices)
-                    is_struck = select_strike_formatted_glyphs(objects, text)
-                    struck_indices.update((len(characters) + text.glyph_indices[is_struck]).tolist())
-            characters += f"{text.text}\n"
+                    is_hidden[list(indices)] = True
+                    is_visible = ~is_hidden[text.glyph_indices]
+                    is_overprinted, is_added[text.glyph_indices] = select_overprinted_glyphs(objects, text, is_visible)
+                    is_struck[text.glyph_indices] = is_overprinted | select_strike_formatted_glyphs(objects, text)
+            hidden_indices.update((len(characters) + is_hidden[~is_added].nonzero()[0]).tolist())
+            struck_indices.update((len(characters) + is_struck[~is_added].nonzero()[0]).tolist())
+            characters += "".join(itertools.compress(text.text, ~is_added)) + "\n"
     return characters, hidden_indices, struck_indices
 
 
@@ -163,12 +178,19 @@ def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: s
 
 
 def _read_page(
-    page: pypdfium2.PdfPage, text: PageText, direction: complex, skipped_indices: set[int], hidden_indices: set[int]
+    page: pypdfium2.PdfPage,
+    text: PageText,
+    spacing: CharacterSpacing,
+    direction: complex,
+    skipped_indices: set[int],
+    hidden_indices: set[int],
 ) -> Page:
     """Omits the characters of both sets. Those of `hidden_indices` still occupy their width in a line."""
     text = _blank_characters(text, skipped_indices)
-    spans = dict(_split_fragments(_blank_characters(text, hidden_indices), direction))
-    fragments = _join_fragments(spans, dict(_split_fragments(text, direction))) if hidden_indices else spans.values()
+    spans = dict(_split_fragments(_blank_characters(text, hidden_indices), spacing, direction))
+    fragments: Iterable[Fragment] = spans.values()
+    if hidden_indices:
+        fragments = _join_fragments(spans, dict(_split_fragments(text, spacing, direction)))
     bounds = Fragment("", *rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
     return Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
 
@@ -190,7 +212,7 @@ def _join_fragments(visible_spans: dict[range, Fragment], complete_spans: dict[r
         yield Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
 
 
-def _split_fragments(text: PageText, direction: complex) -> Iterator[tuple[range, Fragment]]:
+def _split_fragments(text: PageText, spacing: CharacterSpacing, direction: complex) -> Iterator[tuple[range, Fragment]]:
     """Splits lines at wide gaps, and yields each part with its character indices.
 
     Lines in another direction are watermarks or stamps in the margin, and are skipped.
@@ -204,12 +226,18 @@ def _split_fragments(text: PageText, direction: complex) -> Iterator[tuple[range
     first_words, lines = is_boundary[:-1].nonzero()[0], is_boundary[:-1].cumsum() - 1
     skews = abs(numpy.angle(_read_directions(text.text_page, text.starts[first_words].tolist()) / direction))
     gap_limits = MINIMUM_FRAGMENT_GAP * (start_boxes[first_words, 3] - start_boxes[first_words, 1])
-    is_boundary[1:-1] |= abs(start_boxes[1:, 0] - end_boxes[:-1, 2]) > gap_limits[lines[1:]]
+    # The spacing is added on both sides of a space.
+    expansions = 2 * numpy.maximum(spacing.widths[text.ends[:-1]], spacing.widths[text.starts[1:]])
+    is_boundary[1:-1] |= abs(start_boxes[1:, 0] - end_boxes[:-1, 2]) > gap_limits[lines[1:]] + expansions
+    is_boundary[1:-1] &= ~numpy.isin(text.starts[1:] - 1, list(spacing.inner_spaces))
     is_upright = skews[lines] <= MAXIMUM_SKEW_RADIANS
     is_first, is_last = is_boundary[:-1] & is_upright, is_boundary[1:] & is_upright
     first, last = start_boxes[is_first], end_boxes[is_last]
     boxes = numpy.hstack([numpy.minimum(first, last)[:, :2], numpy.maximum(first, last)[:, 2:]]).tolist()
     for start, end, box in zip(text.starts[is_first].tolist(), text.ends[is_last].tolist(), boxes, strict=True):
-        content = " ".join(text.text[start : end + 1].translate(HYPHEN_MARKS).split())
+        content = text.text[start : end + 1]
+        if spacing.inner_spaces:
+            content = "".join(item for index, item in enumerate(content, start) if index not in spacing.inner_spaces)
+        content = " ".join(content.translate(HYPHEN_MARKS).split())
         content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
         yield range(start, end + 1), Fragment(content, *box)

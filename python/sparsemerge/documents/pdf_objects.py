@@ -17,6 +17,10 @@ from pypdfium2 import raw
 BUFFER_ROW_COUNT = 4096
 # In points. A table cell often clips the edge of a glyph.
 MAXIMUM_CLIPPED_MARGIN = 1
+# In units of the font size. A glyph above MAXIMUM_GLYPH_HEIGHT shows that a Type 3 font states too small a size.
+CAPITAL_HEIGHT, MAXIMUM_GLYPH_HEIGHT = 0.75, 1.2
+# In points. It exceeds every page.
+MAXIMUM_COORDINATE = 1e9
 OUTWARD = numpy.array([-1, -1, 1, 1])
 IS_SPACE = numpy.array([chr(code).isspace() for code in range(0x3002)])
 
@@ -82,7 +86,7 @@ class PageText:
 
     def __init__(self, text_page: pypdfium2.PdfTextPage, text: str, direction: complex) -> None:
         self.text_page, self.text, self.direction = text_page, text, direction
-        codes = numpy.frombuffer(text.encode("utf-32-le", "surrogatepass"), "<u4")
+        self.codes = codes = numpy.frombuffer(text.encode("utf-32-le", "surrogatepass"), "<u4")
         is_hyphen = (codes == 0xFFFE) | (codes == 2)  # These stand for a hyphen and the line break after it.
         self.line_indices = numpy.cumsum((codes == ord("\r")) | (codes == ord("\n")) | is_hyphen) - is_hyphen
         (self.glyph_indices,) = (~IS_SPACE.take(codes, mode="clip")).nonzero()
@@ -104,8 +108,30 @@ class PageText:
     @functools.cached_property
     def glyph_boxes(self) -> ndarray:
         """The tight box of each of `glyph_indices`."""
-        boxes = read_for_each(raw.FPDFText_GetCharBox, "f8", 4, *self.create_arguments(self.glyph_indices))
+        return self.read_glyph_boxes(self.glyph_indices)
+
+    def read_glyph_boxes(self, indices: ndarray) -> ndarray:
+        """Returns tight boxes."""
+        boxes = read_for_each(raw.FPDFText_GetCharBox, "f8", 4, *self.create_arguments(indices))
         return boxes[:, [0, 2, 1, 3]]
+
+    @functools.cached_property
+    def is_alphanumeric(self) -> ndarray:
+        """Whether each of `glyph_indices` is a letter or digit."""
+        return numpy.array([self.text[index].isalnum() for index in self.glyph_indices.tolist()], bool)
+
+    @functools.cached_property
+    def font_metrics(self) -> tuple[ndarray, ndarray]:
+        """The baseline and the font size of each glyph. The size is 0 if the glyph has another direction."""
+        arguments = self.create_arguments(self.glyph_indices)
+        origins = read_for_each(raw.FPDFText_GetCharOrigin, "f8", 2, *arguments) @ [1, 1j] / self.direction
+        matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
+        scales = numpy.array(call_for_each(raw.FPDFText_GetFontSize, *arguments)) / self.direction
+        x_axes, y_axes = matrices[:, :2] @ [1, 1j] * scales, matrices[:, 2:4] @ [1, 1j] * scales
+        _, bottoms, _, tops = rotate_boxes(self.glyph_boxes, self.direction).T
+        heights, sizes = tops - bottoms, abs(y_axes.imag)
+        sizes = numpy.where(heights > MAXIMUM_GLYPH_HEIGHT * sizes, heights / CAPITAL_HEIGHT, sizes)
+        return origins.imag, numpy.where(abs(x_axes.imag) <= abs(x_axes.real) / 2, sizes, 0)
 
     def select_glyphs(self, areas: Iterable[Iterable[float]]) -> ndarray:
         """Reports which of `glyph_indices` have their center in one of `areas`."""
@@ -173,6 +199,22 @@ class PageObjects:
             return self.boxes[mask]
         return read_for_each(raw.FPDFPageObj_GetBounds, "f4", 4, self.select_handles(mask))
 
+    def compute_clipping_box(self, index: int) -> ndarray:
+        """Returns the intersection of the boxes of an object's own clipping paths, on the page."""
+        clip = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, [self.handles[index]]))
+        limits = numpy.full(4, MAXIMUM_COORDINATE)
+        for path in range(call_for_each(raw.FPDFClipPath_CountPaths, clip)[0]):
+            if (count := call_for_each(raw.FPDFClipPath_CountPathSegments, clip, [path])[0]) > 0:
+                segments = call_for_each(raw.FPDFClipPath_GetPathSegment, clip * count, [path] * count, range(count))
+                points = read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, create_handles(segments))
+                limits = numpy.fmin(limits, numpy.hstack([-points.min(axis=0), points.max(axis=0)]))
+        box = limits * OUTWARD
+        for span, matrix in self._forms if self.is_in_form[index] else ():
+            if span.start <= index < span.stop:
+                corners = box[[[0, 1], [0, 3], [2, 1], [2, 3]]] @ matrix[:2] + matrix[2]
+                box = numpy.hstack([corners.min(axis=0), corners.max(axis=0)])
+        return box
+
     def shares_clipping_path(self, index: int, other_index: int) -> bool:
         """Reports whether two objects have the same innermost clipping path."""
         clips = create_handles(
@@ -184,6 +226,10 @@ class PageObjects:
 
     def select_clipped(self) -> ndarray:
         """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""
+        return self._is_clipped
+
+    @functools.cached_property
+    def _is_clipped(self) -> ndarray:
         clips = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, self.handles))
         counts = call_for_each(raw.FPDFClipPath_CountPaths, clips)
         if (maximum_count := max(counts, default=0)) < 1:

@@ -2,13 +2,15 @@
 
 import ctypes
 import functools
+import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy
 from numpy import ndarray
-from pypdfium2 import raw
+from pypdfium2 import PdfBitmap, PdfPage, raw
 
+from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS, MINIMUM_CONTRAST
 from sparsemerge.documents.pdf_objects import (
     OUTWARD,
     PageObjects,
@@ -23,6 +25,8 @@ from sparsemerge.documents.pdf_objects import (
 
 # In points. A rule that is higher than THIN_RULE_HEIGHT strikes only text that is high enough.
 THIN_RULE_HEIGHT, MAXIMUM_RULE_HEIGHT, MAXIMUM_OVERHANG = 3, 20, 8
+# In points, about half a page. A shorter rule across text is a strike, unless it has a part for each cell.
+MINIMUM_TABLE_RULE_WIDTH = 300
 # In points. The strike of a comma is short, and so are the parts of a chart that precede its labels.
 MINIMUM_RULE_WIDTH, MINIMUM_BACKGROUND_RULE_WIDTH = 2, 4
 # In points. Thin boxes at the same height form one rule. A gap can be as wide as a period only between two dashes,
@@ -33,30 +37,48 @@ MAXIMUM_RULE_SHARE, MINIMUM_GLYPH_ELEVATION = 0.45, 0.06
 MINIMUM_STRIKE_ELEVATION, MAXIMUM_STRIKE_ELEVATION, MAXIMUM_ANNOTATION_ELEVATION = 0.13, 0.5, 0.6
 # In units of the font size of their line: the sizes of superscripts and subscripts, and the offset of their baseline.
 MINIMUM_SCRIPT_SIZE, MAXIMUM_SCRIPT_SIZE, MAXIMUM_SCRIPT_OFFSET = 0.4, 0.9, 0.5
-# In units of the font size. A glyph above MAXIMUM_GLYPH_HEIGHT shows that a Type 3 font states too small a size.
-CAPITAL_HEIGHT, MAXIMUM_GLYPH_HEIGHT = 0.75, 1.2
 # In units of the font size. A higher text object is not part of the line, but is a watermark, for example.
 MAXIMUM_LINE_HEIGHT = 3
+# In units of the font size. It limits the size of a rendered area.
+MAXIMUM_LINE_WIDTH = 500
 # In points. A translucent stroke of this width highlights its text.
 MINIMUM_HIGHLIGHTER_WIDTH = 5
 # A path with more segments is a drawing.
 MAXIMUM_SEGMENT_COUNT = 2000
+RECTANGLE_SEGMENT_COUNT = 5
+# PDFium reports these levels of red, green and blue as the color of a tiling pattern and of a gradient.
+PATTERN_LEVELS = (191, 255)
+# The resolution at which a decoration is rendered.
+FONT_SIZE_PIXELS = 40
+# A rendered rule has ink in this share of its columns. A wave crosses its center line this often, unlike a
+# radical sign. A pattern can be cut off after its first crossing.
+MINIMUM_INKED_SHARE, MINIMUM_WAVE_CROSSING_COUNT = 0.3, 4
+# In points. The last dot of a rule can extend this far beyond its text, because it is rounded to pixels.
+MAXIMUM_DOT_OVERHANG = 0.75
 
 
 class Rule(NamedTuple):
-    """A line in the direction of the text, in points. Annotations follow the last object in `object_index`."""
+    """A line in the direction of the text, in points. Annotations follow the last object in `object_index`.
+
+    `dash_gap` is the gap before the last dot or dash, or 0 if the rule is solid. `is_joined` is true if it
+    has several parts, and `is_rendered` if it was measured in a rendering.
+    """
 
     left: float
     right: float
     middle: float
     height: float
     object_index: int
+    dash_gap: float = 0
+    is_joined: bool = False
+    is_rendered: bool = False
 
 
-def select_struck_glyphs(objects: PageObjects, text: PageText, strokes: list[ndarray]) -> ndarray:
+def select_struck_glyphs(page: PdfPage, objects: PageObjects, text: PageText, strokes: list[ndarray]) -> ndarray:
     """Reports which of `text.glyph_indices` a rule strikes. `strokes` has the points of each annotation's lines."""
     parts = [*_list_rule_boxes(objects), *((len(objects.handles), _enclose_points(points)) for points in strokes)]
-    return _select_crossed_glyphs(objects, text, *_list_rules(parts, len(strokes), text))
+    rules, upright_boxes = _list_rules(parts, len(strokes), text)
+    return _select_crossed_glyphs(objects, text, rules + _list_rendered_rules(page, objects, text), upright_boxes)
 
 
 def select_strike_formatted_glyphs(objects: PageObjects, text: PageText) -> ndarray:
@@ -74,9 +96,10 @@ def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rul
     is_struck = numpy.zeros(len(text.glyph_indices), bool)
     if not rules:
         return is_struck
-    boxes, (baselines, sizes) = rotate_boxes(text.glyph_boxes, text.direction), _read_font_metrics(text)
+    boxes, (baselines, sizes) = rotate_boxes(text.glyph_boxes, text.direction), text.font_metrics
     centers, find_owners = (boxes[:, 0] + boxes[:, 2]) / 2, functools.cache(lambda: objects.find_owners(text))
     select_clipped = functools.cache(lambda: numpy.append(objects.select_clipped() & ~objects.is_in_form, False))
+    read_advances = functools.cache(lambda: rotate_boxes(text.read_line_boxes(text.glyph_indices), text.direction))
     lower_limits = baselines + MINIMUM_STRIKE_ELEVATION * sizes
     # A large operator or bracket of a formula hangs from its baseline, which can be just below a fraction bar.
     is_above_baseline = boxes[:, 3] > baselines + MINIMUM_GLYPH_ELEVATION * sizes
@@ -84,6 +107,11 @@ def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rul
         is_annotation = rule.object_index == len(objects.handles)
         upper_limits = baselines + (MAXIMUM_ANNOTATION_ELEVATION if is_annotation else MAXIMUM_STRIKE_ELEVATION) * sizes
         is_spanned = (rule.left <= centers) & (centers <= rule.right)
+        if rule.dash_gap:  # The text can end anywhere in the gap after the last dash.
+            lefts, _, rights, _ = read_advances().T
+            is_reached = lefts < rule.right - MAXIMUM_DOT_OVERHANG
+            is_reached |= (rights < rule.right + rule.dash_gap + MAXIMUM_DOT_OVERHANG) & text.is_alphanumeric
+            is_spanned |= (rule.left <= centers) & is_reached
         is_crossed = is_spanned & (lower_limits < rule.middle) & (rule.middle < upper_limits)
         if not (is_crossed & is_above_baseline).any():
             continue
@@ -114,31 +142,22 @@ def _fits_text(rule: Rule, text_boxes: ndarray, owners: ndarray, is_clipped: boo
     """Reports whether `rule` belongs to the text that it crosses. `text_boxes` include the spaces of that text.
 
     A rule that is drawn after the text objects `owners` may continue over tabs. The rule of a form precedes the text
-    that is typed on it. A border extends far beyond both ends of the text, or joins two of `upright_boxes`. A clipped
-    rule is a wavy strike, or is not displayed, such as the underline of a line that overflows into the next cell.
+    that is typed on it. A border joins two of `upright_boxes`, or extends far beyond both ends of the text and is
+    wide or joined. A clipped rule may not be displayed, such as the underline of a line that overflows into the next
+    cell. Its displayed part is tested as a rendered rule, which must end with the text.
     """
     left, right = text_boxes[:, 0].min(), text_boxes[:, 2].max()
     shorter_overhang, longer_overhang = sorted((float(left - rule.left), float(rule.right - right)))
     if longer_overhang <= MAXIMUM_OVERHANG:
-        is_background = rule.object_index < owners.min()
+        is_background = rule.object_index < owners.min() and not rule.is_rendered
         return not is_background or (not is_clipped and rule.right - rule.left > MINIMUM_BACKGROUND_RULE_WIDTH)
+    if rule.is_rendered:
+        return False
     is_attached = shorter_overhang <= MAXIMUM_OVERHANG or shorter_overhang + longer_overhang <= right - left
+    is_attached |= (not rule.is_joined or rule.dash_gap > 0) and rule.right - rule.left < MINIMUM_TABLE_RULE_WIDTH
     ends = numpy.array([[rule.left, rule.middle] * 2, [rule.right, rule.middle] * 2]) + OUTWARD
     is_border = all(has_overlap(upright_boxes, end).any() for end in ends)
     return bool(rule.object_index > owners.max()) and is_attached and not is_clipped and not is_border
-
-
-def _read_font_metrics(text: PageText) -> tuple[ndarray, ndarray]:
-    """Returns the baseline and the font size of each glyph. The size is 0 if the glyph has another direction."""
-    arguments = text.create_arguments(text.glyph_indices)
-    origins = read_for_each(raw.FPDFText_GetCharOrigin, "f8", 2, *arguments) @ [1, 1j] / text.direction
-    matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
-    scales = numpy.array(call_for_each(raw.FPDFText_GetFontSize, *arguments)) / text.direction
-    x_axes, y_axes = matrices[:, :2] @ [1, 1j] * scales, matrices[:, 2:4] @ [1, 1j] * scales
-    _, bottoms, _, tops = rotate_boxes(text.glyph_boxes, text.direction).T
-    heights, sizes = tops - bottoms, abs(y_axes.imag)
-    sizes = numpy.where(heights > MAXIMUM_GLYPH_HEIGHT * sizes, heights / CAPITAL_HEIGHT, sizes)
-    return origins.imag, numpy.where(abs(x_axes.imag) <= abs(x_axes.real) / 2, sizes, 0)
 
 
 def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, text: PageText) -> tuple[list[Rule], ndarray]:
@@ -177,7 +196,97 @@ def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, text: PageT
 
 
 def _extend_rule(rule: Rule, part: Rule) -> Rule:
-    return rule._replace(right=max(rule.right, part.right), object_index=max(rule.object_index, part.object_index))
+    dash_gap = max(0, part.left - rule.right) if part.right - part.left <= MAXIMUM_DASH_WIDTH else 0
+    right, object_index = max(rule.right, part.right), max(rule.object_index, part.object_index)
+    return rule._replace(right=right, object_index=object_index, dash_gap=dash_gap, is_joined=True)
+
+
+def _list_rendered_rules(page: PdfPage, objects: PageObjects, text: PageText) -> list[Rule]:
+    """Renders each decoration that has the extent of a part of a line, and returns the rules that they display."""
+    is_decoration, is_pattern = _select_decorations(objects)
+    if not is_decoration.any():
+        return []
+    glyph_boxes, (baselines, sizes) = rotate_boxes(text.glyph_boxes, text.direction), text.font_metrics
+    centers = (glyph_boxes[:, 0] + glyph_boxes[:, 2]) / 2
+    bottoms, tops = baselines + MINIMUM_STRIKE_ELEVATION * sizes, baselines + MAXIMUM_STRIKE_ELEVATION * sizes
+    strike_zones = numpy.array([centers, bottoms, centers, tops]).T
+    candidates = []
+    for index, box in zip(is_decoration.nonzero()[0].tolist(), objects.read_boxes(is_decoration), strict=True):
+        if not has_overlap(strike_zones, rotate_boxes(box, text.direction)).any():
+            continue
+        limits = numpy.array([box, objects.compute_clipping_box(index), page.get_bbox()]) * OUTWARD
+        left, bottom, right, top = area = rotate_boxes(limits.min(axis=0) * OUTWARD, text.direction)
+        if (is_crossed := has_overlap(strike_zones, area)).any():
+            size = float(numpy.median(sizes[is_crossed]))
+            fits_line = 0 < right - left < MAXIMUM_LINE_WIDTH * size and 0 < top - bottom < MAXIMUM_LINE_HEIGHT * size
+            if fits_line and size > MAXIMUM_TINY_POINTS:
+                candidates.append((index, area, size))
+    if not candidates:
+        return []
+    rules = []
+    call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, itertools.repeat(False))
+    for index, area, size in candidates:
+        call_for_each(raw.FPDFPageObj_SetIsActive, [objects.handles[index]], [True])
+        pixels = _render_area(page, area, text.direction, FONT_SIZE_PIXELS / size)
+        call_for_each(raw.FPDFPageObj_SetIsActive, [objects.handles[index]], [False])
+        if rule := _measure_rule(pixels, area, size, index, is_pattern[index]):
+            rules.append(rule)
+    call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, itertools.repeat(True))
+    return rules
+
+
+def _select_decorations(objects: PageObjects) -> tuple[ndarray, ndarray]:
+    """Reports which objects can display a rule that differs from their box, and which may be patterned rectangles."""
+    is_decoration, is_path = ~objects.is_text, objects.kinds == raw.FPDF_PAGEOBJ_PATH
+    is_pattern = numpy.zeros_like(is_path)
+    if handles := objects.select_handles(is_path):
+        colors = read_for_each(raw.FPDFPageObj_GetFillColor, "u4", 4, handles)[:, :3]
+        is_filled = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, handles)[:, 0] != 0
+        is_curve = numpy.array(call_for_each(raw.FPDFPath_CountSegments, handles)) > RECTANGLE_SEGMENT_COUNT
+        is_pattern[is_path] = is_filled & ~is_curve & numpy.isin(colors, PATTERN_LEVELS).all(axis=1)
+        is_decoration[is_path] = is_curve & ~is_filled
+        is_decoration |= is_path & (is_pattern | objects.select_clipped() | objects.is_in_form)
+    return is_decoration, is_pattern
+
+
+def _render_area(page: PdfPage, area: ndarray, direction: complex, scale: float) -> ndarray:
+    """Returns the colors and the opacity as [row, column, channel], from the top left corner of `area`.
+
+    `page` must be rotated so that `direction` points to the right, and `area` is a result of rotate_boxes.
+    """
+    page_left, _, _, page_top = rotate_boxes(numpy.array(page.get_bbox()), direction)
+    width, height = numpy.ceil((area[2:] - area[:2]) * scale).astype(int).tolist()
+    bitmap = PdfBitmap.new_native(width, height, raw.FPDFBitmap_BGRA)
+    matrix = raw.FS_MATRIX(scale, 0, 0, scale, (page_left - area[0]) * scale, (area[3] - page_top) * scale)
+    raw.FPDF_RenderPageBitmapWithMatrix(bitmap, page, matrix, raw.FS_RECTF(0, 0, width, height), 0)
+    return bitmap.to_numpy().copy()
+
+
+def _measure_rule(pixels: ndarray, area: ndarray, font_size: float, object_index: int, is_pattern: bool) -> Rule | None:
+    """Returns the straight, dashed or wavy line that `pixels`, a result of _render_area, display on a plain color."""
+    scale, maximum_height = FONT_SIZE_PIXELS / font_size, MAXIMUM_RULE_SHARE * FONT_SIZE_PIXELS
+    has_background, width = len(pixels) > maximum_height, pixels.shape[1]
+    if has_background and (pixels[1:-1] == pixels[1]).all():
+        return None
+    pixels = pixels.astype(numpy.float32)
+    pixels[..., :3] *= pixels[..., 3:] / 255
+    edges = pixels[[1, -2], width // 3 : width - width // 3] if has_background else numpy.zeros((1, 1, 4))
+    background = numpy.quantile(edges, 0.5, axis=(0, 1), method="lower")
+    is_ink = abs(pixels - background).max(axis=2) >= MINIMUM_CONTRAST
+    is_ink &= (pixels - background)[..., 3] > -MINIMUM_CONTRAST  # Edges and round corners are more transparent.
+    (rows,), (columns,) = is_ink.any(axis=1).nonzero(), is_ink.any(axis=0).nonzero()
+    if len(columns) <= MINIMUM_INKED_SHARE * is_ink.shape[1]:
+        return None
+    tops, bottoms = is_ink[:, columns].argmax(axis=0), len(is_ink) - is_ink[::-1, columns].argmax(axis=0)
+    middle, thickness = (rows[0] + rows[-1] + 1) / 2, numpy.median(bottoms - tops)
+    crossing_count = numpy.diff((tops + bottoms) / 2 > middle).sum()
+    is_wave = crossing_count >= (1 if is_pattern else MINIMUM_WAVE_CROSSING_COUNT) and len(columns) > numpy.ptp(columns)
+    if numpy.ptp(rows) >= (FONT_SIZE_PIXELS if is_wave else maximum_height):
+        return None
+    if thickness >= min(maximum_height, numpy.ptp(columns)):
+        return None
+    left, right = area[0] + columns[0] / scale, area[0] + (columns[-1] + 1) / scale
+    return Rule(left, right, area[3] - middle / scale, thickness / scale, object_index, is_rendered=True)
 
 
 def _has_glyph_between(text: PageText, first: Rule, second: Rule) -> bool:

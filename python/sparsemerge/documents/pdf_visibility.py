@@ -85,8 +85,7 @@ def select_invisible_glyphs(
         is_marked = changes.max(axis=0) >= MINIMUM_CONTRAST
         extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
     # A glyph that only protrudes from a cover is hidden with the rest of its word.
-    is_alphanumeric = numpy.array([text.text[index].isalnum() for index in text.glyph_indices.tolist()])
-    is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & is_alphanumeric) > 0))
+    is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & text.is_alphanumeric) > 0))
     # Drawn text is no OCR if the image is pasted over a part of it, or shows something else.
     if (is_under_image := is_recognized & is_invisible & ~is_undrawn).any():
         is_pasted = (~is_invisible & ~is_undrawn & (owners < scan_index)).mean() > MAXIMUM_UNCOVERED_SHARE

@@ -8,6 +8,7 @@ from pypdfium2 import PdfPage, raw
 from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS
 from sparsemerge.documents.page_layout import Fragment
 from sparsemerge.documents.pdf_objects import OUTWARD, PageObjects, PageText
+from sparsemerge.documents.pdf_overprints import select_overprinted_glyphs
 from sparsemerge.documents.pdf_strikes import list_annotation_strokes, select_struck_glyphs
 from sparsemerge.documents.pdf_visibility import select_invisible_glyphs
 
@@ -37,10 +38,12 @@ def find_hidden_characters(page: PdfPage, objects: PageObjects, text: PageText) 
     undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
     annotations = [box[1:] for _, subtype, box in iterate_annotations(page) if subtype not in undrawn_subtypes]
     is_hidden = text.select_glyphs(area[1:] for area in find_marked_areas(page))
-    is_hidden |= select_struck_glyphs(objects, text, strokes)
+    is_hidden |= select_struck_glyphs(page, objects, text, strokes)
     if (numpy.vstack([text.start_boxes, text.end_boxes]) * OUTWARD > page.get_bbox() * OUTWARD).any():
         is_hidden |= ~text.select_glyphs([page.get_bbox()])
-    is_hidden |= select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
+    is_invisible = select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
+    is_overprinted, is_strike = select_overprinted_glyphs(objects, text, is_invisible)
+    is_hidden |= is_invisible | is_overprinted | is_strike
     if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
         is_hidden |= _is_tiny(text.read_line_boxes(text.glyph_indices))
     return set(text.glyph_indices[is_hidden].tolist())

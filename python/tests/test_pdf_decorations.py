@@ -1,0 +1,127 @@
+"""Strikes of characters, waves, dots and backgrounds remove their text. Other decorations remove nothing."""
+
+import contextlib
+import io
+import math
+
+import pypdfium2
+import pytest
+from document_files import create_open_document, create_pdf, draw_lines
+
+from sparsemerge.documents.pdf import extract_pdf_text, read_characters
+from sparsemerge.documents.renderers import convert_with_libreoffice, print_with_chromium
+
+REDLINE = "The [Seller]Buyer gives notice[s] in [30]45 days[ under Exhibit X and/or any other], if it is [not ]late."
+UNSTRUCK_TEXT = "The Buyer gives notice in 45 days , if it is late."
+
+
+def print_redline(style):
+    markup = REDLINE.replace("[", f'<span style="{style}">').replace("]", "</span>")
+    return print_with_chromium(f'<body style="font:11px Arial;width:280px;print-color-adjust:exact">{markup}')
+
+
+def export_redline(character):
+    properties = f'style:text-line-through-style="solid" style:text-line-through-text="{character}"'
+    style = f'<style:style style:name="S" style:family="text"><style:text-properties {properties}/></style:style>'
+    body = REDLINE.replace("[", '<text:span text:style-name="S">').replace("]", "</text:span>")
+    return convert_with_libreoffice(create_open_document(f"<text:p>{body}</text:p>", style), "pdf", "test")
+
+
+def embed_page(content, rotation_degrees):
+    """Returns a file that draws the first page of `content` as a rotated and scaled form XObject."""
+    with contextlib.closing(pypdfium2.PdfDocument.new()) as document:
+        form = pypdfium2.PdfDocument(content).page_as_xobject(0, document).as_pageobject()
+        form.transform(pypdfium2.PdfMatrix().scale(0.9, 0.9).rotate(rotation_degrees).translate(900, 900))
+        page = document.new_page(1800, 1800)
+        page.set_cropbox(30, 70, 1790, 1750)
+        page.insert_obj(form)
+        page.gen_content()
+        document.save(output := io.BytesIO())
+    return output.getvalue()
+
+
+def assert_struck_text_is_skipped(content):
+    for variant in (content, *(embed_page(content, rotation_degrees) for rotation_degrees in (0, 90, 180, 270))):
+        extraction = extract_pdf_text(variant)
+        assert (" ".join(extraction.text.split()), list(extraction.omissions)) == (UNSTRUCK_TEXT, ["partly redacted"])
+
+
+@pytest.mark.parametrize("character", "/X")
+def test_strike_of_characters_keeps_the_adjacent_text(character):
+    assert_struck_text_is_skipped(export_redline(character))
+
+
+@pytest.mark.parametrize("character", "/X")
+def test_strike_of_characters_is_formatting_of_a_word_processor_file(character):
+    characters, hidden_indices, struck_indices = read_characters(export_redline(character))
+    assert "".join(characters.split()) == REDLINE.translate(str.maketrans("", "", "[] "))
+    assert "".join(characters[index] for index in sorted(struck_indices)) == "Sellers30underExhibitXand/oranyothernot"
+    assert hidden_indices == struck_indices
+
+
+@pytest.mark.parametrize(
+    "style",
+    [
+        "text-decoration:line-through wavy",
+        "text-decoration:line-through wavy 2px",
+        "background:linear-gradient(transparent 50%,red 50%,red 58%,transparent 58%)",
+        "background:linear-gradient(pink 50%,red 50%,red 58%,pink 58%);border-radius:4px",
+    ],
+)
+def test_patterned_strike_keeps_the_adjacent_text(style):
+    assert_struck_text_is_skipped(print_redline(style))
+
+
+@pytest.mark.parametrize(
+    "operators",
+    [
+        pytest.param(draw_lines("------", left=90), id="hyphens"),
+        pytest.param("".join(draw_lines("/", left=left) for left in range(90, 126, 6)), id="separate slashes"),
+        pytest.param(
+            f"90 743 m {''.join(f'{left} {743 + 2.5 * math.sin(left):.2f} l ' for left in range(91, 127))} S ",
+            id="stroked wave",
+        ),
+    ],
+)
+def test_decorative_strike_can_precede_its_text(operators):
+    assert extract_pdf_text(create_pdf(operators + draw_lines("Rent secret due"))).text == "Rent due"
+
+
+@pytest.mark.parametrize(
+    "style",
+    [
+        "text-decoration:underline wavy",
+        "text-decoration:overline wavy",
+        "background:linear-gradient(transparent 55%,yellow 55%)",
+        "background:linear-gradient(white,orange,white)",
+        "background:repeating-linear-gradient(45deg,white 0 2px,silver 2px 4px)",
+        "border:1px solid;border-radius:6px",
+        pytest.param(
+            "text-shadow:1px 1px 2px gray",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="PDFium keeps only the invisible copy"),
+        ),
+    ],
+)
+def test_other_decorations_remove_nothing(style):
+    text = extract_pdf_text(print_redline(f"font-size:16px;{style}")).text
+    assert text.split() == REDLINE.replace("[", "").replace("]", "").split()
+
+
+@pytest.mark.parametrize(
+    ("operators", "expected"),
+    [
+        pytest.param(draw_lines("[ ] Yes") + draw_lines("X", left=66), "X", id="check box"),
+        pytest.param(draw_lines("___ Yes") + draw_lines("X"), "X", id="blank"),
+        pytest.param(draw_lines("a = b") + draw_lines("/", left=72), "=", id="negation"),
+        pytest.param(draw_lines("XXXX") + "1 g 58 736 30 13 re f 0 g " + draw_lines("Acme"), "Acme", id="placeholder"),
+        pytest.param(draw_lines("Acme") + "1 g 58 736 30 13 re f 0 g " + draw_lines("XXXX"), "XXXX", id="redaction"),
+    ],
+)
+def test_other_overprinted_characters_are_read(operators, expected):
+    assert expected in extract_pdf_text(create_pdf(operators)).text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the part of the wave is higher than it is wide")
+def test_comma_under_a_thick_wave_is_skipped():
+    markup = '<body style="font:11px Arial">Rent <span style="text-decoration:line-through wavy 3px">,</span> due'
+    assert extract_pdf_text(print_with_chromium(markup)).text == "Rent due"
