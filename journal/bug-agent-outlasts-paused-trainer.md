@@ -8,8 +8,7 @@
 
 **Fix.** That change is undone, so Ctrl-Z pauses both.
 
-**Limit.** By reading, a trainer that is paused alone, as beside a separately run agent, still does not hold back a submitted update. It cannot notice a change until it continues.
-docs/privacy.md says so. A heartbeat of the monitor was not attempted.
+A trainer that is paused alone has [its own fix](bug-paused-trainer-holds-nothing.md).
 
 **Test.** `test_agent_is_in_the_process_group_of_the_trainer_and_exits_with_it` replaces the test of the undone change, as the finder proposed.
 Another independent model found it, together with `TestSignalsDoNotInterruptTheStopOfASupervisedAgent`, at least as strict. `TestClosedOutputPipeDoesNotKillASupervisedAgent` covers SIGPIPE.

@@ -62,8 +62,8 @@ func (a *agent) checkEvaluation(needsPrivateRun bool) error {
 	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
 	}
-	if isLocked := a.isHoldLocked(); isLocked || a.isScanPending() {
-		a.isEvaluationCanceled.Store(isLocked) // No process ends an abandoned scan, so a repetition would fail too.
+	if a.isHeld() {
+		a.isEvaluationCanceled.Store(a.isHoldLocked() || !a.isScanPending()) // No process ends an abandoned scan, so a repetition would fail too.
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
 	}
 	return nil

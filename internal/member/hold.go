@@ -22,6 +22,8 @@ const (
 	// The trainer has a shared flock on this file while it monitors the contracts that the file lists. Without that lock,
 	// nobody would notice a withdrawal before the next scan.
 	trainedContractsFileName = "trained-contracts.v1.npy"
+	// monitorTimeout is the age of that file's modification time, the monitor's heartbeat, at which a hold begins.
+	monitorTimeout = 10 * time.Second
 	// restrictionPollInterval is how soon a hold or a restriction ends a transfer.
 	restrictionPollInterval = 50 * time.Millisecond
 	// holdRetryInterval is how soon a held update is tried again.
@@ -70,9 +72,15 @@ func (a *agent) isScanPending() bool {
 	return len(a.listScanMarkers()) > 0
 }
 
+// isMonitorStalled is true for a paused or blocked trainer, which keeps its locks but notices no withdrawal.
+func (a *agent) isMonitorStalled() bool {
+	info, err := os.Stat(filepath.Join(a.directory, trainedContractsFileName))
+	return err == nil && time.Since(info.ModTime()).Abs() > monitorTimeout // isScanPending covers the errors.
+}
+
 // isHeld must precede a check of the restrictions, because a trainer requests a discard before it ends the hold.
 func (a *agent) isHeld() bool {
-	return a.isHoldLocked() || a.isScanPending()
+	return a.isMonitorStalled() || a.isHoldLocked() || a.isScanPending()
 }
 
 // isSendingBlocked reports whether a hold or a restriction applies to what was trained so far.

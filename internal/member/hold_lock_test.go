@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -54,4 +55,19 @@ func TestUnmonitoredContractsHoldTransfersUntilAnotherTrainerContinues(t *testin
 	require.NoError(t, a.convertAbandonedScan())
 	require.FileExists(t, discardPath)
 	require.False(t, a.isHeld())
+}
+
+func TestMonitorWithoutHeartbeatHoldsTransfersAndCausesNoDiscard(t *testing.T) {
+	t.Parallel()
+	a := &agent{directory: t.TempDir()}
+	lock, err := os.Create(filepath.Join(a.directory, trainedContractsFileName))
+	require.NoError(t, err)
+	defer func() { _ = lock.Close() }()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	for age, expected := range map[time.Duration]bool{2 * monitorTimeout: true, -time.Hour: true, 0: false} {
+		require.NoError(t, os.Chtimes(lock.Name(), time.Time{}, time.Now().Add(-age)))
+		require.Equal(t, expected, a.isHeld(), age)
+		require.NoError(t, a.convertAbandonedScan())
+		require.NoFileExists(t, filepath.Join(a.directory, discardRequestFileName))
+	}
 }

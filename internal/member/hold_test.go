@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,7 +111,10 @@ func (m *testMember) submitUnmonitoredDelta(task *member.Task) (resumeMonitoring
 	require.NoError(m.t, err)
 	m.t.Cleanup(func() { _ = contracts.Close() })
 	m.submitDelta(task)
-	return func() { require.NoError(m.t, syscall.Flock(int(contracts.Fd()), syscall.LOCK_SH)) }
+	return func() {
+		require.NoError(m.t, os.Chtimes(contracts.Name(), time.Time{}, time.Now()))
+		require.NoError(m.t, syscall.Flock(int(contracts.Fd()), syscall.LOCK_SH))
+	}
 }
 
 func TestDeltaOfAnExitedTrainerIsHeldAndDiscardsNothing(t *testing.T) {

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import threading
+import time
 from pathlib import Path
 
 from sparsemerge.durable import replace_file
@@ -10,6 +11,7 @@ from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME
 
 LOCK_FILE_NAME = "hold.lock"
 PENDING_SCAN_FILE_NAME = "scan-pending"
+MONITOR_TIMEOUT_SECONDS = 10
 
 
 class UpdateHold:
@@ -19,6 +21,7 @@ class UpdateHold:
         self._directory = member_directory
         self._descriptor: int | None = None
         self._digests_descriptor: int | None = None
+        self._heartbeat_time = 0.0
         self._mutex = threading.Lock()  # A monitor's thread and the trainer's can both call acquire.
 
     def acquire(self) -> None:
@@ -43,8 +46,22 @@ class UpdateHold:
         previous, self._digests_descriptor = self._digests_descriptor, _lock_file(self._directory / DIGESTS_FILE_NAME)
         if previous is not None:  # Each scan replaces the file.
             _unlock_file(previous)
+        self.write_heartbeat()
         (self._directory / PENDING_SCAN_FILE_NAME).unlink(missing_ok=True)
         self.release()
+
+    def write_heartbeat(self) -> None:
+        """Follows a complete check. The agent holds once the last heartbeat is MONITOR_TIMEOUT_SECONDS old."""
+        now = time.time()
+        os.utime(self._directory / DIGESTS_FILE_NAME, (now, now))  # The default is the clock of a file server.
+        self._heartbeat_time = now
+
+    def renew_heartbeat(self) -> bool:
+        """Returns False and writes nothing if the heartbeat has expired, because a change may then be unnoticed."""
+        age_seconds = abs(time.time() - self._heartbeat_time)
+        if 1 <= age_seconds < MONITOR_TIMEOUT_SECONDS:
+            self.write_heartbeat()
+        return age_seconds < MONITOR_TIMEOUT_SECONDS
 
 
 def _lock_file(path: Path) -> int:

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import itertools
 import logging
+import math
 import os
 import sys
 import threading
@@ -242,6 +243,7 @@ class CorpusMonitor:
         for is_changed in itertools.chain(self._iterate_link_checks(corpus), self._iterate_file_checks(corpus)):
             if is_changed or self._stop_request.is_set():
                 return is_changed
+            self._hold.renew_heartbeat()
         return self._is_selection_changed()
 
     def _is_selection_changed(self) -> bool:
@@ -249,16 +251,27 @@ class CorpusMonitor:
             return True
         return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
 
+    def _wait_for_stop(self, timeout_seconds: float) -> bool:
+        """Returns whether a stop is requested. An expired heartbeat ends the wait, because only a check restores it."""
+        interval_count = math.ceil(timeout_seconds)
+        for _ in range(interval_count):
+            if self._stop_request.wait(timeout_seconds / interval_count) or not self._hold.renew_heartbeat():
+                break
+        return self._stop_request.is_set()
+
     def _wait_for_change(self) -> None:
         with _create_temporary_hold(self._arguments.directory) as hold:
             try:
                 with _open_checker(self._arguments.directory) as checker:
                     while True:
+                        has_expired = not self._hold.renew_heartbeat()
                         is_changed, duration_seconds = self._run_check(checker, hold)
                         if is_changed:
                             break
+                        if has_expired:
+                            self._hold.write_heartbeat()
                         hold.release()
-                        if self._stop_request.wait(max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * duration_seconds)):
+                        if self._wait_for_stop(max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * duration_seconds)):
                             return
             except Exception as error:  # The scan raises it again if it lasts.
                 logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)
