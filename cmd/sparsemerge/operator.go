@@ -41,7 +41,7 @@ func setOperatorAction(command *cobra.Command, defaultTimeout time.Duration, act
 			fmt.Errorf("--timeout of %s passed: %w", *timeout, context.DeadlineExceeded))
 		defer cancel()
 		err = action(ctx, cluster, arguments)
-		if errors.Is(err, client.ErrUnreachable) && command.Name() != "status" {
+		if errors.Is(err, client.ErrUnreachable) && !errors.Is(err, operator.ErrNotSent) && command.Name() != "status" {
 			return fmt.Errorf("%w\nA change may or may not have taken effect. `sparsemerge status` shows which coordinators answer", err)
 		}
 		return err

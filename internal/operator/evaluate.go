@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
@@ -74,7 +75,18 @@ type Evaluator struct {
 }
 
 // FollowRun continues the stored curve with the versions that are still retained, until the run has ended.
-func (e *Evaluator) FollowRun(ctx context.Context) (err error) {
+// It waits through an outage of any length.
+func (e *Evaluator) FollowRun(ctx context.Context) error {
+	for {
+		err := e.followUntilError(ctx)
+		if !errors.Is(err, client.ErrUnreachable) || ctx.Err() != nil {
+			return err
+		}
+		slog.Warn("the evaluation waits for the cluster", "error", err)
+	}
+}
+
+func (e *Evaluator) followUntilError(ctx context.Context) (err error) {
 	if e.curve, err = e.readCurve(e.Run); err != nil {
 		return err
 	}
@@ -92,6 +104,7 @@ func (e *Evaluator) FollowRun(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
+		e.Client.SetCoordinators(view.Coordinators)
 		if err := e.Client.ReadAudit(ctx, auditSequence, func(record protocol.AuditRecord) error {
 			if auditSequence = record.Sequence; record.Event == protocol.EventPublished && record.Run == e.Run {
 				candidates = append(candidates, health.CurvePoint{Version: record.Round, TrainedSeconds: record.TrainedSeconds})

@@ -38,7 +38,7 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 	if options.Reinvite {
 		var err error
 		if suspensions, err = o.checkReinvitation(ctx, invitees); err != nil {
-			return nil, err
+			return nil, markUnsent(err)
 		}
 	}
 	expiry := identity.GetWallTime().Add(options.Lifetime).Truncate(time.Second)

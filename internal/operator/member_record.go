@@ -36,6 +36,17 @@ const (
 // errNotRecorded accompanies a command that has taken effect.
 var errNotRecorded = errors.New("the change has taken effect, but a restore would undo it; repeat the command once the cluster directory is writable")
 
+// ErrNotSent accompanies client.ErrUnreachable if a command has ended before its first attempt.
+var ErrNotSent = errors.New("the change was not sent, so no restore repeats it; repeat the command once the cluster answers")
+
+// markUnsent adds ErrNotSent to the error of a request that precedes a command.
+func markUnsent(err error) error {
+	if errors.Is(err, client.ErrUnreachable) {
+		return errors.Join(err, ErrNotSent)
+	}
+	return err
+}
+
 // stateHeader is the part of a backup's state that orders it among the commands, with its members.
 type stateHeader struct {
 	FormatVersion int    `json:"format_version"`
@@ -60,12 +71,15 @@ type memberRecord struct {
 
 // sendRecordedCommand writes record before each attempt of send, because a command can take effect without a response.
 func (o *Operator) sendRecordedCommand(ctx context.Context, record memberRecord, send func(context.Context) error) error {
-	path := o.newRecordPath()
+	path, isSent := o.newRecordPath(), false
 	record.IsUnconfirmed = true
 	err := send(client.WithCommandObserver(ctx, func(number uint64) {
-		record.Number = max(record.Number, number)
+		record.Number, isSent = max(record.Number, number), true
 		_ = writeRecord(path, record) // That must not delay a revocation. The last write reports the error.
 	}))
+	if err != nil && !isSent {
+		return markUnsent(err)
+	}
 	if err != nil {
 		if protocol.IsConclusive(err) {
 			_ = os.Remove(path) // A remaining record stays unconfirmed.

@@ -158,12 +158,22 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 			return fmt.Errorf("no heartbeat from aggregator %d at %s", server.ID, server.Address)
 		}
 	}
-	view, err := o.Client.SelectReplica(report.Replica.Address, 1).GetView(ctx, "")
+	selected := o.Client.SelectReplica(report.Replica.Address, 1)
+	view, err := selected.GetView(ctx, "")
 	if err != nil {
 		return err
 	}
 	if expected := o.Cluster.ListCoordinators(); !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(expected))) {
 		return fmt.Errorf("its peers are %v, but the cluster file lists %v; a replacement is in progress, or the file is outdated", view.Coordinators, expected)
+	}
+	status, err := selected.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, peer := range status.Replicas { // Two followers need their link once the leader stops.
+		if peer.Error != "" {
+			return fmt.Errorf("it cannot reach coordinator %d at %s: %s", peer.ID, peer.Address, peer.Error)
+		}
 	}
 	// The first report may be from before the replacement that the view shows as complete.
 	if report, err = o.Client.GetReplicaReport(ctx, report.Replica.Address); err == nil && len(report.Replica.UnrevokedIDs) > 0 {

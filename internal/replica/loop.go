@@ -20,6 +20,7 @@ const (
 	// maximumFetchBatch bounds the goroutines for one snapshot or restore, which has a blob for every version.
 	maximumFetchBatch = 1024
 
+	diskProbeInterval  = time.Second
 	collectionInterval = time.Second
 	// collectionGracePeriod keeps a pushed blob until the entry that refers to it arrives. Safety does not
 	// depend on it: a blob that was collected too early is fetched again.
@@ -40,6 +41,7 @@ func (n *Node) RunLoop(ctx context.Context) error {
 	group.Go(func() error { return n.runTasks(ctx, tasks) })
 	group.Go(func() error { n.runWrites(ctx, writes); return nil })
 	group.Go(func() error { n.runCollector(ctx); return nil })
+	group.Go(func() error { n.runDiskProbe(ctx); return nil })
 	group.Go(func() error { n.runScrubber(ctx); return nil })
 	group.Go(func() error { return n.runEventLoop(ctx, writes, tasks) })
 	<-ctx.Done()
@@ -144,6 +146,13 @@ func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) err
 				n.notifyCore(func() { n.core.CompleteTask(task) })
 			}
 		}
+	}
+}
+
+// runDiskProbe lets an idle replica report a full disk. Only a write that the replica needs affects the leadership.
+func (n *Node) runDiskProbe(ctx context.Context) {
+	for wait.SleepForDuration(ctx, diskProbeInterval) {
+		n.probeError.Store(new(n.store.ProbeWrite()))
 	}
 }
 

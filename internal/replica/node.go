@@ -98,6 +98,7 @@ type Node struct {
 
 	lastRequestID atomic.Uint64
 	status        atomic.Pointer[Status]
+	probeError    atomic.Pointer[error]
 	fetches       sync.WaitGroup
 }
 
@@ -187,6 +188,9 @@ func (n *Node) IsLeader() bool {
 // GetStatus returns the current status without waiting for the disk or the network.
 func (n *Node) GetStatus() Status {
 	status := *n.status.Load()
+	if err := n.probeError.Load(); err != nil && *err != nil && status.DiskError == "" {
+		status.DiskError = (*err).Error()
+	}
 	voters := make([]Voter, len(status.Voters))
 	for index, voter := range status.Voters {
 		voter.Reachable = voter.ID == status.ID || n.transport.IsReachable(voter.ID)

@@ -124,3 +124,14 @@ func TestScrubberStartsSoonAfterRestart(t *testing.T) {
 		return digest.ComputeSHA256(content) == names[0]
 	}, testTimeout, 10*time.Millisecond)
 }
+
+func TestIdleReplicaReportsADiskThatRefusesWrites(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	_, followers := cluster.findRoles()
+	directory := filepath.Dir(cluster.getBlobPath(followers[0], digest.Digest{}))
+	require.NoError(t, os.Remove(directory))
+	cluster.waitForStatus(followers[0], func(status Status) bool { return status.DiskError != "" })
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	cluster.waitForStatus(followers[0], func(status Status) bool { return status.DiskError == "" })
+}

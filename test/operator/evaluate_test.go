@@ -1,12 +1,17 @@
 package operator_test
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/testbed/browsertest"
 )
 
@@ -43,4 +48,40 @@ func TestLateEvaluationCoversTheRetainedVersions(t *testing.T) {
 
 	c.writeFile("cluster/evaluations/"+run.ID.String()+".json", "{")
 	require.Contains(t, listWarnings(c.getReport()), "evaluation_unreadable")
+}
+
+func TestEvaluationContinuesAfterAnOutageThatExceedsTheAttemptLimit(t *testing.T) {
+	t.Parallel()
+	const attemptLimit = 3
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=1")
+	var failureCount atomic.Int32
+	cluster := *c.cluster.Operator
+	cluster.Client = client.NewClient(client.Config{
+		HTTP: cluster.CoordinatorHTTP, Coordinators: cluster.Cluster.ListCoordinators(), ClusterKey: cluster.Credentials.ClusterKey,
+		AttemptLimit: attemptLimit, OnFailure: func(string, error) { failureCount.Add(1) },
+	})
+	var versions []uint32
+	evaluator := operator.Evaluator{
+		Operator: &cluster, Run: run.ID, AdapterDirectory: c.getPath("evaluated"), OnCurve: func(health.CurveReport) error { return nil },
+		MeasureVersion: func(version uint32) (operator.Measurement, error) {
+			versions = append(versions, version)
+			return operator.Measurement{Loss: new(3.0), BaseLoss: 4}, nil
+		},
+	}
+	result := make(chan error, 1)
+	go func() { result <- evaluator.FollowRun(t.Context()) }()
+	c.waitUntil(func(t *assert.CollectT) {
+		assert.FileExists(t, c.getPath("cluster", "evaluations", run.ID.String()+".json"))
+	})
+	for _, node := range c.cluster.Coordinators {
+		node.KillProcess()
+	}
+	c.waitUntil(func(t *assert.CollectT) { assert.GreaterOrEqual(t, int(failureCount.Load()), attemptLimit) })
+	clustertest.StartNodes(t, c.cluster)
+	c.submitDelta(firms[0], c.waitForTask(firms[0], run), 0)
+	require.NoError(t, <-result)
+	require.Equal(t, []uint32{0, 1}, slices.Compact(versions))
 }

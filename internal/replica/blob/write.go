@@ -107,6 +107,18 @@ func (s *Store) RestoreFromFile(name digest.Digest) error {
 	return staged.CommitBlob()
 }
 
+// ProbeWrite writes and deletes a small file. PollHealth does not report its failure.
+func (s *Store) ProbeWrite() error {
+	const probeSize = 8 << 10 // A smaller file can fit into its inode.
+	file, err := durable.CreateTemporary(s.getSubdirectory(0))
+	if err != nil {
+		return err
+	}
+	defer file.DiscardFile()
+	_, err = file.Write(make([]byte, probeSize))
+	return err
+}
+
 func (s *Store) recordWriteFailure(err error) error {
 	return s.health.recordFailure(fmt.Errorf("%w: %w", ErrWriteFailed, err))
 }
