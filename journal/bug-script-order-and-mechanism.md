@@ -46,5 +46,6 @@ This fix and the second check changed the text of no page. Both 0.4.0 and this f
 The rise in the last row comes from the [rule for hiding classes](bug-script-hidden-text-read.md). 23 pages lose words that 0.4.0 read, and the rules for scripts account for one word.
 The rest are menus, dialogs and labels for screen readers (model-labelled) with a class such as `hidden` or `sr-only`. The reference displays them because it lacks the
 remote style sheets, which were not available to confirm that they hide them. The rule stays, because without it such text is read whether it is hidden or not.
+The pages were later [examined one by one](bug-hiding-class-loses-text.md).
 
 **Tests.** `test_scripts_apply_as_a_browser_runs_them`, and cases of `test_text_that_a_script_hides_is_skipped_and_reported` and `test_only_the_tab_that_a_script_shows_is_read`.

@@ -9,4 +9,4 @@
 - **Test:** `test_strike_that_only_the_rendering_shows_is_skipped_if_its_text_is_also_struck_elsewhere` in `test_word_strikes.py`
 - **Rejected:** Comparing only the numbers of struck occurrences. Page headers and repeated header rows are rendered many times, and their strikes would again become the counterparts of visible words.
 - **Limit:** The run is still read if a page header or footer also displays its text, or if its context recurs without it. No further fix was attempted,
-  because each of these conditions protects visible words. An expected-to-fail test shows the first case.
+  because each of these conditions protects visible words. Table styles were later [resolved in the markup](bug-table-style-strike-read.md).

@@ -21,4 +21,4 @@
 - A rendered page with hidden text is searched for rules twice.
 - If LibreOffice drew strikes in page coordinates, the visible words would be lost again, and the test would fail.
 - Illegible runs, such as black text under a black highlight, can still remove a visible word in the same way. The rendering does not
-  distinguish them from covered text, which must remain hidden. An expected-to-fail test shows it.
+  distinguish them from covered text, which must remain hidden. That was later [mostly fixed](bug-illegible-run-removes-visible-words.md).

@@ -295,3 +295,52 @@ def test_text_that_a_script_hides_by_a_computed_name_is_skipped():
 )
 def test_text_whose_hiding_depends_on_a_condition_or_the_call_order_is_skipped(script):
     assert extract_html_text(f"<p id=note>secret<p>kept<script>{script}</script>").text == "kept"
+
+
+FONT_LINK = "<link rel=stylesheet href=//fonts.googleapis.com/css?family=Lora>"
+REMOTE_LINK = "<link rel=stylesheet href=https://example.invalid/a.css>"
+
+
+@pytest.mark.parametrize(
+    ("head", "names", "is_read"),
+    [
+        (FONT_LINK, "hide", True),
+        ("<style>@import url('https://fonts.googleapis.com/css?family=Lora');</style>", "hide", True),
+        (REMOTE_LINK.replace(">", " media=print>"), "hide", True),
+        (REMOTE_LINK.replace(">", " media=print onload=\"this.media='all'\">"), "hide", False),
+        (FONT_LINK + REMOTE_LINK, "hide", False),
+        (FONT_LINK + "<link rel=stylesheet href=/missing.css>", "hide", False),
+        (REMOTE_LINK, "sr-only md:not-sr-only", True),
+        (REMOTE_LINK, "hidden lg:contents", True),
+        (REMOTE_LINK, "hidden md:!block", True),
+        (REMOTE_LINK, "hidden md:table-cell", True),
+        (REMOTE_LINK, "hidden md:flex-row lg:grid-cols-2", False),
+    ],
+)
+def test_hiding_class_applies_only_if_a_style_sheet_can_hide_it_on_a_desktop(head, names, is_read):
+    assert ("note" in extract_html_text(f"{head}<p>kept<p class='{names}'>note").text) == is_read
+
+
+@pytest.mark.parametrize(
+    ("sheet", "script", "expected"),
+    [
+        ("html{display:none}", "if (self == top) document.documentElement.style.display = 'block'", "kept"),
+        ("body{visibility:hidden} p{clip-path:inset(0)}", "document.body.style.visibility = 'visible'", "kept"),
+        ("body{display:none}", "$(() => $('body').fadeIn())", "kept"),
+        ("body{display:none}", "document.body.style.visibility = 'visible'", ""),
+        ("body{display:none}", "button.onclick = () => $('body').show()", ""),
+    ],
+)
+def test_hidden_page_is_read_if_a_script_shows_it_at_the_load(sheet, script, expected):
+    markup = f"<style>{sheet} .note{{display:none}}</style><p class=note>secret<p>kept<script>{script}</script>"
+    assert extract_html_text(markup).text == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules of a remote style sheet are unknown")
+def test_text_whose_hiding_class_no_style_sheet_defines_is_read():
+    assert extract_html_text(f"{REMOTE_LINK}<p class=hide>kept").text == "kept"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the PDF reader removes page numbers")
+def test_number_at_the_top_of_a_rendered_page_is_read():
+    assert extract_html_text("<p>12<p style='clip-path:inset(0);margin-top:60px'>Rent").text == "12\nRent"

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import sqlite3
 from pathlib import Path
 from unittest import mock
 
@@ -11,6 +12,7 @@ from test_corpus import generate_text, list_private_texts
 
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.similarity import compute_sketch
+from sparsemerge.privacy.withdrawal import record_contracts
 
 DATABASE_PATH = Path("member/corpus.sqlite")
 TEXTS = [f"{index} {generate_text(index)}" for index in range(120)]
@@ -236,11 +238,84 @@ def test_draft_inherits_the_side_of_a_contract_that_an_earlier_scan_removed():
     assert scan_sides() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new contract takes the side of its unit")
 def test_drafts_from_shared_forms_take_the_sides_of_their_retained_contracts():
     texts = [f"{index} {generate_text(index, 62)} {generate_text(2000 + index // 30, 150)}" for index in range(600)]
     replace_contracts(texts)
     expected = scan_sides()
     for index, text in enumerate(texts):
         Path(f"data/{index} signed.txt").write_text(f"{text} signed")
+    assert scan_sides() == expected
+
+
+FORM_TEXTS = [f"{index} {generate_text(index, 62)} {generate_text(2000 + index // 30, 150)}" for index in range(600)]
+
+
+def test_drafts_from_shared_forms_get_one_side_in_the_first_scan():
+    replace_contracts(FORM_TEXTS + [f"{text} signed" for text in FORM_TEXTS])
+    training, held_out = scan_sides()
+    assert held_out and not training & held_out
+
+
+def test_new_record_takes_the_side_of_its_contract_in_a_unit_with_both_sides():
+    def write_records(name, texts):
+        records = [{"text": text, "contract": text.split()[0]} for text in texts]
+        Path(f"data/{name}.jsonl").write_text("\n".join(map(json.dumps, records)))
+
+    write_records("contracts", TEXTS)
+    expected = scan_sides()
+    write_records(
+        "terms", [f"{min(side)} {generate_text(seed, 300)}" for side in expected for seed in range(1000, 1004)]
+    )
+    assert scan_sides() == expected
+
+
+def test_held_out_blank_form_does_not_hold_out_the_contracts_that_are_added_to_it():
+    replace_contracts(TEXTS)
+    form = TEXTS[min(scan_sides()[1])]
+    for index in range(120, 320):
+        Path(f"data/{index}.txt").write_text(f"{index} {form} {generate_text(index, 170)}")
+        if index % 10 == 9:
+            training, held_out = scan_sides()
+    assert len(held_out) < len(training) / 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the draft is hardly closer than the form's other contracts"
+)
+def test_heavily_revised_drafts_from_shared_forms_take_the_sides_of_their_contracts():
+    replace_contracts(FORM_TEXTS)
+    expected = scan_sides()
+    for index, text in enumerate(FORM_TEXTS):
+        words = text.split()
+        words[1:41] = generate_text(index + 3000, 40).split()
+        Path(f"data/{index} revised.txt").write_text(" ".join(words))
+    assert scan_sides() == expected
+
+
+def test_corpus_of_format_6_is_read_again_and_keeps_its_sides_and_withdrawals():
+    def record_digests():
+        with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+            return record_contracts(DATABASE_PATH.parent, corpus.list_digests())
+
+    def set_format_6(statements=""):
+        with contextlib.closing(sqlite3.connect(DATABASE_PATH)) as database:
+            database.executescript(f"PRAGMA secure_delete = ON; PRAGMA user_version = 6; {statements}")
+
+    replace_contracts(TEXTS)
+    expected = scan_sides()
+    replace_contracts(TEXTS, " signed", "edited files")  # A new corpus would split these texts differently.
+    scan_sides()
+    replace_contracts(TEXTS[:60], " signed", "edited files")
+    present_sides = scan_sides()
+    record_digests()
+    set_format_6()
+    assert scan_sides() == present_sides and not record_digests()
+
+    set_format_6(
+        "UPDATE samples SET text = text || ' privileged'; UPDATE contracts SET digest = id, group_key = id, unit = id"
+    )
+    record_digests()
+    assert scan_sides() == present_sides and record_digests()
+    assert b"privileged" not in DATABASE_PATH.read_bytes()
+    replace_contracts(TEXTS, " signed")
     assert scan_sides() == expected

@@ -5,6 +5,7 @@ from document_files import create_open_document, create_word_file, format_paragr
 
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.renderers import convert_with_libreoffice
+from sparsemerge.documents.word_properties import Styles
 
 STYLES = '<w:style w:type="character" w:styleId="Old"><w:name w:val="Old"/><w:rPr><w:strike/></w:rPr></w:style>'
 BLACK_HIGHLIGHT = '<w:color w:val="000000"/><w:highlight w:val="black"/>'
@@ -52,6 +53,12 @@ def test_covered_words_are_skipped_although_they_are_also_struck(box_points):
     assert extract_office_text(create_word_file(body)).text == "Rent is 45."
 
 
+@pytest.fixture
+def ignore_conditional_formatting(monkeypatch):
+    monkeypatch.setattr(Styles, "_resolve_cell_styles", lambda *_: {})
+
+
+@pytest.mark.usefixtures("ignore_conditional_formatting")
 def test_strike_that_only_the_rendering_shows_is_skipped():
     """The markup's text includes the header row, because conditional table formatting is not resolved."""
     styles = (
@@ -65,7 +72,6 @@ def test_strike_that_only_the_rendering_shows_is_skipped():
     assert extract_office_text(content).text == "Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="illegible runs become the counterparts of visible words")
 def test_words_beside_a_black_highlight_are_read():
     check_redline(BLACK_HIGHLIGHT)
 
@@ -110,11 +116,11 @@ def read_struck_header_row(row_text, redline, page_header_text=""):
         ("30", "The tenant shall pay the invoice within |30|45 days after the delivery."),
     ],
 )
+@pytest.mark.usefixtures("ignore_conditional_formatting")
 def test_strike_that_only_the_rendering_shows_is_skipped_if_its_text_is_also_struck_elsewhere(row_text, redline):
     assert read_struck_header_row(row_text, redline) == "Rent\n" + "".join(redline.split("|")[::2])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page header offsets the excess occurrence")
 def test_strike_that_only_the_rendering_shows_is_skipped_if_the_page_header_has_its_text():
     assert read_struck_header_row("Acme", "Signed by |Acme|Beta.", "Lease of Acme") == "Rent\nSigned by Beta."
 
@@ -141,7 +147,6 @@ def test_open_document_field_is_skipped_only_if_it_is_struck(field, line_style):
     assert extract_office_text(create_open_document(body, style)).text.split() == expected_words
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored label has no strike formatting")
 def test_number_of_a_struck_rtf_paragraph_is_skipped():
     numbering = (
         '<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="decimal"/>'
@@ -151,3 +156,111 @@ def test_number_of_a_struck_rtf_paragraph_is_skipped():
     body = format_paragraph(("secret", "<w:strike/>"), properties=properties) + format_paragraph("Rent")
     content = convert_with_libreoffice(create_word_file(body, numbering=numbering), "rtf", "test")
     assert extract_office_text(content).text == "Rent"
+
+
+def format_rtf_item(number, runs):
+    return rb"{\listtext\pard\plain %d.\tab}\ls1 %s" % (number, runs)
+
+
+@pytest.mark.parametrize("control_word", [rb"\strike", rb"\striked1", rb"\v", rb"\deleted", rb"\fs2"])
+def test_number_of_an_rtf_paragraph_is_skipped_only_with_all_of_its_text(control_word):
+    omitted_run = b"{%s secret}" % control_word
+    items = [omitted_run, omitted_run + b"Rent", b""]
+    body = b"".join(rb"\pard%s\par" % format_rtf_item(*item) for item in enumerate(items, start=1))
+    body += rb"\trowd\cellx3000\cellx6000\pard\intbl%s\cell\pard\intbl Tax\cell\row" % format_rtf_item(4, omitted_run)
+    extraction = extract_office_text(rb"{\rtf1%s\pard 5.\tab%s\par}" % (body, omitted_run))
+    assert (extraction.text.split(), list(extraction.omissions)) == (
+        ["2.", "Rent", "3.", "Tax", "5."],
+        ["partly hidden"],
+    )
+
+
+@pytest.mark.parametrize(
+    ("mark", "level", "expected"),
+    [
+        ("<w:strike/>", "", "Rent"),
+        ('<w:rStyle w:val="Old"/>', "", "Rent"),
+        ("", "<w:dstrike/>", "Rent"),
+        ("", "<w:vanish/>", "Rent"),
+        ("<w:strike/>", '<w:strike w:val="0"/>', "1. Rent"),
+        ("<w:vanish/><w:specVanish/>", "", "1. Rent"),
+    ],
+)
+def test_struck_or_hidden_number_before_visible_text_is_skipped(mark, level, expected):
+    numbering = (
+        '<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:lvlText w:val="%1."/>'
+        f'<w:rPr>{level}</w:rPr></w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>'
+    )
+    body = format_paragraph("Rent", properties=f'<w:numPr><w:numId w:val="1"/></w:numPr><w:rPr>{mark}</w:rPr>')
+    extraction = extract_office_text(create_word_file(body, numbering=numbering, styles=STYLES))
+    assert (extraction.text, bool(extraction.omissions)) == (expected, expected == "Rent")
+
+
+def read_styled_table(regions, look, first_cell_suffix="", header_count=0):
+    """Returns the letters of a table with the rows abc, def and ghi. `regions` has the run properties by region."""
+    formats = "".join(
+        f'<w:tblStylePr w:type="{name}"><w:rPr>{value}</w:rPr></w:tblStylePr>' for name, value in regions.items()
+    )
+    styles = (
+        f'<w:style w:type="table" w:styleId="Base">{formats}</w:style>'
+        '<w:style w:type="table" w:styleId="Old"><w:basedOn w:val="Base"/></w:style>'
+    )
+    body = f'<w:tblPr><w:tblStyle w:val="Old"/>{look and f"<w:tblLook {look}/>"}</w:tblPr>'
+    for index, row in enumerate(("abc", "def", "ghi")):
+        cells = "".join(f"<w:tc>{format_paragraph(text)}{first_cell_suffix * (text == 'a')}</w:tc>" for text in row)
+        markup = f"<w:tr><w:trPr>{'<w:tblHeader/>' * (index < header_count)}</w:trPr>{cells}</w:tr>"
+        body += f"<w:sdt><w:sdtContent>{markup}</w:sdtContent></w:sdt>" if index == 2 else markup
+    return "".join(extract_office_text(create_word_file(f"<w:tbl>{body}</w:tbl>", styles=styles)).text.split())
+
+
+@pytest.mark.parametrize("properties", ["<w:strike/>", "<w:vanish/>"])
+@pytest.mark.parametrize(
+    ("region", "look", "expected"),
+    [
+        ("firstRow", "", "defghi"),
+        ("firstRow", 'w:val="0000"', "abcdefghi"),
+        ("firstRow", 'w:val="0020" w:firstRow="0"', "abcdefghi"),
+        ("lastRow", 'w:lastRow="1"', "abcdef"),
+        ("firstCol", 'w:val="0080"', "bcefhi"),
+        ("lastCol", 'w:val="0100"', "abdegh"),
+        ("band1Horz", 'w:val="0000"', "def"),
+        ("band1Horz", 'w:val="0020"', "abcghi"),
+        ("band1Horz", 'w:val="0200"', "abcdefghi"),
+        ("band2Vert", 'w:val="0000"', "acdfgi"),
+        ("seCell", 'w:val="0140"', "abcdefgh"),
+    ],
+)
+def test_cells_that_a_table_style_strikes_or_hides_are_skipped(properties, region, look, expected):
+    assert read_styled_table({region: properties}, look) == expected
+
+
+def test_first_row_overrides_the_first_column():
+    assert read_styled_table({"firstCol": "<w:strike/>", "firstRow": '<w:strike w:val="0"/>'}, "") == "abcefhi"
+
+
+def test_table_style_strikes_all_header_rows():
+    assert read_styled_table({"firstRow": "<w:strike/>"}, "", header_count=2) == "ghi"
+
+
+def test_table_style_strikes_no_nested_table():
+    table = f"<w:tbl><w:tr><w:tc>{format_paragraph('x')}</w:tc></w:tr></w:tbl>"
+    assert read_styled_table({"firstRow": "<w:strike/>"}, "", table) == "xdefghi"
+
+
+@pytest.mark.parametrize("file_format", ["docx", "doc", "odt", "rtf"])
+def test_words_beside_tiny_text_are_read(file_format):
+    check_redline('<w:sz w:val="2"/>', file_format)
+
+
+def test_covered_words_are_skipped_although_they_are_also_illegible_elsewhere():
+    body = format_redline("|secret|", BLACK_HIGHLIGHT) + format_paragraph("Rent") + format_paragraph("")
+    body += format_redline("secret", shape=format_shape(0, 0, 300, 15))
+    assert extract_office_text(create_word_file(body)).text == "Rent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page header repeats the illegible run's context")
+def test_word_beside_a_black_highlight_is_read_if_the_page_header_repeats_both():
+    paragraph = format_redline("Pay within |30|45 days.", BLACK_HIGHLIGHT)
+    body = paragraph + format_paragraph(format_shape(0, 400, 10, 10))
+    body += '<w:sectPr><w:headerReference w:type="default" r:id="header"/></w:sectPr>'
+    assert extract_office_text(create_word_file(body, header=paragraph)).text == "Pay within 45 days."

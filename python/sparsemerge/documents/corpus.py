@@ -34,6 +34,7 @@ from sparsemerge.documents.similarity import (
     compute_overlap,
     compute_similarity,
     compute_sketch,
+    find_earlier_drafts,
     group_sketches,
     match_sketches,
 )
@@ -41,8 +42,10 @@ from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
-# Increase it also when a reader's output changes: a corpus of an earlier version is rebuilt from the files.
-FORMAT_VERSION = 6
+# Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
+FORMAT_VERSION = 7
+# The first version with the tables of SCHEMA. An earlier corpus is rebuilt, and so loses its held-out split.
+SCHEMA_VERSION = 6
 PASSAGE_LENGTH = 4000
 HELD_OUT_PERIOD = 20
 # A larger group is a standard form, which can be most of a member's data.
@@ -116,6 +119,14 @@ INSERT_REMOVED_SKETCHES = """
 INSERT INTO removed_sketches SELECT objective, is_held_out, sketch FROM contracts CROSS JOIN sketches ON contract = id
 WHERE is_held_out IS NOT NULL AND NOT is_edited AND id NOT IN (SELECT contract FROM copies)
 """
+# A new record takes the side of its own "contract" value, because its unit can have contracts of both sides.
+INHERIT_GROUP_SIDES = f"""
+UPDATE contracts SET is_held_out = side FROM (
+    SELECT objective, group_key, max(is_held_out) AS side FROM contracts WHERE group_key != digest
+    GROUP BY objective, group_key HAVING count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE} AND side IS NOT NULL) AS known
+WHERE is_held_out IS NULL AND contracts.objective = known.objective AND contracts.group_key = known.group_key
+"""
+UPDATE_GROUP_SIDE = "UPDATE contracts SET is_held_out = ? WHERE objective = ? AND group_key = ?"
 # The side of a removed file applies only to a unit without one, because an unrelated contract can reuse its path.
 ASSIGN_SIDES = f"""
 UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY unit HAVING coalesce(
@@ -459,8 +470,13 @@ class Corpus:
                     "UPDATE contracts SET unit = ? WHERE objective = ? AND group_key = ?", [unit, objective, group_key]
                 )
             self._inherit_sides(objective)
+        execute(INHERIT_GROUP_SIDES)
+        new_drafts = {objective: self._list_new_drafts(objective) for objective in objectives}
         execute(ASSIGN_SIDES)
         for objective in objectives:
+            for group_key, source_id in new_drafts[objective]:
+                side = self._query_number("SELECT is_held_out FROM contracts WHERE id = ?", int(source_id))
+                execute(UPDATE_GROUP_SIDE, [side, objective, int(group_key)])
             if not self.list_passages(False, objective, limit=1):  # Holding out would leave nothing to train on.
                 execute("UPDATE contracts SET is_held_out = 0 WHERE objective = ?", [objective])
 
@@ -470,18 +486,33 @@ class Corpus:
         old_query = "SELECT is_held_out, sketch FROM removed_sketches WHERE objective = ? ORDER BY rowid"
         if not (sides := [side for side, _ in execute(old_query, [objective])]):
             return
-        query = """SELECT min(id), group_key FROM contracts WHERE objective = ?
-            GROUP BY group_key HAVING (max(is_held_out) IS NULL) = ?"""
-        ids, group_keys = numpy.fromiter(execute(query, [objective, True]), "2i8").T
+        ids, group_keys = self._list_groups(objective, has_side=False)
         if not len(ids):
             return
-        retained_ids, _ = numpy.fromiter(execute(query, [objective, False]), "2i8").T
+        retained_ids, _ = self._list_groups(objective, has_side=True)
         old_sketches = (sketch for _, sketch in execute(old_query, [objective]))
         sketches = itertools.chain(self._iterate_sketches(ids), old_sketches, self._iterate_sketches(retained_ids))
         matches = match_sketches(sketches, len(ids), len(sides), len(retained_ids), self.directory)
-        query = "UPDATE contracts SET is_held_out = ? WHERE objective = ? AND group_key = ?"
         for index in numpy.flatnonzero(matches >= 0):
-            execute(query, [sides[matches[index]], objective, int(group_keys[index])])
+            execute(UPDATE_GROUP_SIDE, [sides[matches[index]], objective, int(group_keys[index])])
+
+    def _list_new_drafts(self, objective: str) -> NDArray[numpy.int64]:
+        """Returns rows of the key of a group without a side and the id of the present contract of which it is a draft.
+
+        Among contracts from one form, the two can be in different units. A contract's row precedes those of its drafts.
+        """
+        new_ids, group_keys = self._list_groups(objective, has_side=False)
+        if not len(new_ids):
+            return numpy.empty((0, 2), numpy.int64)
+        ids = numpy.concatenate([self._list_groups(objective, has_side=True)[0], new_ids])
+        matches = find_earlier_drafts(self._iterate_sketches(ids), len(ids), len(new_ids), self.directory)
+        return numpy.column_stack([group_keys, ids[matches]])[matches >= 0]
+
+    def _list_groups(self, objective: str, has_side: bool) -> NDArray[numpy.int64]:
+        """Returns two rows: the first id and the key of each group."""
+        query = """SELECT min(id), group_key FROM contracts WHERE objective = ?
+            GROUP BY group_key HAVING (max(is_held_out) IS NOT NULL) = ? ORDER BY group_key"""
+        return numpy.fromiter(self._database.execute(query, [objective, has_side]), "2i8").T
 
     def _iterate_sketches(self, contract_ids: Iterable[int]) -> Iterator[bytes]:
         query = "SELECT sketch FROM sketches WHERE contract = ?"
@@ -519,10 +550,14 @@ def _open_database(path: Path) -> sqlite3.Connection:
     database.executescript(CONNECTION_SETTINGS)
     if 0 < format_version < FORMAT_VERSION:
         logger.info("rebuilding %s from the files, because its format version is %d", path, format_version)
-    if format_version < FORMAT_VERSION:
+    if format_version < SCHEMA_VERSION:
         query = "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') ORDER BY rowid DESC"
         database.executescript("".join(f"DROP {kind} {name};" for kind, name in database.execute(query)))
         database.executescript(SCHEMA)
+    elif format_version < FORMAT_VERSION:  # The next scan treats each file as edited.
+        database.executescript(
+            f"BEGIN; UPDATE files SET signature = NULL; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+        )
     return database
 
 

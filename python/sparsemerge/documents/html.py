@@ -16,7 +16,7 @@ from sparsemerge.documents.decoding import extract_decoded_text
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_number
 from sparsemerge.documents.html_resources import OMITTED_WORD, ResourceEmbedder
 from sparsemerge.documents.html_styles import HIDING_DECLARATION, Styles, compute_styles, remove_revealing_styles
-from sparsemerge.documents.html_suspects import list_suspect_elements
+from sparsemerge.documents.html_suspects import list_script_effects, list_suspect_elements, reveal_page
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.renderers import print_with_chromium
 from sparsemerge.documents.symbol_fonts import decode_symbols
@@ -51,7 +51,8 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     # lxml's own parser ends an inline element such as <s> at a paragraph inside it, and a browser's does not.
     root: Any = to_lxml_html(document_fromstring(_remove_column_markers(markup)))
     base_reference = root.xpath("string(//base/@href)")
-    suspect_elements = list_suspect_elements(root)
+    reveal_page(script_effects := list_script_effects(root))
+    suspect_elements = list_suspect_elements(root, script_effects)
     lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
     for sheet in root.xpath("//noscript//style"):
         sheet.text = remove_revealing_styles(sheet.text or "")

@@ -14,8 +14,16 @@ from sparsemerge.documents.html_resources import is_remote
 HIDING_CLASS = re.compile(
     r"(is-|uk-|w3-)?(hidden|hide|invisible)|d-none|sr-only|visually-?hidden|(text-decoration-)?line-through"
 )
-DESKTOP_CLASS = re.compile(r"d-(sm|md|lg|xl)-(?!none).*|(sm|md|lg|xl):(block|flex|inline|grid|table|visible).*")
-REMOTE_IMPORT = re.compile(r"""(?i)@import\s*(url\(\s*)?["']?(https?:)?//""")
+DISPLAY_VALUE = (
+    r"(inline-)?(block|flex|grid|table)|inline|contents|flow-root|list-item|table-(row|cell|caption|\w+-group)"
+)
+DESKTOP_CLASS = re.compile(
+    r"d-(sm|md|lg|xl)-(?!none).*"
+    rf"|(sm|md|lg|xl):!?(?:{DISPLAY_VALUE}|visible|not-sr-only)!?"
+)
+IMPORTED_URL = re.compile(r"""(?i)@import\s*(?:url\(\s*)?["']?([^"')\s]*)""")
+# The style sheets of these services only define fonts.
+FONT_SERVICE_URL = re.compile(r"(?i)\s*(https?:)?//(fonts\.(googleapis\.com|bunny\.net)|use\.typekit\.net)/")
 # These match what follows an element in a statement, without spaces and quotation marks. The name of the matching group
 # is the mechanism, or its text for a class, and an effect undoes only those of the same mechanism.
 STYLE = r"(style\.|css\(\{?)"
@@ -39,6 +47,8 @@ LOADER_SCRIPT_TYPE = re.compile(r".*(script|module|babel).*")
 FIRST_SUFFIX, UNKNOWN_INDEX_SUFFIX = ":first", ":eq(?)"
 SELECTOR_FORMATS = {"getElementById": '[id="{}"]', "getElementsByClassName": ".{}"}
 SELECTOR_FORMATS |= {"querySelectorAll": "{}", "$": "{}", "jQuery": "{}", "querySelector": "{}" + FIRST_SUFFIX}
+PAGE_SELECTORS = {"document.documentElement": "html", "document.body": "body"}
+REVEALING_VALUES = {"display": "block", "visibility": "visible"}
 # The suffixes that the methods in a chain of jQuery calls add.
 CHAINED_METHODS = {"hide": "", "delay": "", "first": FIRST_SUFFIX}
 CONDITIONAL_TYPES = ("if_statement", "switch_statement", "ternary_expression", "binary_expression", "catch_clause")
@@ -79,17 +89,45 @@ class _Effect(NamedTuple):
     context: _Context
 
 
-def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
+ScriptEffects = list[tuple[HtmlElement, _Effect]]
+
+
+def list_suspect_elements(root: HtmlElement, script_effects: ScriptEffects) -> list[HtmlElement]:
     """Returns the elements below `body` that are probably not displayed once the page has loaded online."""
     effects: dict[HtmlElement, list[_Effect]] = {}
-    links = root.xpath("//link[contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]/@href")
-    if any(map(is_remote, links)) or any(map(REMOTE_IMPORT.search, root.xpath("//style/text()"))):
+    if _has_unknown_screen_styles(root):
         for element in root.xpath("//body//*[@class]"):
             names = element.get("class").split()
             if not any(map(DESKTOP_CLASS.fullmatch, names)):
                 effects[element] = [
                     _Effect("", name, True, _Context()) for name in names if HIDING_CLASS.fullmatch(name)
                 ]
+    for element, effect in script_effects:
+        effects.setdefault(element, []).append(effect)
+    # Without a style sheet, the text that it hides would be read.
+    return [item for item in effects if item.tag not in ("html", "body", "style", "link") and _is_hidden(effects[item])]
+
+
+def reveal_page(script_effects: ScriptEffects) -> None:
+    """Undoes a style that hides the whole page until a script shows it, as a protection against framing does."""
+    for element, effect in script_effects:
+        if element.tag in ("html", "body") and not effect.is_hiding and effect.mechanism in REVEALING_VALUES:
+            declaration = f"{effect.mechanism}:{REVEALING_VALUES[effect.mechanism]}!important"
+            element.set("style", f"{element.get('style', '')};{declaration}")
+
+
+def _has_unknown_screen_styles(root: HtmlElement) -> bool:
+    """Reports whether the page has a remote style sheet, unless all of its sheets are for fonts or for printing."""
+    links = root.xpath("//link[@href][contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]")
+    # A handler of `load` can enable a sheet for the screen.
+    sheets = [(link.get("href"), link.get("media") == "print" and "onload" not in link.attrib) for link in links]
+    sheets += [(url, False) for source in root.xpath("//style/text()") for url in IMPORTED_URL.findall(source)]
+    has_remote_sheet = any(is_remote(url) for url, _ in sheets)
+    return has_remote_sheet and not all(is_for_print or FONT_SERVICE_URL.match(url) for url, is_for_print in sheets)
+
+
+def list_script_effects(root: HtmlElement) -> ScriptEffects:
+    """Returns what the inline scripts hide and show when the page loads, in order."""
     scanner = _ScriptScanner()
     for script in root.xpath("//script[not(@src or ancestor::template)]"):
         script_type = script.get("type", "").strip().lower()
@@ -103,11 +141,8 @@ def list_suspect_elements(root: HtmlElement) -> list[HtmlElement]:
             scanner.scan_script(script.text or "", context)
     scanner.scan_script(root.xpath("string(//body/@onload)"), _Context(phase=LOAD_PHASE))
     wrappers = list(cssselect2.ElementWrapper.from_html_root(root).iter_subtree()) if scanner.effects else []
-    for effect in sorted(scanner.effects, key=lambda effect: effect.context.phase):
-        for element in _select_elements(wrappers, effect.selector):
-            effects.setdefault(element, []).append(effect)
-    # Without a style sheet, the text that it hides would be read.
-    return [item for item in effects if item.tag not in ("html", "body", "style", "link") and _is_hidden(effects[item])]
+    effects = sorted(scanner.effects, key=lambda effect: effect.context.phase)
+    return [(element, effect) for effect in effects for element in _select_elements(wrappers, effect.selector)]
 
 
 def _select_elements(wrappers: list[Any], selector: str) -> list[HtmlElement]:
@@ -224,6 +259,8 @@ class _ScriptScanner:
     def _find_base_selector(self, node: Any) -> str:
         if node and node.type == "identifier":  # Each ID is also a global variable.
             return self._selectors.get(name := _get_text(node), f'[id="{name}"]')
+        if node and node.type == "member_expression":
+            return PAGE_SELECTORS.get(_get_text(node), "")
         if not node or node.type != "call_expression" or not (arguments := node.child_by_field_name("arguments")):
             return ""
         name = _get_text(node.named_children[0]).removeprefix("document.")

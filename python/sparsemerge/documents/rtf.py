@@ -15,6 +15,10 @@ CHARACTER_WORD = re.compile(rb"u|par|line|tab|bin|bullet|chftn|e[mn](dash|space)
 OBJECT_START = re.compile(rb"\{\s*(\\\*)?\\(shp|shpgrp|shppict|pict|object|footnote|do)(?![a-z])")
 # RTF stores each displayed number as a label. Without these control words it is text, and is not counted again.
 LIST_WORD = re.compile(rb"(?<!\\)\\(listtext|ls\d+)\b ?")
+LABEL_GROUP = re.compile(rb"(?s)(?<!\\)\{\s*\\listtext\b(?:\\.|[^\\{}]|\{[^{}]*\})*+\}")
+PARAGRAPH_END_OR_DELETION = re.compile(rb"\\(?:par|cell|nestcell|listtext|(deleted|mvf))(?![a-z0])|\Z")
+# The name of the bookmark at the end of a label. It has the suffix if the label's paragraph has a tracked deletion.
+LABEL_BOOKMARK, DELETION_SUFFIX = "SparsemergeLabel", "Deletion"
 # LibreOffice draws these shapes in front of the text. Group 1 is the color of the fill.
 BACKGROUND_SHAPE = re.compile(rb"(?s)(?:fillColor\W+sv (\d+)\}(?:(?!\\shpinst).)*?)?fBehindDocument\W+sv 1")
 COLOR_TABLE = re.compile(rb"\{\\colortbl((?:[^{}]|\{[^{}]*\})*)\}")
@@ -25,6 +29,7 @@ MINIMUM_SOLID_SHADING = 8500
 
 def prepare_rtf(content: bytes) -> bytes:
     """Returns `content` with its tracked changes accepted, and with numbers and shapes that LibreOffice keeps."""
+    content = LABEL_GROUP.sub(_append_label_bookmark, content)
     if re.search(rb"\\(deleted|revised|mv[ft])", content):
         content = b"".join(_accept_changes(content))
     if rb"\listtext" in content:
@@ -37,6 +42,13 @@ def prepare_rtf(content: bytes) -> bytes:
         for item in (table[1] if table else b";").split(b";")[:-1]
     ]
     return _remove_background_fills(_replace_solid_shading(content, len(colors)), colors)
+
+
+def _append_label_bookmark(label: re.Match[bytes]) -> bytes:
+    """The bookmark distinguishes the label from typed text after the conversion."""
+    has_deletion = next(PARAGRAPH_END_OR_DELETION.finditer(label.string, label.end()))[1]
+    name = f"{LABEL_BOOKMARK}{label.start()}{DELETION_SUFFIX if has_deletion else ''}".encode()
+    return rb"%s{\*\bkmkstart %s}{\*\bkmkend %s}" % (label[0], name, name)
 
 
 def _replace_solid_shading(content: bytes, color_count: int) -> bytes:

@@ -24,6 +24,11 @@ MINIMUM_EDIT_SIMILARITY = 0.03
 BAND_COUNT = 48
 # Bounds the comparisons among the many contracts that share a band because they share boilerplate.
 MAXIMUM_NEIGHBORS = 16
+# The distance of two texts is the number of their different shingles per common one. Two contracts from one form have
+# twice the distance that each has from the blank form. A draft is closer to its contract by a larger factor.
+MINIMUM_DRAFT_DISTANCE_RATIO = 2.5
+# In bytes of a sketch. It keeps the sampling error among near-identical forms from reaching that ratio.
+DISTANCE_MARGIN = 4
 COMPARISON_BLOCK_LENGTH = 1024
 _GENERATOR = numpy.random.RandomState(0)
 MULTIPLIERS = _GENERATOR.randint(2**32, size=(16, 1), dtype=numpy.uint32) | 1
@@ -130,6 +135,27 @@ def match_sketches(
     return matches
 
 
+def find_earlier_drafts(sketches: Iterable[bytes], count: int, new_count: int, directory: Path) -> NDArray[numpy.int32]:
+    """Returns for each of the last `new_count` sketches the index of the most similar earlier one, or -1.
+
+    There is no match if MAXIMUM_NEIGHBORS sketches are about as similar, because those only share a form.
+    """
+    values, previous = _index_sketches(sketches, count, directory, is_cyclic=True)
+    is_candidate, first_index = numpy.ones(count + 1, bool), count - new_count
+    matches = numpy.full(new_count, -1, numpy.int32)
+    for index in first_index + numpy.flatnonzero(previous[first_index:].max(axis=1) >= 0):
+        candidates = numpy.unique(_list_neighbors(previous, is_candidate, index))
+        candidates = candidates[(candidates >= 0) & (candidates != index)]
+        equal_counts = (values[candidates] == values[index]).sum(axis=1, dtype=numpy.uint16)
+        earlier_counts = equal_counts[: candidates.searchsorted(index)]
+        if earlier_counts.max(initial=0) < MINIMUM_SIMILARITY * SKETCH_LENGTH:
+            continue
+        distances, nearest = (SKETCH_LENGTH + DISTANCE_MARGIN - equal_counts) / equal_counts, earlier_counts.argmax()
+        if (distances < MINIMUM_DRAFT_DISTANCE_RATIO * distances[nearest]).sum() < MAXIMUM_NEIGHBORS:
+            matches[index - first_index] = candidates[nearest]
+    return matches
+
+
 def _list_neighbors(
     previous: NDArray[numpy.int32], is_candidate: NDArray[numpy.bool_], index: numpy.intp
 ) -> list[NDArray[numpy.int32]]:
@@ -149,9 +175,12 @@ def _select_similar(values: NDArray[numpy.uint8], candidates: NDArray[numpy.intp
 
 
 def _index_sketches(
-    sketches: Iterable[bytes], count: int, directory: Path
+    sketches: Iterable[bytes], count: int, directory: Path, is_cyclic: bool = False
 ) -> tuple[NDArray[numpy.uint8], NDArray[numpy.int32]]:
-    """Returns, mapped from a file in `directory`, the sketches and the previous index with an equal band, or -1."""
+    """Returns, mapped from a file in `directory`, the sketches and the previous index with an equal band, or -1.
+
+    With `is_cyclic`, the last of several indices with an equal band precedes the first.
+    """
     with tempfile.TemporaryFile(dir=directory) as file:
         try:  # Otherwise a full disk raises SIGBUS at a write to the mapping.
             os.posix_fallocate(file.fileno(), 0, size := (count + 1) * INDEX_ENTRY.itemsize)
@@ -167,4 +196,7 @@ def _index_sketches(
         order = band.argsort(kind="stable")
         is_equal = band[order[1:]] == band[order[:-1]]
         previous[order[1:][is_equal], band_index] = order[:-1][is_equal]
+        if is_cyclic:
+            bounds = numpy.flatnonzero(numpy.diff(is_equal, prepend=False, append=False))
+            previous[order[bounds[::2]], band_index] = order[bounds[1::2]]
     return values, previous

@@ -9,8 +9,9 @@ from lxml import etree
 
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, parse_opaque_color
 from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
+from sparsemerge.documents.rtf import DELETION_SUFFIX, LABEL_BOOKMARK
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
-from sparsemerge.documents.word_layout import CONTAINERS, Layout
+from sparsemerge.documents.word_layout import CONTAINERS, DrawnParagraph, Layout
 from sparsemerge.documents.word_numbering import Numbering
 from sparsemerge.documents.word_properties import (
     FALSE_VALUES,
@@ -52,6 +53,7 @@ FIELD_MARKER_TYPES = compile_xpath(
     "//w:fldChar[not(ancestor::w:del | ancestor::w:moveFrom | ancestor::w:rt | ancestor::w:tr/w:trPr/w:del"
     " | ancestor::w:tc/w:tcPr/w:vMerge[not(@w:val = 'restart')])]/@w:fldCharType"
 )
+LABEL_ENDS = compile_xpath(f"w:bookmarkStart[starts-with(@w:name, '{LABEL_BOOKMARK}')]")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 
@@ -85,6 +87,7 @@ class WordReader:
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
         self._omitted_runs: list[str] = []
+        self._drawn_paragraphs: list[DrawnParagraph] = [[]]
 
     def extract_text(self, original: bytes | None = None) -> Extraction:
         """Returns the visible body and notes. `original` is the file before its conversion, which moves drawings."""
@@ -94,7 +97,8 @@ class WordReader:
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
         visible_text = text
         if self._needs_layout and text:
-            visible_text = self._render_layout(original).remove_hidden_words(text, "".join(self._omitted_runs))
+            layout = self._render_layout(original)
+            visible_text = layout.remove_hidden_words(text, "".join(self._omitted_runs), self._drawn_paragraphs)
         omissions = describe_hidden_text(self._hidden_count + len(text) - len(visible_text))
         if FIGURES(self._root, width_points=280 if text else 0):  # Narrower pictures are usually logos or signatures.
             omissions["partly unsupported" if text else "scanned"] = "any text in its pictures or objects needs OCR"
@@ -191,16 +195,37 @@ class WordReader:
     def _read_paragraph(self, paragraph: etree._Element, properties: Properties) -> str:
         is_deleted = HAS_DELETED_MARK(paragraph)
         is_section_break = paragraph.find(f"{W}pPr/{W}sectPr") is not None and paragraph.find(f".//{W}t") is None
-        label = "" if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
+        label, level = ("", None) if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
+        is_label_hidden = label and self._styles.is_label_hidden(paragraph, properties, level)
         text, self._pending_text = self._pending_text, ""
-        text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
+        self._drawn_paragraphs.append([])
+        text += WORD_BOUNDARY.sub(" ", self._read_runs(paragraph, properties)).replace("\0", "")
+        self._drawn_paragraphs.append([])  # The paragraph around a text box continues.
         if (self._instructions or self._result_depths) and not self._has_balanced_fields(
             paragraph.getroottree().getroot()
         ):
             self._instructions, self._result_depths = [], []  # Some writers omit the end of a field.
         if (is_deleted or IS_DROP_CAP(paragraph)) and next(paragraph.itersiblings(f"{W}p"), None) is not None:
             text, self._pending_text = "", text
-        return f"\n{label} {text.strip()}\n" if text.strip() or (label.strip("-") and IS_NUMBER_CELL(paragraph)) else ""
+        if not text.strip() and not (label.strip("-") and IS_NUMBER_CELL(paragraph)):
+            return ""
+        if is_label_hidden:
+            self._hidden_count, label = self._hidden_count + len(label), ""
+        return f"\n{label} {text.strip()}\n"
+
+    def _read_runs(self, paragraph: etree._Element, properties: Properties) -> str:
+        """Omits the stored label of an RTF paragraph, like an automatic one, if all text after it is omitted."""
+        if not (bookmarks := LABEL_ENDS(paragraph)):
+            return self._read_elements(paragraph, properties)
+        index = paragraph.index(bookmarks[0])
+        label = self._read_elements(paragraph[:index], properties)
+        hidden_count = self._hidden_count
+        text = self._read_elements(paragraph[index:], properties)
+        has_hidden_text = self._hidden_count > hidden_count
+        if text.strip() or not (has_hidden_text or DELETION_SUFFIX in bookmarks[0].get(f"{W}name")):
+            return label + text
+        self._hidden_count += len(label.strip())
+        return ""
 
     def _filter_text(self, text: str, properties: Properties) -> str:
         """Returns "" if the markup shows that a reader cannot see `text`."""
@@ -217,6 +242,8 @@ class WordReader:
                 self._needs_layout |= not is_hidden
         self._hidden_count += len(text) * is_hidden
         self._omitted_runs += [text] * is_hidden
+        if not is_hidden or not is_marked_hidden(properties | {"transparent": "0"}):
+            self._drawn_paragraphs[-1].append((text, is_hidden))
         return "" if is_hidden else text
 
 

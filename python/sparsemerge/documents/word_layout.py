@@ -1,6 +1,7 @@
 """Renders a document, and removes what the rendering does not display from the text that was read from its markup."""
 
 import bisect
+import collections
 import copy
 import functools
 import itertools
@@ -37,6 +38,9 @@ CONTEXT_WORD_COUNT, CONTEXT_CHARACTER_COUNT = 16, 16
 # MINIMUM_GAP_SIMILARITY words of their contexts agree.
 GAP_HASH, MINIMUM_GAP_SIMILARITY = 1, 6
 
+# The text of each run that LibreOffice draws without a strike, and whether the markup shows that it is illegible.
+DrawnParagraph = list[tuple[str, bool]]
+
 
 class Layout:
     """LibreOffice's rendering of `original`, or else of `package`, whose main part `part_name` has `root`."""
@@ -66,7 +70,7 @@ class Layout:
         index = bisect.bisect(words, False, key=lambda word: _normalize_text(text[: word.end()]) not in self._text)
         return text if index == len(words) else f"{text[: words[index].start()]}\n"
 
-    def remove_hidden_words(self, text: str, omitted_text: str) -> str:
+    def remove_hidden_words(self, text: str, omitted_text: str, paragraphs: list[DrawnParagraph]) -> str:
         """Returns `text` without the words that fail the PDF visibility check. `text` already lacks `omitted_text`.
 
         The PDF adds headers and orders text boxes and notes differently. The counterpart of a word is therefore the
@@ -74,7 +78,9 @@ class Layout:
         or because its script has ligatures, is found by its context alone.
         """
         text = text.replace("\N{SOFT HYPHEN}", "")
-        rendered_words, is_word_hidden = self._list_words(_normalize_text(text), _normalize_text(omitted_text))
+        selection = self._select_characters(_normalize_text(text), _normalize_text(omitted_text))
+        illegible_indices = set(self._find_illegible_characters(paragraphs))
+        rendered_words, is_word_hidden = self._list_words([item for item in selection if item not in illegible_indices])
         hashes, rendered_hashes = _compute_hashes(WORD.findall(text)), _compute_hashes(rendered_words)
         contexts, positions = _list_contexts(hashes, rendered_hashes)
         rendered_contexts, rendered_positions = _list_contexts(rendered_hashes, hashes)
@@ -124,9 +130,29 @@ class Layout:
                     continue
             yield from run
 
-    def _list_words(self, text: str, omitted_text: str) -> tuple[list[str], numpy.ndarray]:
-        """Returns the rendered words that can be counterparts of those of `text`, and which of them are hidden."""
-        indices = list(self._select_characters(text, omitted_text))
+    def _find_illegible_characters(self, paragraphs: list[DrawnParagraph]) -> Iterator[int]:
+        """Yields the indices of the rendered characters of the illegible runs, which the markup's text lacks.
+
+        They look like covered text. A run is therefore found by its text and context, and only if neither the markup
+        nor the rendering has those anywhere else than at illegible runs.
+        """
+        if not (runs := collections.Counter(run for item in paragraphs for run in _list_illegible_runs(item))):
+            return
+        drawn_text = "".join(_normalize_characters(text) for item in paragraphs for text, _ in item)
+        parts = {
+            index: _normalize_character(character)
+            for index, character in enumerate(self._characters)
+            if index not in self._struck_indices
+        }
+        rendered_text, indices = "".join(parts.values()), [index for index, part in parts.items() for _ in part]
+        for (prefix, run_text, suffix), run_count in runs.items():
+            positions = list(_find_occurrences(rendered_text, passage := prefix + run_text + suffix))
+            if len(positions) <= run_count == len(list(_find_occurrences(drawn_text, passage))):
+                for position in positions:
+                    yield from indices[position + len(prefix) : position + len(prefix + run_text)]
+
+    def _list_words(self, indices: list[int]) -> tuple[list[str], numpy.ndarray]:
+        """Returns the words of the rendered characters at `indices`, and which of them are hidden."""
         words = list(WORD.finditer("".join(self._characters[index] for index in indices)))
         is_hidden = [not self._hidden_indices.isdisjoint(indices[word.start() : word.end()]) for word in words]
         return [word[0] for word in words], numpy.array(is_hidden, bool)
@@ -148,6 +174,32 @@ def _accept_changes(root: etree._Element) -> None:
 
 def _normalize_text(text: str) -> str:
     return unicodedata.normalize("NFKC", "".join(WORD.findall(text))).casefold()
+
+
+_normalize_character = functools.cache(_normalize_text)
+
+
+def _normalize_characters(text: str) -> str:
+    return "".join(map(_normalize_character, text))
+
+
+def _list_illegible_runs(paragraph: DrawnParagraph) -> Iterator[tuple[str, str, str]]:
+    """Yields the normalized text of each sequence of illegible runs between its contexts in `paragraph`."""
+    text, ranges = "", []
+    for is_illegible, runs in itertools.groupby(paragraph, lambda run: run[1]):
+        start, text = len(text), text + "".join(_normalize_characters(run[0]) for run in runs)
+        if is_illegible and len(text) > start:
+            ranges.append((start, len(text)))
+    for start, end in ranges:
+        prefix = text[max(0, start - CONTEXT_CHARACTER_COUNT) : start]
+        yield prefix, text[start:end], text[end : end + CONTEXT_CHARACTER_COUNT]
+
+
+def _find_occurrences(text: str, substring: str) -> Iterator[int]:
+    """Yields the start of each occurrence, including overlapping ones."""
+    position = -1
+    while (position := text.find(substring, position + 1)) >= 0:
+        yield position
 
 
 def _compute_hashes(words: list[str]) -> numpy.ndarray:

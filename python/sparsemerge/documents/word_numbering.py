@@ -62,15 +62,15 @@ class Numbering:
                 if start := get_value(override, "w:startOverride"):
                     self._start_overrides[list_id, int(override.get(f"{W}ilvl", 0))] = int(start)
 
-    def count_paragraph(self, properties: dict[str, str]) -> str:
-        """Advances the counters for a paragraph with the resolved `properties`, and returns its label or ""."""
+    def count_paragraph(self, properties: dict[str, str]) -> tuple[str, etree._Element | None]:
+        """Advances the counters for a paragraph with the resolved `properties`. Returns any label and its w:lvl."""
         list_id = properties.get("numId", "0")
         levels = self._levels.get(list_id, {}) if list_id != "0" else {}
         linked = (index for index, item in levels.items() if get_value(item, "w:pStyle") == properties.get("pStyle"))
         if (depth := int(properties.get("ilvl") or next(linked, 0))) not in levels:
-            return ""
+            return "", None
         self._named_lists[""], self._field_depth = list_id, depth + 1
-        return self._count_item(list_id, depth, properties)
+        return self._count_item(list_id, depth, properties), levels[depth]
 
     def count_field(self, instruction: str, properties: dict[str, str]) -> str:
         """Returns the number of a LISTNUM or AUTONUM field, whose result Word does not store, and "" for others."""
