@@ -258,9 +258,23 @@ def test_covered_words_are_skipped_although_they_are_also_illegible_elsewhere():
     assert extract_office_text(create_word_file(body)).text == "Rent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page header repeats the illegible run's context")
-def test_word_beside_a_black_highlight_is_read_if_the_page_header_repeats_both():
-    paragraph = format_redline("Pay within |30|45 days.", BLACK_HIGHLIGHT)
-    body = paragraph + format_paragraph(format_shape(0, 400, 10, 10))
-    body += '<w:sectPr><w:headerReference w:type="default" r:id="header"/></w:sectPr>'
-    assert extract_office_text(create_word_file(body, header=paragraph)).text == "Pay within 45 days."
+def read_black_highlight_before(markup, **parts):
+    runs = "The tenant shall pay the invoice within ", ("30", BLACK_HIGHLIGHT), "45 days ", markup, " after delivery."
+    return extract_office_text(create_word_file(format_paragraph(*runs, format_shape(0, 400, 10, 10)), **parts)).text
+
+
+def test_word_between_a_black_highlight_and_a_note_reference_is_read():
+    notes = (
+        '<w:footnote w:id="0" w:type="separator"><w:p/></w:footnote>'
+        '<w:footnote w:id="1" w:type="continuationSeparator"><w:p/></w:footnote>'
+        f'<w:footnote w:id="2">{format_paragraph("Note")}</w:footnote>'
+    )
+    assert "within 45 days" in read_black_highlight_before(
+        '<w:r><w:footnoteReference w:id="2"/></w:r>', footnotes=notes
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the illegible run has another context in the rendering")
+def test_word_between_a_black_highlight_and_an_outdated_field_is_read():
+    field = '<w:fldSimple w:instr="PAGE"><w:r><w:t>7</w:t></w:r></w:fldSimple>'
+    assert "within 45 days" in read_black_highlight_before(field)

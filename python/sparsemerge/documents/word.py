@@ -163,6 +163,7 @@ class WordReader:
                 return ""
             case "footnoteReference" | "endnoteReference" if not self._instructions:
                 self._note_references.add((name.removesuffix("Reference"), element.get(f"{W}id")))
+                self._drawn_paragraphs.append([])  # Only the rendering has the note's number, so it ends a context.
             case "relIds":  # SmartArt has its text in another part.
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
                 return self._read_elements((item for root in parts.values() for item in root.iter("{*}p")), properties)

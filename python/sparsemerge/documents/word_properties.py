@@ -63,7 +63,7 @@ class Styles:
         for mark in paragraph.iterchildren(f"{W}pPr"):
             properties = self.resolve_properties(mark, properties)
         # A hidden mark joins two paragraphs, as a style separator does, and the number remains.
-        strikes = {name: properties[name] for name in ("strike", "dstrike") if name in properties}
+        strikes: Properties = {name: properties[name] for name in ("strike", "dstrike") if name in properties}
         return is_marked_hidden(self.resolve_properties(level, strikes))
 
     def _resolve_cell_styles(self, table: etree._Element) -> dict[etree._Element, Properties]:
