@@ -156,17 +156,17 @@ func (a *admission) readPayload(ctx context.Context, plan recipe.Plan) (err erro
 	return a.header.CheckPayload(a.content[protocol.UpdateOverhead:])
 }
 
-// decideUpdate looks the update up first, so that a saved, pending or stale update is unaffected by a key rotation.
 func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan recipe.Plan, parameterCount int) (protocol.Outcome, error) {
-	outcome, isPending, lookupError := a.lookUpOutcome(ctx, save)
-	if outcome == protocol.OutcomeSaved {
-		return outcome, nil
+	outcome, err := a.checkAgainstState(ctx, save)
+	if protocol.GetCode(err) != "" {
+		// This replica may be behind one that has given the update a receipt. A sender that disconnects must not escape the audit log.
+		if err := a.waitForBarrier(context.WithoutCancel(ctx)); err != nil {
+			return "", err
+		}
+		outcome, err = a.checkAgainstState(ctx, save)
 	}
-	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) && (outcome != protocol.OutcomeStale || !a.isSignedWithRotatedKey()) {
-		return "", protocol.NewRefusal(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
-	}
-	if lookupError != nil {
-		return "", lookupError
+	if err != nil || outcome == protocol.OutcomeSaved {
+		return outcome, err
 	}
 	partitioning, err := a.getPartitioning(parameterCount)
 	if err != nil {
@@ -188,6 +188,18 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 		return "", err
 	}
 	outcome, _, err = a.lookUpOutcome(ctx, save)
+	return outcome, err
+}
+
+// checkAgainstState looks the update up first, so that a saved, pending or stale update is unaffected by a key rotation.
+func (a *admission) checkAgainstState(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
+	outcome, isPending, err := a.lookUpOutcome(ctx, save)
+	if outcome == protocol.OutcomeSaved {
+		return outcome, nil
+	}
+	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) && (outcome != protocol.OutcomeStale || !a.isSignedWithRotatedKey()) {
+		return "", protocol.NewRefusal(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
+	}
 	return outcome, err
 }
 

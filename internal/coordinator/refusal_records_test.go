@@ -3,6 +3,8 @@ package coordinator_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net/http/httptrace"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +32,30 @@ func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
 		_, _, err := rotated.SubmitUpdate(f.getContext(), f.run, update)
 		require.Equal(t, protocol.CodeBadSignature, protocol.GetCode(err), name)
 	}
+}
+
+func TestLaggingReplicaDoesNotRefuseAnUpdateWithAStaleReceipt(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 2, func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
+	first, second, rotated := f.members[0], f.members[1], f.createMember()
+	late := f.signUpdate(second.key, f.createHeader(second, 1), 10, 1)
+	require.NoError(t, second.RotateKey(f.getContext(), protocol.NewKeyRotation(second.key.Public().(ed25519.PublicKey), rotated.key)))
+	leader, err := f.cluster.Operator.FindLeader(f.getContext())
+	require.NoError(t, err)
+	follower := f.cluster.Coordinators[leader%3]
+	selected := rotated.SelectReplica(follower.Address, 0)
+	_, err = selected.GetView(f.getContext(), "") // The follower has applied the rotation, and the connection stays open.
+	require.NoError(t, err)
+
+	require.NoError(t, follower.SendSignal(syscall.SIGSTOP))
+	f.submitUpdate(first.Client, f.signUpdate(first.key, f.createHeader(first, 1), 10, 1), protocol.OutcomeSaved)
+	expected := f.submitUpdate(rotated.SelectReplica(f.cluster.Coordinators[leader-1].Address, 0), late, protocol.OutcomeStale)
+	resumingContext := httptrace.WithClientTrace(f.getContext(), &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { _ = follower.SendSignal(syscall.SIGCONT) },
+	})
+	_, actual, err := selected.SubmitUpdate(resumingContext, f.run, late)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 // The audit log has a record for each of the first eight refusals, and the count of all.
