@@ -97,6 +97,10 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		expectedStatus = http.StatusPartialContent
 	}
 	if response.StatusCode == expectedStatus {
+		if message.isDownload && !message.isForCache { // A replica with a delayed link to its peers answers late, but sends fast.
+			delay := max(0, time.Since(connectionTime)-roundTripAllowance)
+			c.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{max(0, response.ContentLength), delay})
+		}
 		if message.onResponse != nil {
 			message.onResponse(response.Header, time.Since(connectionTime))
 		}

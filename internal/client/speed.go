@@ -45,6 +45,8 @@ type speedMonitor struct {
 type transferPath struct {
 	address  string
 	isUpload bool
+	// isHeaderDelay selects the waits for the headers of downloads, with the sizes of their bodies.
+	isHeaderDelay bool
 }
 
 func newSpeedMonitor() *speedMonitor {

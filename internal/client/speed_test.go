@@ -95,6 +95,22 @@ func TestMemberLeavesASlowCoordinatorAndDoesNotReturn(t *testing.T) {
 	}
 }
 
+func TestMemberLeavesACoordinatorThatDelaysItsDownloads(t *testing.T) {
+	t.Parallel()
+	content, _ := createDelta()
+	member, initialAddress := startMember(t, func(isInitial bool, writer http.ResponseWriter, request *http.Request) {
+		for index := 0; isInitial && index < 10; index++ {
+			writer.WriteHeader(http.StatusProcessing)
+			time.Sleep(100 * time.Millisecond)
+		}
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+	})
+	for range 20 {
+		downloadDelta(t, member)
+	}
+	require.NotEqual(t, initialAddress, getServingAddress(t, member))
+}
+
 func TestMemberLeavesASlowCache(t *testing.T) {
 	t.Parallel()
 	content, _ := createDelta()
