@@ -132,6 +132,22 @@ def test_hold_ends_although_each_check_blocks(arguments, mount):
         wait_until(lambda: not is_held())
 
 
+def test_check_is_not_repeated_if_the_previous_one_blocked_too(arguments, mount, monkeypatch):
+    def block_access(corpus):
+        checked_corpora.append(corpus)
+        access_thread.record_access(MOUNT_POINT)
+        time.sleep(0.1)
+        wait_until(lambda: threading.current_thread().was_blocked)
+
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        monitor.close()
+        monkeypatch.setattr(monitor, "_find_change", block_access)
+        for expected_count in (2, 1):
+            checked_corpora = []
+            monitor.check_contracts()
+            assert len(checked_corpora) == expected_count
+
+
 def test_stop_signal_ends_a_blocked_check_of_the_main_thread(arguments, mount):
     with pytest.raises(KeyboardInterrupt), monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
         monitor.close()

@@ -250,6 +250,18 @@ def test_copy_of_an_edit_is_not_read_after_a_scan_of_a_narrower_root(data, has_b
     assert scan_texts() == PUBLIC
 
 
+@pytest.mark.parametrize("data", ["data", "data/Sales"])
+def test_copy_of_an_edit_is_not_read_after_a_scan_that_saw_only_the_copy(data, has_birth_times):
+    write_files(SECRET)
+    scan_texts("Litigation")
+    wait_for_clock_tick()
+    Path(SECRET).write_text("revised")
+    shutil.copy2(SECRET, "data/Sales/b.txt")
+    with unmount_share("Litigation") if data == "data" else contextlib.nullcontext():
+        scan_texts(data=data)
+    assert scan_texts() == scan_texts() == PUBLIC
+
+
 @pytest.mark.parametrize("change_root", [shutil.move, shutil.copytree])
 def test_moved_and_saved_file_stops_a_scan_below_another_real_path_of_the_root(change_root, has_birth_times):
     write_files(SECRET, "data/Litigation/other.txt")

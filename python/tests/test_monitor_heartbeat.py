@@ -5,7 +5,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from test_blocked_mount import wait_until
+from test_blocked_mount import is_held, mount, wait_until
 from test_exclusions import enter_directory
 from test_share_outages import ORIGINAL, arguments
 
@@ -14,7 +14,7 @@ from sparsemerge.commands import corpus_monitor
 from sparsemerge.commands.corpus_monitor import CorpusMonitor, monitor_corpus
 from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME
 
-__all__ = ["arguments", "enter_directory"]
+__all__ = ["arguments", "enter_directory", "mount"]
 
 PAUSE_SECONDS = 3600
 
@@ -48,3 +48,32 @@ def test_heartbeat_returns_after_a_pause_only_if_a_new_check_finds_no_change(arg
     with monitor_corpus(arguments, update_hold.UpdateHold(arguments.directory), None):
         wait_until(lambda: has_heartbeat_returned() or Path("member/scan-pending").exists())
         assert has_heartbeat_returned() != is_withdrawn
+
+
+def test_check_that_a_second_pause_interrupts_does_not_restore_the_heartbeat(arguments, monkeypatch):
+    def pause_at_end_of_check(monitor, corpus):
+        is_changed = find_change(monitor, corpus)
+        clock.pause_count += 1
+        if clock.pause_count == 2:
+            Path(ORIGINAL).unlink()
+        return is_changed
+
+    clock = SimpleNamespace(pause_count=0, time=lambda: time.time() + clock.pause_count * PAUSE_SECONDS)
+    find_change = CorpusMonitor._find_change
+    monkeypatch.setattr(update_hold, "time", clock)
+    monkeypatch.setattr(CorpusMonitor, "_find_change", pause_at_end_of_check)
+    with monitor_corpus(arguments, update_hold.UpdateHold(arguments.directory), None):
+        wait_until(Path("member/scan-pending").exists)
+        assert get_heartbeat_time() < time.time() + PAUSE_SECONDS / 2
+
+
+def test_heartbeat_continues_during_the_hold_of_a_blocked_check(arguments, mount):
+    with monitor_corpus(arguments, update_hold.UpdateHold(arguments.directory), None):
+        mount.is_responsive.clear()
+        wait_until(is_held)
+        start_time = get_heartbeat_time()
+        try:
+            wait_until(lambda: get_heartbeat_time() > start_time + 2)
+            assert is_held()
+        finally:
+            mount.is_responsive.set()

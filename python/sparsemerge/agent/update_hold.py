@@ -15,13 +15,18 @@ MONITOR_TIMEOUT_SECONDS = 10
 
 
 class UpdateHold:
-    """One reason to hold back updates and losses. The holds of a member directory are independent of each other."""
+    """One reason to hold back updates and losses. The holds of a member directory are independent of each other.
+
+    Attributes:
+        lapse_count: The number of gaps of MONITOR_TIMEOUT_SECONDS between two calls of renew_heartbeat.
+    """
 
     def __init__(self, member_directory: Path) -> None:
         self._directory = member_directory
         self._descriptor: int | None = None
         self._digests_descriptor: int | None = None
-        self._heartbeat_time = 0.0
+        self._heartbeat_time = self._renewal_time = 0.0
+        self.lapse_count = 0
         self._mutex = threading.Lock()  # A monitor's thread and the trainer's can both call acquire.
 
     def acquire(self) -> None:
@@ -58,7 +63,9 @@ class UpdateHold:
 
     def renew_heartbeat(self) -> bool:
         """Returns False and writes nothing if the heartbeat has expired, because a change may then be unnoticed."""
-        age_seconds = abs(time.time() - self._heartbeat_time)
+        now = time.time()
+        self.lapse_count += abs(now - self._renewal_time) >= MONITOR_TIMEOUT_SECONDS
+        self._renewal_time, age_seconds = now, abs(now - self._heartbeat_time)
         if 1 <= age_seconds < MONITOR_TIMEOUT_SECONDS:
             self.write_heartbeat()
         return age_seconds < MONITOR_TIMEOUT_SECONDS

@@ -9,7 +9,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import numpy
@@ -223,16 +223,18 @@ class CorpusMonitor:
             yield is_changed
             record_access(description)
 
-    def _run_check(self, checker: Checker, hold: UpdateHold) -> tuple[bool, float]:
+    def _run_check(
+        self, checker: Checker, hold: UpdateHold, on_poll: Callable[[], object] = lambda: None
+    ) -> tuple[bool, float]:
         """Returns whether there is a change, and the duration in seconds. Acquires `hold` if an access blocks.
 
-        A check that has blocked is repeated, because its earlier results are outdated. It is repeated only once,
-        because `hold` would never end beside a mount whose every request times out.
+        A check that has blocked is repeated, because its earlier results are outdated. That is omitted if the previous
+        check blocked too, because each repetition beside a mount whose every request times out only lengthens `hold`.
         """
         thread, corpus = checker
-        for _ in range(2):
+        for _ in range(1 if thread.was_blocked else 2):
             start_time = time.monotonic()
-            is_changed = thread.call_function(lambda: self._find_change(corpus), on_block=hold.acquire)
+            is_changed = thread.call_function(lambda: self._find_change(corpus), hold.acquire, on_poll)
             duration_seconds = time.monotonic() - start_time
             if is_changed or not thread.was_blocked:
                 return is_changed, duration_seconds
@@ -243,7 +245,6 @@ class CorpusMonitor:
         for is_changed in itertools.chain(self._iterate_link_checks(corpus), self._iterate_file_checks(corpus)):
             if is_changed or self._stop_request.is_set():
                 return is_changed
-            self._hold.renew_heartbeat()
         return self._is_selection_changed()
 
     def _is_selection_changed(self) -> bool:
@@ -264,11 +265,12 @@ class CorpusMonitor:
             try:
                 with _open_checker(self._arguments.directory) as checker:
                     while True:
-                        has_expired = not self._hold.renew_heartbeat()
-                        is_changed, duration_seconds = self._run_check(checker, hold)
+                        has_expired, lapse_count = not self._hold.renew_heartbeat(), self._hold.lapse_count
+                        is_changed, duration_seconds = self._run_check(checker, hold, self._hold.renew_heartbeat)
                         if is_changed:
                             break
-                        if has_expired:
+                        self._hold.renew_heartbeat()  # It counts a pause at the end of the check.
+                        if has_expired and self._hold.lapse_count == lapse_count:
                             self._hold.write_heartbeat()
                         hold.release()
                         if self._wait_for_stop(max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * duration_seconds)):

@@ -57,10 +57,16 @@ class AccessThread(threading.Thread):
         self._jobs.put(set_outcome)
         return future
 
-    def call_function(self, function: Callable[[], Result], on_block: Callable[[], None] = lambda: None) -> Result:
+    def call_function(
+        self,
+        function: Callable[[], Result],
+        on_block: Callable[[], None] = lambda: None,
+        on_poll: Callable[[], object] = lambda: None,
+    ) -> Result:
         """Waits for the result of `function`. For each access that blocks, calls `on_block` and logs the path."""
         future, access, poll_count, self.was_blocked = self.submit_function(function), self.access, 0, False
         while concurrent.futures.wait([future], POLL_INTERVAL_SECONDS).not_done:
+            on_poll()
             previous_access, access = access, self.access
             poll_count = poll_count + 1 if access is previous_access else 0
             if poll_count == BLOCKED_POLL_COUNT and access[0]:

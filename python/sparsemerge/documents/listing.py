@@ -241,6 +241,7 @@ class _Walker:
         self._checked_states = numpy.empty(0, numpy.int64)  # Sorted. Of the files that find_covered_files has compared.
         self.selected_files = array.array("q")  # The version hashes of those that are neither covered nor copies.
         self._earlier_selected_files = numpy.empty(0, numpy.int64)  # Sorted.
+        self._copied_traits = set[int]()  # A scan that missed the edit of a covered file can have selected its copy.
         self._has_new_paths = False
         self._root_covers = set[Exclusion]()
         for exclusion in exclusions:
@@ -369,6 +370,7 @@ class _Walker:
         if not earlier_edits and (copied_traits := edits.find_copied_traits()):
             # The walk is repeated as if a scan had seen the edited files before their copies existed.
             for exclusion, trait in copied_traits:
+                self._copied_traits.add(trait)
                 if trait in exclusion.traits:
                     known_traits[exclusion].add(trait)
                 else:
@@ -624,8 +626,10 @@ class _Walker:
         """Returns the exclusions for which the file is an original with `trait`. For others it can be a copy."""
         file_identity = compute_file_identity(real_path, fingerprints)
         # The trait of the inode and name reveals a selected file that was moved into an exclusion and back.
-        if trait not in fingerprints.traits[2:] and _has_hash(
-            self._earlier_selected_files, _compute_version_hash(file_identity, fingerprints)
+        if (
+            trait not in fingerprints.traits[2:]
+            and trait not in self._copied_traits
+            and _has_hash(self._earlier_selected_files, _compute_version_hash(file_identity, fingerprints))
         ):
             return frozenset(self._exclusions)
         return self._covers.get(compute_original_identity(file_identity, trait), frozenset())
