@@ -344,3 +344,38 @@ def test_text_whose_hiding_class_no_style_sheet_defines_is_read():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the PDF reader removes page numbers")
 def test_number_at_the_top_of_a_rendered_page_is_read():
     assert extract_html_text("<p>12<p style='clip-path:inset(0);margin-top:60px'>Rent").text == "12\nRent"
+
+
+@pytest.mark.parametrize(
+    ("head", "names"),
+    [
+        (FONT_LINK + "<script src=https://example.invalid/tailwind.js></script>", "hidden"),
+        (FONT_LINK + "<link rel=preload as=style href=a.css onload=\"this.rel='stylesheet'\">", "hidden"),
+        (REMOTE_LINK.replace(">", " id=css media=print><script>css.media = 'all'</script>"), "hidden"),
+        (REMOTE_LINK, "hidden md:not-sr-only"),
+        (REMOTE_LINK, "invisible lg:contents"),
+        (REMOTE_LINK, "sr-only md:!block"),
+        (REMOTE_LINK, "line-through md:block"),
+    ],
+)
+def test_hiding_class_applies_with_a_deferred_sheet_or_an_unrelated_desktop_class(head, names):
+    assert extract_html_text(f"{head}<p>kept<p class='{names}'>secret").text == "kept"
+
+
+@pytest.mark.parametrize(
+    ("markup", "script", "expected"),
+    [
+        ("<body style='display:none'>kept", "document.body.style.display = 'block'", "kept"),
+        ("<body style='display:none'>kept", "document.body.style.display = ''", "kept"),
+        ("<style>body{display:none}</style>secret", "document.body.style.display = ''", ""),
+        ("<style>body{display:none}</style>secret", "$('body').show(); $('body').hide()", ""),
+        (
+            "<style>body{display:flex;overflow:hidden;contain:paint;width:400px} p{flex:0 0 400px}</style>"
+            "<p>kept<p>secret",
+            "document.body.style.display = 'flex'",
+            "kept",
+        ),
+    ],
+)
+def test_page_gets_the_display_value_that_its_script_sets(markup, script, expected):
+    assert extract_html_text(f"{markup}<script>{script}</script>").text == expected

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import sqlite3
 from pathlib import Path
@@ -319,3 +320,12 @@ def test_corpus_of_format_6_is_read_again_and_keeps_its_sides_and_withdrawals():
     assert b"privileged" not in DATABASE_PATH.read_bytes()
     replace_contracts(TEXTS, " signed")
     assert scan_sides() == expected
+
+
+def test_scan_uses_no_update_from_clause_which_needs_sqlite_3_33():
+    replace_contracts(TEXTS[:2])
+    statements = []
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus._database.set_trace_callback(statements.append)
+        corpus.scan_files(Path("data"))
+    assert statements and not any(re.match(r"\s*UPDATE [^(]*\bFROM\b", statement) for statement in statements)

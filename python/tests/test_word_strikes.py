@@ -242,6 +242,24 @@ def test_table_style_strikes_all_header_rows():
     assert read_styled_table({"firstRow": "<w:strike/>"}, "", header_count=2) == "ghi"
 
 
+@pytest.mark.parametrize(
+    ("shading", "expected"),
+    [("", "Rent note"), ('<w:shd w:val="clear" w:fill="auto"/>', "Rent")],
+)
+def test_white_text_is_skipped_if_its_cell_clears_the_fill_of_the_table_style(shading, expected):
+    styles = (
+        '<w:style w:type="table" w:styleId="Blue"><w:name w:val="Blue"/><w:tblStylePr w:type="firstRow">'
+        '<w:tcPr><w:shd w:val="clear" w:fill="4472C4"/></w:tcPr></w:tblStylePr></w:style>'
+    )
+    paragraph = format_paragraph("Rent ", ("note", '<w:color w:val="FFFFFF"/>'))
+    body = (
+        '<w:tbl><w:tblPr><w:tblStyle w:val="Blue"/><w:tblLook w:val="04A0"/></w:tblPr>'
+        '<w:tblGrid><w:gridCol w:w="6000"/></w:tblGrid>'
+        f"<w:tr><w:tc><w:tcPr>{shading}</w:tcPr>{paragraph}</w:tc></w:tr></w:tbl>"
+    )
+    assert extract_office_text(create_word_file(body, styles=styles)).text == expected
+
+
 def test_table_style_strikes_no_nested_table():
     table = f"<w:tbl><w:tr><w:tc>{format_paragraph('x')}</w:tc></w:tr></w:tbl>"
     assert read_styled_table({"firstRow": "<w:strike/>"}, "", table) == "xdefghi"
@@ -278,3 +296,10 @@ def test_word_between_a_black_highlight_and_a_note_reference_is_read():
 def test_word_between_a_black_highlight_and_an_outdated_field_is_read():
     field = '<w:fldSimple w:instr="PAGE"><w:r><w:t>7</w:t></w:r></w:fldSimple>'
     assert "within 45 days" in read_black_highlight_before(field)
+
+
+def test_word_beside_a_black_highlight_is_read_if_the_page_header_repeats_both():
+    paragraph = format_redline("Pay within |30|45 days.", BLACK_HIGHLIGHT)
+    body = paragraph + format_paragraph(format_shape(0, 400, 10, 10))
+    body += '<w:sectPr><w:headerReference w:type="default" r:id="header"/></w:sectPr>'
+    assert extract_office_text(create_word_file(body, header=paragraph)).text == "Pay within 45 days."

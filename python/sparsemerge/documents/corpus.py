@@ -120,11 +120,10 @@ INSERT INTO removed_sketches SELECT objective, is_held_out, sketch FROM contract
 WHERE is_held_out IS NOT NULL AND NOT is_edited AND id NOT IN (SELECT contract FROM copies)
 """
 # A new record takes the side of its own "contract" value, because its unit can have contracts of both sides.
-INHERIT_GROUP_SIDES = f"""
-UPDATE contracts SET is_held_out = side FROM (
-    SELECT objective, group_key, max(is_held_out) AS side FROM contracts WHERE group_key != digest
-    GROUP BY objective, group_key HAVING count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE} AND side IS NOT NULL) AS known
-WHERE is_held_out IS NULL AND contracts.objective = known.objective AND contracts.group_key = known.group_key
+SELECT_GROUP_SIDES = f"""
+SELECT max(is_held_out) AS side, objective, group_key FROM contracts WHERE group_key != digest
+GROUP BY objective, group_key
+HAVING count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE} AND side IS NOT NULL AND count(is_held_out) < count(*)
 """
 UPDATE_GROUP_SIDE = "UPDATE contracts SET is_held_out = ? WHERE objective = ? AND group_key = ?"
 # The side of a removed file applies only to a unit without one, because an unrelated contract can reuse its path.
@@ -470,7 +469,8 @@ class Corpus:
                     "UPDATE contracts SET unit = ? WHERE objective = ? AND group_key = ?", [unit, objective, group_key]
                 )
             self._inherit_sides(objective)
-        execute(INHERIT_GROUP_SIDES)
+        group_sides = execute(SELECT_GROUP_SIDES).fetchall()  # UPDATE with a FROM clause needs SQLite 3.33.
+        self._database.executemany(f"{UPDATE_GROUP_SIDE} AND is_held_out IS NULL", group_sides)
         new_drafts = {objective: self._list_new_drafts(objective) for objective in objectives}
         execute(ASSIGN_SIDES)
         for objective in objectives:

@@ -17,10 +17,8 @@ HIDING_CLASS = re.compile(
 DISPLAY_VALUE = (
     r"(inline-)?(block|flex|grid|table)|inline|contents|flow-root|list-item|table-(row|cell|caption|\w+-group)"
 )
-DESKTOP_CLASS = re.compile(
-    r"d-(sm|md|lg|xl)-(?!none).*"
-    rf"|(sm|md|lg|xl):!?(?:{DISPLAY_VALUE}|visible|not-sr-only)!?"
-)
+DESKTOP_DISPLAY_CLASS = re.compile(rf"d-(sm|md|lg|xl)-(?!none).*|(sm|md|lg|xl):!?(?:{DISPLAY_VALUE})!?")
+OVERRIDING_CLASSES = {"invisible": "visible", "sr-only": "not-sr-only"}
 IMPORTED_URL = re.compile(r"""(?i)@import\s*(?:url\(\s*)?["']?([^"')\s]*)""")
 # The style sheets of these services only define fonts.
 FONT_SERVICE_URL = re.compile(r"(?i)\s*(https?:)?//(fonts\.(googleapis\.com|bunny\.net)|use\.typekit\.net)/")
@@ -36,7 +34,8 @@ HIDING_EFFECT = re.compile(
 )
 SHOWING_EFFECT = re.compile(
     r"(?P<attribute>hidden=(false|!1)|removeAttribute\(hidden\))"
-    rf"|(?P<display>{STYLE}display[=,:](block|inline|flex|grid|table|\)|$)|(show|fadeIn|slideDown)\()"
+    rf"|(?P<display>{STYLE}display[=,:](?P<value>(inline-)?(block|flex|grid|table)|inline|(?=\)|$))"
+    r"|(show|fadeIn|slideDown)\()"
     rf"|(?P<visibility>{STYLE}visibility[=,:]visible)"
     rf"|(classList\.remove|removeClass)\((?P<class>{HIDING_CLASS.pattern})\)"
 )
@@ -87,6 +86,7 @@ class _Effect(NamedTuple):
     mechanism: str | None
     is_hiding: bool
     context: _Context
+    value: str = ""  # The inline value of a style that shows the element. An empty one removes the declaration.
 
 
 ScriptEffects = list[tuple[HtmlElement, _Effect]]
@@ -98,31 +98,44 @@ def list_suspect_elements(root: HtmlElement, script_effects: ScriptEffects) -> l
     if _has_unknown_screen_styles(root):
         for element in root.xpath("//body//*[@class]"):
             names = element.get("class").split()
-            if not any(map(DESKTOP_CLASS.fullmatch, names)):
-                effects[element] = [
-                    _Effect("", name, True, _Context()) for name in names if HIDING_CLASS.fullmatch(name)
-                ]
+            hiding_names = [name for name in filter(HIDING_CLASS.fullmatch, names) if not _is_overridden(name, names)]
+            effects[element] = [_Effect("", name, True, _Context()) for name in hiding_names]
     for element, effect in script_effects:
         effects.setdefault(element, []).append(effect)
     # Without a style sheet, the text that it hides would be read.
     return [item for item in effects if item.tag not in ("html", "body", "style", "link") and _is_hidden(effects[item])]
 
 
+def _is_overridden(hiding_name: str, names: list[str]) -> bool:
+    """Reports whether a class in `names` resets, on a desktop, the property that the class `hiding_name` sets."""
+    if re.fullmatch(r"(\w+-)?invisible|sr-only|visually-?hidden|.*line-through", hiding_name):
+        override = OVERRIDING_CLASSES.get(hiding_name)
+        return bool(override) and any(re.fullmatch(rf"(sm|md|lg|xl):!?{override}!?", name) for name in names)
+    return any(map(DESKTOP_DISPLAY_CLASS.fullmatch, names))
+
+
 def reveal_page(script_effects: ScriptEffects) -> None:
     """Undoes a style that hides the whole page until a script shows it, as a protection against framing does."""
+    page_effects: dict[HtmlElement, list[_Effect]] = {}
     for element, effect in script_effects:
-        if element.tag in ("html", "body") and not effect.is_hiding and effect.mechanism in REVEALING_VALUES:
-            declaration = f"{effect.mechanism}:{REVEALING_VALUES[effect.mechanism]}!important"
-            element.set("style", f"{element.get('style', '')};{declaration}")
+        if element.tag in ("html", "body") and effect.mechanism in REVEALING_VALUES:
+            page_effects.setdefault(element, []).append(effect)
+    for element, effects in page_effects.items():
+        values = {effect.mechanism: effect.value for effect in effects if not effect.is_hiding}
+        for name, value in () if _is_hidden(effects) else values.items():
+            style = re.sub(rf"(?i)(?<![\w-]){name}\s*:[^;]*", "", element.get("style", ""))
+            element.set("style", f"{style};{name}:{value}!important" if value else style)
 
 
 def _has_unknown_screen_styles(root: HtmlElement) -> bool:
-    """Reports whether the page has a remote style sheet, unless all of its sheets are for fonts or for printing."""
+    """Reports whether the page has a remote style sheet, unless it can have only sheets for fonts or for printing."""
     links = root.xpath("//link[@href][contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]")
     # A handler of `load` can enable a sheet for the screen.
     sheets = [(link.get("href"), link.get("media") == "print" and "onload" not in link.attrib) for link in links]
     sheets += [(url, False) for source in root.xpath("//style/text()") for url in IMPORTED_URL.findall(source)]
     has_remote_sheet = any(is_remote(url) for url, _ in sheets)
+    if root.xpath("//script | //link[@as = 'style']"):  # These can add or enable a sheet.
+        return has_remote_sheet
     return has_remote_sheet and not all(is_for_print or FONT_SERVICE_URL.match(url) for url, is_for_print in sheets)
 
 
@@ -234,7 +247,9 @@ class _ScriptScanner:
                     self.effects.append(_Effect(selector, match["class"] or match.lastgroup, True, context))
                 elif (match := SHOWING_EFFECT.match(effect)) and UNKNOWN_INDEX_SUFFIX not in selector:
                     context = context._replace(guards=context.guards - {selector})  # A loop reaches its own elements.
-                    self.effects.append(_Effect(selector, match["class"] or match.lastgroup, False, context))
+                    mechanism = match["class"] or match.lastgroup or ""
+                    value = REVEALING_VALUES.get(mechanism, "") if match["value"] is None else match["value"]
+                    self.effects.append(_Effect(selector, mechanism, False, context, value))
 
     def _assign_variable(self, variable: Any, value: Any) -> None:
         if variable and variable.type in ("identifier", "formal_parameters"):

@@ -17,8 +17,10 @@ OBJECT_START = re.compile(rb"\{\s*(\\\*)?\\(shp|shpgrp|shppict|pict|object|footn
 LIST_WORD = re.compile(rb"(?<!\\)\\(listtext|ls\d+)\b ?")
 LABEL_GROUP = re.compile(rb"(?s)(?<!\\)\{\s*\\listtext\b(?:\\.|[^\\{}]|\{[^{}]*\})*+\}")
 PARAGRAPH_END_OR_DELETION = re.compile(rb"\\(?:par|cell|nestcell|listtext|(deleted|mvf))(?![a-z0])|\Z")
-# The name of the bookmark at the end of a label. It has the suffix if the label's paragraph has a tracked deletion.
+# The name of the bookmark around a label. It has the suffix if the label's paragraph has a tracked deletion.
 LABEL_BOOKMARK, DELETION_SUFFIX = "SparsemergeLabel", "Deletion"
+# LibreOffice's conversion time grows at least quadratically with the number of bookmarks.
+MAXIMUM_BOOKMARK_COUNT = 5000
 # LibreOffice draws these shapes in front of the text. Group 1 is the color of the fill.
 BACKGROUND_SHAPE = re.compile(rb"(?s)(?:fillColor\W+sv (\d+)\}(?:(?!\\shpinst).)*?)?fBehindDocument\W+sv 1")
 COLOR_TABLE = re.compile(rb"\{\\colortbl((?:[^{}]|\{[^{}]*\})*)\}")
@@ -29,8 +31,9 @@ MINIMUM_SOLID_SHADING = 8500
 
 def prepare_rtf(content: bytes) -> bytes:
     """Returns `content` with its tracked changes accepted, and with numbers and shapes that LibreOffice keeps."""
-    content = LABEL_GROUP.sub(_append_label_bookmark, content)
-    if re.search(rb"\\(deleted|revised|mv[ft])", content):
+    has_changes = bool(re.search(rb"\\(deleted|revised|mv[ft])", content))
+    content = LABEL_GROUP.sub(lambda label: _add_label_bookmark(label, has_changes), content, MAXIMUM_BOOKMARK_COUNT)
+    if has_changes:
         content = b"".join(_accept_changes(content))
     if rb"\listtext" in content:
         content = LIST_WORD.sub(b"{}", content)
@@ -44,11 +47,13 @@ def prepare_rtf(content: bytes) -> bytes:
     return _remove_background_fills(_replace_solid_shading(content, len(colors)), colors)
 
 
-def _append_label_bookmark(label: re.Match[bytes]) -> bytes:
+def _add_label_bookmark(label: re.Match[bytes], has_changes: bool) -> bytes:
     """The bookmark distinguishes the label from typed text after the conversion."""
     has_deletion = next(PARAGRAPH_END_OR_DELETION.finditer(label.string, label.end()))[1]
     name = f"{LABEL_BOOKMARK}{label.start()}{DELETION_SUFFIX if has_deletion else ''}".encode()
-    return rb"%s{\*\bkmkstart %s}{\*\bkmkend %s}" % (label[0], name, name)
+    if has_changes:  # Word writes a label in the group of the preceding paragraph mark, which can be deleted.
+        name = rb"\deleted0\mvf0 " + name
+    return rb"{\*\bkmkstart %s}%s{\*\bkmkend %s}" % (name, label[0], name)
 
 
 def _replace_solid_shading(content: bytes, color_count: int) -> bytes:

@@ -53,7 +53,10 @@ FIELD_MARKER_TYPES = compile_xpath(
     "//w:fldChar[not(ancestor::w:del | ancestor::w:moveFrom | ancestor::w:rt | ancestor::w:tr/w:trPr/w:del"
     " | ancestor::w:tc/w:tcPr/w:vMerge[not(@w:val = 'restart')])]/@w:fldCharType"
 )
-LABEL_ENDS = compile_xpath(f"w:bookmarkStart[starts-with(@w:name, '{LABEL_BOOKMARK}')]")
+LABEL_STARTS = compile_xpath(
+    f"w:bookmarkStart[starts-with(@w:name, '{LABEL_BOOKMARK}')][@w:id = following-sibling::w:bookmarkEnd/@w:id]"
+)
+BOOKMARK_END = compile_xpath("following-sibling::w:bookmarkEnd[@w:id = $bookmark_id]")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 
@@ -215,15 +218,22 @@ class WordReader:
         return f"\n{label} {text.strip()}\n"
 
     def _read_runs(self, paragraph: etree._Element, properties: Properties) -> str:
-        """Omits the stored label of an RTF paragraph, like an automatic one, if all text after it is omitted."""
-        if not (bookmarks := LABEL_ENDS(paragraph)):
-            return self._read_elements(paragraph, properties)
-        index = paragraph.index(bookmarks[0])
-        label = self._read_elements(paragraph[:index], properties)
+        """An RTF paragraph has text before a stored label, or several labels, if paragraph marks were deleted."""
+        bounds = [*map(paragraph.index, LABEL_STARTS(paragraph)), len(paragraph)]
+        text = self._read_elements(paragraph[: bounds[0]], properties)
+        for start, end in itertools.pairwise(bounds):
+            text += self._read_labeled_runs(paragraph[start:end], properties)
+        return text
+
+    def _read_labeled_runs(self, elements: list[etree._Element], properties: Properties) -> str:
+        """Omits the label in the bookmark `elements[0]`, like an automatic one, if all text after it is omitted."""
+        end = BOOKMARK_END(elements[0], bookmark_id=elements[0].get(f"{W}id"))[0]
+        index = elements.index(end) if end in elements else len(elements)
+        label = self._read_elements(elements[:index], properties)
         hidden_count = self._hidden_count
-        text = self._read_elements(paragraph[index:], properties)
+        text = self._read_elements(elements[index:], properties)
         has_hidden_text = self._hidden_count > hidden_count
-        if text.strip() or not (has_hidden_text or DELETION_SUFFIX in bookmarks[0].get(f"{W}name")):
+        if text.strip() or not (has_hidden_text or DELETION_SUFFIX in elements[0].get(f"{W}name")):
             return label + text
         self._hidden_count += len(label.strip())
         return ""

@@ -71,6 +71,8 @@ class Styles:
         style_id, styles = get_value(table, "w:tblPr/w:tblStyle"), dict[etree._Element, Properties]()
         for cell, region in _list_cell_regions(table, self.resolve_properties(table, {})) if style_id else ():
             styles.setdefault(cell, {}).update(self._get_region_style(style_id, region))
+            if cell.find(f"{W}tcPr/{W}shd") is not None:  # It overrides the style even if it has no fill.
+                styles[cell].pop("shading", None)
         return styles
 
     def _resolve_region_style(self, style_id: str, region: str, depth: int = 0) -> Properties:

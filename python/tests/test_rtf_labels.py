@@ -1,0 +1,32 @@
+"""Omitting the stored label of an RTF paragraph removes no other text."""
+
+import pytest
+
+from sparsemerge.documents.office import extract_office_text
+from sparsemerge.documents.rtf import prepare_rtf
+
+LABEL = rb"{\listtext\pard\plain %d.\tab}"
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        (rb"Rent{\deleted\par}%s\pard\ls1{\deleted secret}" % (LABEL % 1), "Rent"),
+        (rb"Rent{\deleted\par%s}\pard\ls1{\deleted secret}" % (LABEL % 1), "Rent"),
+        (rb"%s\ls1{\deleted secret\par%s}Rent" % (LABEL % 1, LABEL % 2), "2.\tRent"),
+    ],
+)
+def test_only_the_label_is_skipped_beside_a_deleted_paragraph_mark(body, expected):
+    assert extract_office_text(rb"{\rtf1\pard %s\par}" % body).text == expected
+
+
+def test_bookmark_count_is_limited():
+    content = rb"{\rtf1 %s}" % b"".join(LABEL % number + rb"Rent\par" for number in range(30000))
+    assert prepare_rtf(content).count(b"bkmkstart") <= 5000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels after MAXIMUM_BOOKMARK_COUNT have no bookmark")
+def test_struck_label_after_the_bookmark_limit_is_skipped(monkeypatch):
+    monkeypatch.setattr("sparsemerge.documents.rtf.MAXIMUM_BOOKMARK_COUNT", 1)
+    content = rb"{\rtf1\pard %sRent\par%s{\strike secret}\par}" % (LABEL % 1, LABEL % 2)
+    assert extract_office_text(content).text == "1.\tRent"
