@@ -11,7 +11,8 @@
 
 - In 80 files from LibreOffice and Chromium with spacings of 1 to 6 points, from a seed that was not used during the work, none of 11,003 words is wrong, instead of 5,242.
   No file is reordered, instead of 33.
-- Of 1,934 public PDF files, none loses or moves a character, and 12 lose spaces (model-labelled). Ten have words or test strings joined, such as "WITNESSETH" in an agreement.
+- Of 1,934 public PDF files, none loses or moves a character, and 12 lose spaces (model-labelled), with the later fixes for [words](bug-pdf-words-joined.md) and [cells](bug-pdf-table-cells-joined.md).
+  Ten have words or test strings joined, such as "WITNESSETH" in an agreement.
   Two are lists of a font's glyphs, which are joined wrongly, one without a report. Eight files get a new report, two of them among the 726 agreements.
 
 ## Failed

@@ -1,7 +1,8 @@
 # PDF text under a decorative strike was read
 
 - **Found by:** an independent model that tested the changes to strikes. 0.4.0 also reads this text.
-- **Test:** `test_pdf_decorations.py`, and `test_text_under_a_strike_of_characters_is_skipped` and `test_text_under_a_decorative_strike_is_skipped` in `test_pdf_strikes.py`
+- **Test:** `test_pdf_decorations.py`, and `test_text_under_a_strike_of_characters_is_skipped` and `test_text_under_a_decorative_strike_is_skipped` in `test_pdf_strikes.py`.
+  An independent model that checked the PDF fixes found the four changed tests of that file stricter, since they only lost their `xfail` markers.
 
 | Strike | Cause | Fix |
 | --- | --- | --- |

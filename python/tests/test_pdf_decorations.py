@@ -87,6 +87,13 @@ def test_decorative_strike_can_precede_its_text(operators):
     assert extract_pdf_text(create_pdf(operators + draw_lines("Rent secret due"))).text == "Rent due"
 
 
+def test_clipped_hatching_is_not_rendered_and_removes_nothing(monkeypatch):
+    monkeypatch.delattr("sparsemerge.documents.pdf_strikes._render_area")
+    hatching = "".join(f"{left} 741 m {left + 6} 745 l S " for left in range(60, 130, 4))
+    operators = f"q 0.9 G 0.2 w 0 0 m 590 800 l 0 840 l h W n {hatching} Q {draw_lines('Rent is due')}"
+    assert extract_pdf_text(create_pdf(operators)).text == "Rent is due"
+
+
 @pytest.mark.parametrize(
     "style",
     [
@@ -95,11 +102,10 @@ def test_decorative_strike_can_precede_its_text(operators):
         "background:linear-gradient(transparent 55%,yellow 55%)",
         "background:linear-gradient(white,orange,white)",
         "background:repeating-linear-gradient(45deg,white 0 2px,silver 2px 4px)",
+        "background:linear-gradient(transparent 50%,#ff8 50%,#ff8 85%,transparent 85%)",
+        "background:linear-gradient(white,#ccc,white)",
         "border:1px solid;border-radius:6px",
-        pytest.param(
-            "text-shadow:1px 1px 2px gray",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="PDFium keeps only the invisible copy"),
-        ),
+        "text-shadow:1px 1px 2px gray",
     ],
 )
 def test_other_decorations_remove_nothing(style):
@@ -125,3 +131,30 @@ def test_other_overprinted_characters_are_read(operators, expected):
 def test_comma_under_a_thick_wave_is_skipped():
     markup = '<body style="font:11px Arial">Rent <span style="text-decoration:line-through wavy 3px">,</span> due'
     assert extract_pdf_text(print_with_chromium(markup)).text == "Rent due"
+
+
+@pytest.mark.parametrize("style", ["color:transparent", "background:black", "text-decoration:line-through"])
+def test_hidden_text_with_a_blurred_shadow_is_skipped(style):
+    clause = 9 * "The tenant shall pay the rent. "
+    markup = f'{clause}<span style="text-shadow:1px 1px 8px black;{style}">secret</span> due'
+    extraction = extract_pdf_text(print_with_chromium(f'<body style="print-color-adjust:exact">{markup}'))
+    assert (extraction.text.split(), list(extraction.omissions)) == (f"{clause} due".split(), ["partly redacted"])
+
+
+def test_text_under_a_decoration_beyond_the_rendering_limit_is_skipped(monkeypatch):
+    monkeypatch.setattr("sparsemerge.documents.pdf_strikes.MAXIMUM_OBJECT_VISIT_COUNT", 0, raising=False)
+    monkeypatch.delattr("sparsemerge.documents.pdf_strikes._render_area")
+    assert_struck_text_is_skipped(print_redline("text-decoration:line-through wavy"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a strike can have the same operators")
+@pytest.mark.parametrize(
+    "operators",
+    [
+        pytest.param("90 740 m 94 747 l 99 741 l 104 745 l 110 741 l 116 745 l 121 741 l 126 744 l S", id="signature"),
+        pytest.param("40 742 200 0.5 re f", id="signature line"),
+        pytest.param(draw_lines("------", left=90), id="filled blank of dashes"),
+    ],
+)
+def test_name_under_a_signature_or_its_line_is_read(operators):
+    assert "Miller" in extract_pdf_text(create_pdf(draw_lines("Miller", left=90) + operators)).text

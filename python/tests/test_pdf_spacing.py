@@ -64,8 +64,41 @@ def test_table_row_with_wide_cells_is_not_reported():
     assert (extraction.text, extraction.omissions) == ("The rent\nA B C D E", {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row has the geometry of an expanded word")
-def test_letters_in_narrow_table_cells_stay_separate():
-    assert (
-        "Y N N Y" in extract_pdf_text(create_pdf(draw_lines("The votes", top=753) + draw_spaced_glyphs("YNNY", 6))).text
-    )
+@pytest.mark.parametrize(
+    "cells",
+    [
+        "YNNY",
+        pytest.param(
+            "YNNYN",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expanded word has that geometry"),
+        ),
+    ],
+)
+def test_letters_in_narrow_table_cells_stay_separate(cells):
+    operators = draw_lines("The votes", top=753) + draw_spaced_glyphs(cells, 6)
+    assert " ".join(cells) in extract_pdf_text(create_pdf(operators)).text
+
+
+def test_digits_in_table_cells_with_the_spacing_of_a_heading_stay_separate():
+    operators = draw_spaced_glyphs("RENT SCHEDULE", 4).replace("10 Tf", "12 Tf")
+    operators += draw_spaced_glyphs("5678", 4, top=727)
+    assert extract_pdf_text(create_pdf(operators + draw_lines("End", top=714))).text == "RENT SCHEDULE\n5 6 7 8\nEnd"
+
+
+def test_words_whose_gaps_equal_the_spacing_of_a_heading_stay_separate():
+    heading, date = "MUTUAL CONFIDENTIALITY AND LICENSE AGREEMENT", "Dated as of 1 May 2024"
+    markup = f'<h2 style="letter-spacing:.32em">{heading}</h2><p style="letter-spacing:.02em">{date}'
+    text = extract_pdf_text(print_with_chromium(f'<body style="font:15px Arial">{markup}')).text
+    assert text.split() == f"{heading} {date}".split()
+
+
+def test_words_of_one_letter_with_the_spacing_of_a_heading_stay_separate():
+    line = "BT /C 10 Tf 60 727 Td [(is) -400 (a) -400 (U) -400 (S) -400 (citizen)] TJ ET "
+    operators = draw_spaced_glyphs("RENT SCHEDULE", 4) + line
+    assert extract_pdf_text(create_pdf(operators)).text == "RENT SCHEDULE\nis a U S citizen"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a year in the heading has the same operators")
+def test_digits_in_table_cells_with_the_size_and_spacing_of_a_heading_stay_separate():
+    operators = draw_spaced_glyphs("RENT SCHEDULE", 4) + draw_spaced_glyphs("5678", 4, top=727)
+    assert "5 6 7 8" in extract_pdf_text(create_pdf(operators + draw_lines("End", top=714))).text

@@ -21,6 +21,7 @@ from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_ea
 from sparsemerge.documents.pdf_overprints import select_overprinted_glyphs
 from sparsemerge.documents.pdf_spacing import CharacterSpacing, measure_character_spacing
 from sparsemerge.documents.pdf_strikes import select_strike_formatted_glyphs
+from sparsemerge.documents.pdf_visibility import remove_transparent_duplicates
 from sparsemerge.documents.redaction import find_hidden_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
@@ -118,7 +119,8 @@ def read_characters(content: bytes) -> tuple[str, set[int], set[int]]:
 
 
 def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText]:
-    remove_undisplayed_actual_text(page, objects := PageObjects(page))
+    remove_transparent_duplicates(objects := PageObjects(page))
+    remove_undisplayed_actual_text(page, objects)
     text_page, direction = _load_upright_text(page)
     return objects, PageText(text_page, _get_characters(text_page), direction)
 

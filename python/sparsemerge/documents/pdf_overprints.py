@@ -56,6 +56,18 @@ def select_overprinted_glyphs(objects: PageObjects, text: PageText, is_hidden: n
         # LibreOffice clips the last glyph of a strike at the end of its text.
         clip_left, _, clip_right, _ = rotate_boxes(objects.compute_clipping_box(owners[first]), text.direction)
         is_covered &= (clip_left < centers) & (centers < clip_right)
+        if not is_covered.any():
+            continue
+        left_overhang = lefts[is_covered].min() - max(clip_left, lefts[run].min())
+        right_overhang = min(clip_right, rights[run].max()) - rights[is_covered].max()
+        # A form's blank of dashes precedes the typed value and extends beyond it.
+        is_background = owners[run].max() < owners[is_covered].min()
+        if is_background and max(left_overhang, right_overhang) > size:
+            continue
+        # The slash of a form's date, or an X that selects an option, does not have the origin of the covered glyph.
+        is_displaced = len(run) == 1 and abs(left_overhang) > MAXIMUM_ORIGIN_DISTANCE
+        if is_displaced and (is_background or chr(codes[first]) in "Xx"):
+            continue
         # A glyph that is printed twice is bold or has a shadow.
         (others,) = (is_covered & (codes != codes[first])).nonzero()
         has_same_origin = abs(lefts[others] - lefts[run].min()).min(initial=numpy.inf) < MAXIMUM_ORIGIN_DISTANCE

@@ -71,13 +71,20 @@ def measure_character_spacing(text: PageText) -> CharacterSpacing:
     confirmed_spacings: list[float] = []
     for words in run_words:
         spacings = sorted(word.spacing for word in words if word.letter_gap_count >= MINIMUM_GAP_COUNT)
-        confirmed_spacings += (spacing for spacing in spacings if has_drawn_spaces or spacing < MINIMUM_SPACE_WIDTH)
+        # A few cells of a table row often have equal gaps by chance.
+        is_long = any(word.letter_gap_count >= MINIMUM_WIDE_GAP_COUNT for word in words)
+        limit = MAXIMUM_SPACING if has_drawn_spaces and is_long else MINIMUM_SPACE_WIDTH
+        confirmed_spacings += (spacing for spacing in spacings if spacing < limit)
         # A wider gap between two groups of letters with the same spacing shows that the groups are words.
         confirmed_spacings += (low for low, high in itertools.pairwise(spacings) if high - low < SPACING_TOLERANCE)
     confirmed_spacings = list({round(spacing, 3) for spacing in confirmed_spacings})
+    letter_font_sizes = {round(word.font_size, 1) for words in run_words for word in words if word.letter_gap_count}
     for word in itertools.chain.from_iterable(run_words):
         is_narrow = word.spacing < MINIMUM_CELL_GAP
         is_confirmed = any(abs(word.spacing - spacing) < SPACING_TOLERANCE for spacing in confirmed_spacings)
+        # A table row of digits can have the spacing of a heading.
+        is_confirmed &= round(word.font_size, 1) in letter_font_sizes
+        is_confirmed = is_confirmed and not (word.space_indices and _has_equal_outer_gaps(text, word))
         minimum_count = MINIMUM_GAP_COUNT if is_narrow else MINIMUM_WIDE_GAP_COUNT
         if is_narrow and has_drawn_spaces:
             minimum_count = 1
@@ -87,6 +94,16 @@ def measure_character_spacing(text: PageText) -> CharacterSpacing:
         if word.spacing > MINIMUM_REPORTED_SPACING if is_confirmed else word.alphanumeric_gap_count >= minimum_count:
             result.ambiguous_spaces.update(word.space_indices)
     return result
+
+
+def _has_equal_outer_gaps(text: PageText, word: SpacedWord) -> bool:
+    """Reports whether the gaps before and after `word` equal its spacing, which is then the width of a space."""
+    first, last = text.glyph_indices.searchsorted([word.span.start, word.span.stop - 1])
+    if first == 0 or last + 1 == len(text.glyph_indices):
+        return False
+    boxes = _read_advance_boxes(text, text.glyph_indices[[first - 1, first, last, last + 1]])
+    widths = _compute_gaps(boxes[::2], boxes[1::2]) / word.font_size
+    return bool((abs(widths - word.spacing) < SPACING_TOLERANCE).all())
 
 
 def _select_drawn_characters(text: PageText, indices: ndarray) -> ndarray:
@@ -183,4 +200,6 @@ def _estimate_spacings(widths: list[float], page_widths: ndarray) -> Iterator[fl
     ranks = list(zip((starts - stops).tolist(), widths, strict=True))
     for index, width in enumerate(widths):
         context = ranks[max(0, index - CONTEXT_LENGTH) : index + CONTEXT_LENGTH + 1]
-        yield min(rank for rank in context if rank[1] <= width + MINIMUM_SPACE_WIDTH)[1]
+        # The gap between two words can equal the spacing of another line, and is then frequent on the page.
+        narrowest = min([width, *(other for _, other in context if other > SPACING_TOLERANCE / 2)])
+        yield min(rank for rank in context if rank[1] <= narrowest + MINIMUM_SPACE_WIDTH)[1]

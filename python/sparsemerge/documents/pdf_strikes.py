@@ -46,6 +46,9 @@ MINIMUM_HIGHLIGHTER_WIDTH = 5
 # A path with more segments is a drawing.
 MAXIMUM_SEGMENT_COUNT = 2000
 RECTANGLE_SEGMENT_COUNT = 5
+MAXIMUM_RULE_SLOPE = 0.25
+# PDFium visits every object of a page to render one decoration. This many visits take about 10 seconds.
+MAXIMUM_OBJECT_VISIT_COUNT = 300_000_000
 # PDFium reports these levels of red, green and blue as the color of a tiling pattern and of a gradient.
 PATTERN_LEVELS = (191, 255)
 # The resolution at which a decoration is rendered.
@@ -53,6 +56,8 @@ FONT_SIZE_PIXELS = 40
 # A rendered rule has ink in this share of its columns. A wave crosses its center line this often, unlike a
 # radical sign. A pattern can be cut off after its first crossing.
 MINIMUM_INKED_SHARE, MINIMUM_WAVE_CROSSING_COUNT = 0.3, 4
+# A rendered band that is higher and is no wave is a highlight, a shading or a hatch line.
+MAXIMUM_BAND_PIXELS = FONT_SIZE_PIXELS / 4
 # In points. The last dot of a rule can extend this far beyond its text, because it is rounded to pixels.
 MAXIMUM_DOT_OVERHANG = 0.75
 
@@ -100,6 +105,7 @@ def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rul
     centers, find_owners = (boxes[:, 0] + boxes[:, 2]) / 2, functools.cache(lambda: objects.find_owners(text))
     select_clipped = functools.cache(lambda: numpy.append(objects.select_clipped() & ~objects.is_in_form, False))
     read_advances = functools.cache(lambda: rotate_boxes(text.read_line_boxes(text.glyph_indices), text.direction))
+    read_text_boxes = functools.cache(lambda: rotate_boxes(objects.boxes[objects.is_text], text.direction))
     lower_limits = baselines + MINIMUM_STRIKE_ELEVATION * sizes
     # A large operator or bracket of a formula hangs from its baseline, which can be just below a fraction bar.
     is_above_baseline = boxes[:, 3] > baselines + MINIMUM_GLYPH_ELEVATION * sizes
@@ -125,7 +131,7 @@ def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rul
         is_underlined = is_in_line[neighbors] & (baselines[neighbors] > rule.middle)
         if (is_underlined & (size < MAXIMUM_SCRIPT_SIZE * sizes[neighbors])).any():
             continue
-        line_boxes = rotate_boxes(objects.boxes[objects.is_text], text.direction)
+        line_boxes = read_text_boxes()
         line_boxes = line_boxes[has_overlap(line_boxes, (rule.left, baseline - 0.1, rule.right, rule.middle))]
         line_boxes = line_boxes[line_boxes[:, 3] - line_boxes[:, 1] < MAXIMUM_LINE_HEIGHT * size]
         line_boxes, owners = numpy.vstack([boxes[is_crossed], line_boxes]), find_owners()[is_crossed]
@@ -214,6 +220,8 @@ def _list_rendered_rules(page: PdfPage, objects: PageObjects, text: PageText) ->
     for index, box in zip(is_decoration.nonzero()[0].tolist(), objects.read_boxes(is_decoration), strict=True):
         if not has_overlap(strike_zones, rotate_boxes(box, text.direction)).any():
             continue
+        if _is_diagonal_line(objects, index):
+            continue
         limits = numpy.array([box, objects.compute_clipping_box(index), page.get_bbox()]) * OUTWARD
         left, bottom, right, top = area = rotate_boxes(limits.min(axis=0) * OUTWARD, text.direction)
         if (is_crossed := has_overlap(strike_zones, area)).any():
@@ -223,9 +231,14 @@ def _list_rendered_rules(page: PdfPage, objects: PageObjects, text: PageText) ->
                 candidates.append((index, area, size))
     if not candidates:
         return []
-    rules = []
+    # A decoration beyond the limit may be a strike, so the text that it fits is left out and reported.
+    rendered_count = MAXIMUM_OBJECT_VISIT_COUNT // len(objects.handles)
+    rules = [
+        Rule(left, right, (bottom + top) / 2, 0, index, is_rendered=True)
+        for index, (left, bottom, right, top), _ in candidates[rendered_count:]
+    ]
     call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, itertools.repeat(False))
-    for index, area, size in candidates:
+    for index, area, size in candidates[:rendered_count]:
         call_for_each(raw.FPDFPageObj_SetIsActive, [objects.handles[index]], [True])
         pixels = _render_area(page, area, text.direction, FONT_SIZE_PIXELS / size)
         call_for_each(raw.FPDFPageObj_SetIsActive, [objects.handles[index]], [False])
@@ -233,6 +246,17 @@ def _list_rendered_rules(page: PdfPage, objects: PageObjects, text: PageText) ->
             rules.append(rule)
     call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, itertools.repeat(True))
     return rules
+
+
+def _is_diagonal_line(objects: PageObjects, index: int) -> bool:
+    """Reports whether an object is one oblique segment. A hatched area has thousands, which are slow to render."""
+    handle = objects.handles[index]
+    if call_for_each(raw.FPDFPath_CountSegments, [handle])[0] != 2:
+        return False
+    segments = create_handles(call_for_each(raw.FPDFPath_GetPathSegment, [handle] * 2, range(2)))
+    start, end = read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, segments)
+    extents = abs((end - start) @ objects.compute_matrix(index)[:2])
+    return bool(extents.min() > MAXIMUM_RULE_SLOPE * extents.max())
 
 
 def _select_decorations(objects: PageObjects) -> tuple[ndarray, ndarray]:
@@ -272,8 +296,9 @@ def _measure_rule(pixels: ndarray, area: ndarray, font_size: float, object_index
     pixels[..., :3] *= pixels[..., 3:] / 255
     edges = pixels[[1, -2], width // 3 : width - width // 3] if has_background else numpy.zeros((1, 1, 4))
     background = numpy.quantile(edges, 0.5, axis=(0, 1), method="lower")
-    is_ink = abs(pixels - background).max(axis=2) >= MINIMUM_CONTRAST
-    is_ink &= (pixels - background)[..., 3] > -MINIMUM_CONTRAST  # Edges and round corners are more transparent.
+    contrasts = abs(pixels - background).max(axis=2)
+    contrasts *= (pixels - background)[..., 3] > -MINIMUM_CONTRAST  # Edges and round corners are more transparent.
+    is_ink = contrasts >= MINIMUM_CONTRAST
     (rows,), (columns,) = is_ink.any(axis=1).nonzero(), is_ink.any(axis=0).nonzero()
     if len(columns) <= MINIMUM_INKED_SHARE * is_ink.shape[1]:
         return None
@@ -282,6 +307,11 @@ def _measure_rule(pixels: ndarray, area: ndarray, font_size: float, object_index
     crossing_count = numpy.diff((tops + bottoms) / 2 > middle).sum()
     is_wave = crossing_count >= (1 if is_pattern else MINIMUM_WAVE_CROSSING_COUNT) and len(columns) > numpy.ptp(columns)
     if numpy.ptp(rows) >= (FONT_SIZE_PIXELS if is_wave else maximum_height):
+        return None
+    # Only the center of a smooth gradient has the contrast of ink.
+    row_contrasts = numpy.median(contrasts[:, columns], axis=1)
+    height = max(0 if is_pattern else numpy.ptp(rows), (row_contrasts > row_contrasts[rows].max() / 2).sum() - 1)
+    if not is_wave and crossing_count < MINIMUM_WAVE_CROSSING_COUNT and height >= MAXIMUM_BAND_PIXELS:
         return None
     if thickness >= min(maximum_height, numpy.ptp(columns)):
         return None
