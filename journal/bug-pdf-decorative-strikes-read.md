@@ -30,5 +30,6 @@ In the rendering of a word-processor file, a strike of characters counts as stri
 ## Costs and limits
 
 - Together with the [fix for character spacing](bug-pdf-character-spacing.md), 200 agreements take 17 to 18 CPU seconds instead of 14 to 16, in three alternating runs.
+  That time and the result of the first seed were measured before the fixes for [highlights](bug-pdf-highlighted-text-lost.md), [forms](bug-pdf-form-value-lost.md) and [shadows](bug-pdf-shadowed-text-lost.md).
 - The 15 characters are a lone `i` or comma, whose rule is hardly wider than it is high, punctuation after the last dot, and a lone `X` under an `X`,
   of which PDFium keeps one. `test_comma_under_a_thick_wave_is_skipped` is expected to fail.
