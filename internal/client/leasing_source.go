@@ -14,7 +14,7 @@ type LeasingSource struct {
 	hasLease bool
 }
 
-// GetPlan also leases the plan's blobs. Coordinators without that feature ignore the lease.
+// GetPlan also leases the plan's blobs.
 func (s *LeasingSource) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
 	s.hasLease = true
 	return s.requestPlan(ctx, run, version, from, url.Values{protocol.QueryLease: {"true"}})

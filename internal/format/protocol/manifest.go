@@ -104,7 +104,7 @@ func (m Manifest) FindUpdate(member uint32) (SavedUpdate, bool) {
 	return m.Updates[index], true
 }
 
-// QueryLease, in the operator's request for a plan, makes that replica keep the plan's blobs until they are downloaded by digest.
+// QueryLease in the operator's request for a plan makes that replica keep the plan's blobs until they are downloaded by digest.
 const QueryLease = "lease"
 
 // DownloadPlan is the cheapest way to reach a version: start from BaseVersion, then apply each later delta.
