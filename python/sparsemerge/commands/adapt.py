@@ -52,6 +52,11 @@ def run_adaptation() -> None:
         raise SparsemergeError(
             f"{adapter_directory} has no training.json; run sparsemerge-train until the run finishes"
         )
+    if not (record.step_count or record.training_seconds or arguments.skip_alone):
+        raise SparsemergeError(
+            f"step_count is 0 in {adapter_directory / 'training.json'}, so the duration of training alone is unknown; "
+            "pass --skip-alone to omit that comparison and adapt for one step"
+        )
     if arguments.output_directory and arguments.output_directory.exists() and any(arguments.output_directory.iterdir()):
         raise SparsemergeError(f"--output-directory {arguments.output_directory} is not empty; choose a new directory")
     output_directory = (

@@ -1,5 +1,6 @@
 """`adapter` and `adapters` in the member directory: the newest result, and the earlier ones."""
 
+import dataclasses
 import itertools
 import logging
 import os
@@ -20,10 +21,12 @@ ADAPTER_NAME, STAGING_NAME = "adapter", "adapter.new"
 def install_adapter(member_directory: Path, record: RunRecord) -> None:
     """Labels the staged adapter with `record` and makes it `adapter`, durably. Another result moves to `adapters`."""
     directory, staging_directory = member_directory / ADAPTER_NAME, member_directory / STAGING_NAME
+    previous = RunRecord.read_file(directory)
+    if previous and previous.run_id == record.run_id and previous.step_count > record.step_count:
+        record = dataclasses.replace(previous, version=record.version)  # The member's training.json was lost.
     record.write_file(staging_directory)
     for path in (*staging_directory.iterdir(), staging_directory):
         sync_path(path)
-    previous = RunRecord.read_file(directory)
     if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
         # The user may have added files to the directory, or linked it to another file system.
         for path in staging_directory.iterdir():
