@@ -109,11 +109,27 @@ class RunSelection:
         try:
             joined = JoinedRun(**json.loads(self._path.read_bytes()))
         except FileNotFoundError:
-            return JoinedRun(trained_run_id=_find_last_run_id(self._path.parent))
+            return self._recover_joined_run()
         except (ValueError, TypeError):
             joined = None
         if not joined or joined.format_version != FORMAT_VERSION:
             raise SparsemergeError(f"{self._path} is damaged or of a newer release; delete it to join the current run")
+        return joined
+
+    def _recover_joined_run(self) -> JoinedRun:
+        """Distinguishes the deletion of the file from an upgrade from a release before 0.5.0, which wrote none."""
+        directory = _find_last_record_directory(self._path.parent)
+        if not (record := RunRecord.read_file(directory)):
+            return JoinedRun()
+        record_path = directory / run_record.FILE_NAME
+        if "pass_count" in json.loads(record_path.read_bytes()):
+            return JoinedRun(trained_run_id=record.run_id)
+        result = RunRecord.read_file(self._path.parent / ADAPTER_NAME)
+        is_finished = result is not None and result.run_id == record.run_id
+        joined = JoinedRun(record.run_id, trained_run_id=record.run_id, is_finished=is_finished)
+        replace_file(self._path, json.dumps(dataclasses.asdict(joined)).encode())
+        # This adds pass_count, so that a later deletion of the file joins the current run.
+        replace_file(record_path, json.dumps(dataclasses.asdict(record)).encode())
         return joined
 
     def _write_file(self, **fields: Any) -> None:
@@ -122,11 +138,10 @@ class RunSelection:
         self._joined = joined
 
 
-def _find_last_run_id(member_directory: Path) -> str:
-    """Returns the run of the last training or of the last delivered result, whichever is newer, or ""."""
-    candidates = [
-        ((directory / run_record.FILE_NAME).stat().st_mtime_ns, record.run_id)
-        for directory in (member_directory, member_directory / ADAPTER_NAME)
-        if (record := RunRecord.read_file(directory))
-    ]
-    return max(candidates)[1] if candidates else ""
+def _find_last_record_directory(member_directory: Path) -> Path:
+    """Returns the directory of the newest record, of training or of a delivered result, or else `member_directory`."""
+    return max(
+        filter(RunRecord.read_file, (member_directory, member_directory / ADAPTER_NAME)),
+        key=lambda directory: (directory / run_record.FILE_NAME).stat().st_mtime_ns,
+        default=member_directory,
+    )
