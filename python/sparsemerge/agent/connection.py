@@ -1,6 +1,8 @@
 """Keeps a member's agent running, and repeats requests through restarts and outages."""
 
+import contextlib
 import logging
+import os
 import subprocess
 import threading
 import time
@@ -23,6 +25,8 @@ Result = TypeVar("Result")
 FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS = 0.02, 20.0
 # Shorter interruptions, such as the agent's start, are not logged.
 REPORTED_RETRY_SECONDS = 1.0
+# An own agent without a socket is restarted after this timeout, which then doubles so that a slow start can finish.
+MISSING_SOCKET_SECONDS = 10.0
 # Failures of these checks need a person at this machine. All others, such as an outage, can end by themselves.
 LOCAL_CHECKS = ("identity", "permissions", "state", "disk")
 
@@ -58,6 +62,8 @@ class AgentConnection:
         self.task_flags = ["pipelined"]
         self._process: subprocess.Popen[bytes] | None = None
         self._process_lock, self._is_closed = threading.Lock(), False
+        self._socket_timeout_seconds = MISSING_SOCKET_SECONDS
+        self._socket_deadline: float | None = None
         self._lock = acquire_trainer_lock(member_directory)
         # The address file of a copied directory names the socket of the original's agent.
         if not self._is_agent_running():
@@ -76,7 +82,9 @@ class AgentConnection:
         while not self._is_closed:
             retry_time = time.monotonic() + delay_seconds
             try:
-                return send_request()
+                result = send_request()
+                self._socket_deadline, self._socket_timeout_seconds = None, MISSING_SOCKET_SECONDS
+                return result
             except AgentUnavailableError as error:
                 if delay_seconds >= REPORTED_RETRY_SECONDS:
                     logger.warning("%s; retrying within %.0f s", error, delay_seconds)
@@ -105,7 +113,19 @@ class AgentConnection:
     def _is_agent_running(self) -> bool:
         return run_command("member", "status", "--directory", self.client.member_directory)["agent_running"]
 
+    def _has_socket_timed_out(self) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            os.stat((self.client.member_directory / "agent.address").read_text().strip())
+            self._socket_deadline = None
+            return False
+        self._socket_deadline = deadline = self._socket_deadline or time.monotonic() + self._socket_timeout_seconds
+        return time.monotonic() > deadline
+
     def _ensure_agent(self) -> None:
+        if self._process and self._process.poll() is None and self._has_socket_timed_out():
+            logger.warning("the agent has had no socket for %.0f s; restarting it", self._socket_timeout_seconds)
+            self._socket_timeout_seconds *= 2
+            self._stop_agent()
         if self._process:
             if self._process.poll() is None:
                 return
@@ -121,4 +141,4 @@ class AgentConnection:
     def _stop_agent(self) -> None:
         if self._process:
             stop_process(self._process)
-            self._process = None
+            self._process, self._socket_deadline = None, None
