@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import os
 import subprocess
 import threading
 import time
@@ -115,7 +114,7 @@ class AgentConnection:
 
     def _has_socket_timed_out(self) -> bool:
         with contextlib.suppress(FileNotFoundError):
-            os.stat((self.client.member_directory / "agent.address").read_text().strip())
+            Path((self.client.member_directory / "agent.address").read_text().strip()).stat()
             self._socket_deadline = None
             return False
         self._socket_deadline = deadline = self._socket_deadline or time.monotonic() + self._socket_timeout_seconds
