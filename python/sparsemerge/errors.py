@@ -31,3 +31,7 @@ class RunReplacedBeforeTrainingError(RunReplacedError):
 
 class ContractWithdrawnError(SparsemergeError):
     """A contract was withdrawn during training, so the model and the optimizer's state must be dropped."""
+
+
+class BudgetExhaustedError(SparsemergeError):
+    """The member has left the run, because its privacy budget allows no further step."""

@@ -86,6 +86,8 @@ def test_command_spends_its_budget_across_a_crash_and_then_leaves(
     assert 2.99 < status["privacy"]["spent_epsilon"] <= 3 and not status["accepted_sequence"]
     consortium.start_process("audit", consortium.binary, "audit").wait()
     assert "privacy budget is used up" in consortium.read_log("audit")
+    joined = json.loads((consortium.directory / "firm" / "joined-run.json").read_text())
+    assert joined["trained_run_id"] == consortium.get_run()["id"]  # The next start delivers that run's result.
 
 
 def test_ledger_precedes_each_release_and_its_loss_stops_training(

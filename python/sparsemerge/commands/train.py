@@ -14,6 +14,7 @@ from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_p
 from sparsemerge.commands.scan import add_scan_arguments, run_scan, store_exclusions
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import (
+    BudgetExhaustedError,
     ContractWithdrawnError,
     RunReplacedBeforeTrainingError,
     RunReplacedError,
@@ -158,18 +159,22 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
             if run.run_id != run_id and not adds_files:
                 raise RunReplacedBeforeTrainingError
             run_id = run.run_id
-            train_on_corpus(
-                member,
-                run,
-                resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite"))),
-                monitors[0] if monitors else None,
-                lambda: selections[0].record_training(),
-                ModelOptions.from_arguments(arguments),
-                arguments.batch_size,
-                arguments.gradient_accumulation_steps,
-                arguments.epsilon,
-                arguments.distinct_contracts,
-            )
+            try:
+                train_on_corpus(
+                    member,
+                    run,
+                    resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite"))),
+                    monitors[0] if monitors else None,
+                    lambda: selections[0].record_training(),
+                    ModelOptions.from_arguments(arguments),
+                    arguments.batch_size,
+                    arguments.gradient_accumulation_steps,
+                    arguments.epsilon,
+                    arguments.distinct_contracts,
+                )
+            except BudgetExhaustedError:  # The member expects this run's result even without a step.
+                processes.run_on_main(lambda: selections[0].record_training())
+                raise
             processes.run_on_main(lambda: selections[0].record_result())
 
     with processes.join_process_group():

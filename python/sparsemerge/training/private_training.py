@@ -10,7 +10,7 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from sparsemerge.agent.client import Run, Task
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import BudgetExhaustedError, SparsemergeError
 from sparsemerge.privacy.budget import DEFAULT_DELTA, Budget
 from sparsemerge.privacy.ledger import store_own_budget
 from sparsemerge.privacy.mechanism import GaussianMechanism
@@ -180,7 +180,7 @@ class PrivateTraining:
     def _leave_run(self, run_id: str) -> NoReturn:
         self._agent.withdraw_from_run(run_id, "its privacy budget is used up")
         description = run_on_main(lambda: self._account.describe_budget())
-        raise SparsemergeError(
+        raise BudgetExhaustedError(
             f"the privacy budget is used up, so this member has left the run: {description}; "
             "a member that has set --epsilon can join a later run only within that budget, or with a higher one"
         )
