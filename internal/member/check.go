@@ -52,6 +52,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		return []Finding{{Check: "identity", Severity: SeverityFailure, Detail: err.Error()}}
 	}
 	findings := []Finding{{Check: "identity", Severity: SeverityOK, Detail: fmt.Sprintf("member %d, %s", loaded.Member, loaded.Name)}, checkPermissions(directory)}
+	findings = append(findings, checkRestrictions(directory)...)
 
 	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
 	var group sync.WaitGroup
@@ -124,6 +125,21 @@ func checkPermissions(directory string) Finding {
 		}
 	}
 	return Finding{Check: "permissions", Severity: SeverityOK, Detail: "only the owner can read the key and the residual"}
+}
+
+// checkRestrictions reports a lost privacy ledger or exclusion, with which the agent gives no task.
+func checkRestrictions(directory string) (findings []Finding) {
+	current, err := readState(directory)
+	if err != nil {
+		return nil // checkState reports it.
+	}
+	if err := readPrivacyStatus(directory, current).checkCompleteness(); err != nil {
+		findings = append(findings, Finding{Check: "privacy", Severity: SeverityFailure, Detail: err.Error()})
+	}
+	if _, err := checkExclusions(directory, current); err != nil {
+		findings = append(findings, Finding{Check: "restrictions", Severity: SeverityFailure, Detail: err.Error()})
+	}
+	return findings
 }
 
 // checkState reads the state after the view, so that a running agent's progress is not mistaken for a rollback.

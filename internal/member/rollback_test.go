@@ -195,9 +195,11 @@ func TestRestoredPrivacyLedgerRefusesToTrainUntilTheNewestIsBack(t *testing.T) {
 			m.waitForStatus("the ledger is lost", func(status member.Status) bool { return status.Privacy != nil && status.Privacy.IsLost })
 			_, err := m.trainer.GetTask(t.Context(), "")
 			require.ErrorContains(t, err, "was lost or rolled back")
+			require.Contains(t, m.listFailedChecks(), "privacy")
 		}
 	}
 	m.writePrivacyLedger(2)
+	require.NotContains(t, m.listFailedChecks(), "privacy")
 	m.waitForTask()
 	m.writePrivacyLedger(3)
 	m.trainRounds(1)

@@ -1,5 +1,6 @@
 """The mechanism and the ledger, without a cluster."""
 
+import json
 import random
 from types import SimpleNamespace
 from unittest import mock
@@ -144,3 +145,13 @@ def test_altered_ledger_is_refused(tmp_path):
 def test_invalid_epsilon_is_refused(epsilon):
     with pytest.raises(SparsemergeError, match="epsilon is"):
         Budget(epsilon)
+
+
+@pytest.mark.parametrize("run_epsilon", [None, 50])
+def test_lower_budget_keeps_the_spent_epsilon(tmp_path, run_epsilon):
+    spend_rounds(tmp_path, "a", [1, 2], run_epsilon, own_epsilon=8)
+    expected = Ledger.read_file(tmp_path).compute_spent_epsilon()
+    for round_number in (3, 2):  # Round 3 is refused, and the repeated round 2 samples no contract.
+        spend_rounds(tmp_path, "a", [round_number], run_epsilon, own_epsilon=3)
+        assert json.loads((tmp_path / FILE_NAME).read_text())["spent_epsilon"] == expected
+        assert f"epsilon {expected:.3g} of 3 " in BudgetAccount(tmp_path, Run("a", "")).describe_budget()

@@ -134,6 +134,10 @@ UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY 
         CROSS JOIN absent_files USING (path) WHERE contract = contracts.id AND contract_count = 1)),
     unit % {HELD_OUT_PERIOD} = 0) AND count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE}) WHERE is_held_out IS NULL
 """
+# Private training ignores `is_held_out`. This selects the passages that it reads in neither a contract nor its drafts.
+PRIVATE_HELD_OUT_CONDITION = f"""group_key % {HELD_OUT_PERIOD} = 0 AND NOT EXISTS (
+    SELECT 1 FROM samples AS copy CROSS JOIN contracts AS owner ON owner.id = copy.contract
+    WHERE copy.objective = samples.objective AND copy.key = samples.key AND owner.unit % {HELD_OUT_PERIOD})"""
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
@@ -253,16 +257,27 @@ class Corpus:
         """Returns the digest of each distinct contract that was read."""
         return numpy.fromiter((row[0] for row in self._database.execute("SELECT digest FROM contracts")), numpy.int64)
 
-    def list_passages(self, is_held_out: bool, objective: str = "text", after: int = -1, limit: int = -1) -> list[int]:
-        """Returns the first `limit` keys above `after`. A passage of any held-out contract is never for training."""
-        query = """SELECT key FROM samples CROSS JOIN contracts ON id = contract WHERE samples.objective = ? AND key > ?
+    def list_passages(
+        self, is_held_out: bool, objective: str = "text", after: int = -1, limit: int = -1, is_private: bool = False
+    ) -> list[int]:
+        """Returns the first `limit` keys above `after`. A passage of any held-out contract is never for training.
+
+        With `is_private`, it omits those that private training can read.
+        """
+        condition = PRIVATE_HELD_OUT_CONDITION if is_private else "TRUE"
+        query = f"""SELECT key FROM samples CROSS JOIN contracts ON id = contract
+            WHERE samples.objective = ? AND key > ? AND {condition}
             GROUP BY key HAVING max(is_held_out) = ? ORDER BY key LIMIT ?"""
         return [key for (key,) in self._database.execute(query, [objective, after, is_held_out, limit])]
 
-    def list_held_out_units(self, objective: str, passage_limit: int) -> list[list[int]]:
-        """Returns the keys of each held-out unit's passages, up to a total of `passage_limit`."""
-        query = """SELECT unit, key FROM contracts CROSS JOIN samples ON contract = id
-            WHERE is_held_out AND contracts.objective = ? ORDER BY unit, key LIMIT ?"""
+    def list_held_out_units(self, objective: str, passage_limit: int, is_private: bool = False) -> list[list[int]]:
+        """Returns the keys of each held-out unit's passages, up to a total of `passage_limit`.
+
+        With `is_private`, it omits those that private training can read.
+        """
+        condition = PRIVATE_HELD_OUT_CONDITION if is_private else "TRUE"
+        query = f"""SELECT unit, key FROM contracts CROSS JOIN samples ON contract = id
+            WHERE is_held_out AND {condition} AND contracts.objective = ? ORDER BY unit, key LIMIT ?"""
         rows = self._database.execute(query, [objective, passage_limit])
         return [sorted({key for _, key in group}) for _, group in itertools.groupby(rows, lambda row: row[0])]
 

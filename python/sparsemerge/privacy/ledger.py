@@ -55,6 +55,8 @@ class Ledger:
         sequence: Counts the private deltas.
         budget_revision: Increases whenever the member states its budget. The agent accepts a higher budget only with a
             higher revision. It is a time in microseconds, so that it also increases after a restore.
+        spent_epsilon: The result of compute_spent_epsilon at the last charge. The order of a later budget does not
+            change it, because it can give a much weaker bound for the same releases.
     """
 
     budget: Budget
@@ -65,6 +67,7 @@ class Ledger:
     runs: dict[str, RunEntry] = dataclasses.field(default_factory=dict)
     is_incomplete: bool = False
     budget_revision: int = 0
+    spent_epsilon: float = 0
 
     @classmethod
     def read_file(cls, directory: Path) -> "Ledger | None":
@@ -79,7 +82,6 @@ class Ledger:
                 fields["budget_source"] = "unknown"
                 for entry in fields["runs"].values():
                     entry |= {"order": fields["order"], "divergences": [(fields["order"], entry.pop("divergence"))]}
-            del fields["spent_epsilon"]
             for run_id, entry in fields["runs"].items():
                 fields["runs"][run_id] = RunEntry(dict(entry.pop("divergences")), **entry)
             return cls(Budget(fields.pop("epsilon"), fields.pop("delta")), **fields)
@@ -106,11 +108,7 @@ class Ledger:
     def write_file(self, directory: Path) -> None:
         """Replaces the file atomically, and returns once that is durable."""
         fields = dataclasses.asdict(self)
-        fields |= {
-            **fields.pop("budget"),
-            "format_version": FORMAT_VERSION,
-            "spent_epsilon": self.compute_spent_epsilon(),
-        }
+        fields |= {**fields.pop("budget"), "format_version": FORMAT_VERSION}
         for entry in fields["runs"].values():  # JSON has neither numeric keys nor infinity.
             entry["divergences"] = [pair for pair in entry["divergences"].items() if math.isfinite(pair[1])]
         content = json.dumps({**fields, "checksum": _compute_checksum(fields)}, indent=1)
@@ -124,9 +122,12 @@ def store_own_budget(directory: Path, budget: Budget) -> None:
     """
     ledger = Ledger.read_file(directory) or Ledger(budget, "member")
     ledger.budget_source = "member"
-    if ledger.first_schedule and ledger.budget != budget:
+    previous_budget, ledger.budget = ledger.budget, budget
+    if budget.delta != previous_budget.delta:
+        ledger.spent_epsilon = ledger.compute_spent_epsilon()
+    if ledger.first_schedule and budget != previous_budget:
         ledger.order = 0
-    ledger.budget, ledger.budget_revision = budget, max(ledger.budget_revision + 1, time.time_ns() // 1000)
+    ledger.budget_revision = max(ledger.budget_revision + 1, time.time_ns() // 1000)
     ledger.write_file(directory)
 
 

@@ -56,13 +56,13 @@ class BudgetAccount:
             raise SparsemergeError("the run does not require privacy, so private training needs an epsilon of its own")
         self._ledger = ledger = ledger or Ledger(budget, "runs")
         if not self._own_budget and run.run_id not in ledger.runs:
-            total_epsilon = ledger.compute_spent_epsilon() + budget.epsilon
+            total_epsilon = ledger.spent_epsilon + budget.epsilon
             ledger.budget = Budget(total_epsilon, max(ledger.budget.delta, budget.delta))
         self._entry = ledger.runs.setdefault(run.run_id, RunEntry())
 
     def describe_budget(self) -> str:
         """Returns the limits and the spent epsilon."""
-        budget, spent = self._ledger.budget, self._ledger.compute_spent_epsilon()
+        budget, spent = self._ledger.budget, self._ledger.spent_epsilon
         run_limit = f"; the run allows epsilon {self._run_budget.epsilon:g}" if self._run_budget else ""
         return f"epsilon {spent:.3g} of {budget.epsilon:g} is spent (delta {budget.delta:g}){run_limit}"
 
@@ -130,6 +130,8 @@ class BudgetAccount:
         entry.divergences = {order: entry.get_divergence(order) + cost for order, cost in costs.items()}
         entry.step_count += plan.step_count
         entry.last_progress = task.progress
+        if plan.sample_rate:
+            self._ledger.spent_epsilon = self._ledger.compute_spent_epsilon()
         self.record_delta(task)
         logger.info("round %d: noise multiplier %.3g; %s", task.round, plan.noise_multiplier, self.describe_budget())
 

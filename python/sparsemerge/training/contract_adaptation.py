@@ -14,6 +14,7 @@ from tqdm import tqdm
 
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.privacy import ledger
 from sparsemerge.training.adaptation import STANDALONE_ADAM_BETAS, adapt_version, count_adaptation_steps, train_alone
 from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.contract_training import iterate_training_examples
@@ -86,7 +87,8 @@ def adapt_to_corpus(
     """Saves the adapted PEFT adapter. Returns, by model name, the step count and the loss of each test contract."""
     trainer, tokenizer, settings, layout = load_saved_trainer(adapter_directory, options, batch_size)
     objective, encoder = settings.objective or "text", ExampleEncoder(tokenizer, settings.sequence_length)
-    held_out_halves = split_held_out_contracts(corpus, objective)
+    is_private = (adapter_directory.parent / ledger.FILE_NAME).exists()
+    held_out_halves = split_held_out_contracts(corpus, objective, is_private)
     example_count = max(1, evaluation_token_count // settings.sequence_length)
     validation, test = (_sample_examples(corpus, encoder, half, example_count) for half in held_out_halves)
 
@@ -114,7 +116,9 @@ def adapt_to_corpus(
         calibrate_learner(final)
     adaptation_step_count = count_adaptation_steps(run_step_count)
     adapted = adapt_version(learner, final, adaptation_step_count)
-    results = {"base": evaluate_adapter(initial, 0), "consortium": evaluate_adapter(final, record.step_count)}
+    with trainer.model.disable_adapter():  # With init_lora_weights=False, `initial` changes the model's output.
+        results = {"base": evaluate_adapter(initial, 0)}
+    results["consortium"] = evaluate_adapter(final, record.step_count)
     results["adapted"] = evaluate_adapter(adapted, adaptation_step_count)
     trainer.model.save_pretrained(output_directory, save_embedding_layers=False)
     logger.info("the adapted adapter is in %s", output_directory)
@@ -125,9 +129,11 @@ def adapt_to_corpus(
     return results
 
 
-def split_held_out_contracts(corpus: Corpus, objective: str) -> tuple[list[list[int]], list[list[int]]]:
+def split_held_out_contracts(
+    corpus: Corpus, objective: str, is_private: bool
+) -> tuple[list[list[int]], list[list[int]]]:
     """Returns the passage keys of each validation contract and of each test contract. No passage is in both."""
-    contracts = corpus.list_held_out_units(objective, HELD_OUT_PASSAGE_LIMIT)
+    contracts = corpus.list_held_out_units(objective, HELD_OUT_PASSAGE_LIMIT, is_private)
     test_keys = set(itertools.chain(*contracts[1::2])).difference(*contracts[::2])
     test = [remaining for keys in contracts[1::2] if (remaining := [key for key in keys if key in test_keys])]
     if not test:

@@ -69,7 +69,8 @@ def train_on_corpus(
     checkpoint = PositionCheckpoint(position_path)
     run_on_main(functools.partial(checkpoint.restore_position, member.get_status()))
     examples = iterate_training_examples(corpus, encoder, objective, position_path.name)
-    held_out = sample_held_out_examples(corpus, encoder, objective, _count_evaluation_tokens(trainer))
+    is_private = bool(epsilon is not None or run.privacy or member.get_status()["privacy"])  # Also in an earlier run.
+    held_out = sample_held_out_examples(corpus, encoder, objective, _count_evaluation_tokens(trainer), is_private)
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
 
@@ -131,10 +132,11 @@ def iterate_training_examples(
 
 
 def sample_held_out_examples(
-    corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int
+    corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int, is_private: bool
 ) -> list[Example]:
     """Returns the same examples after a restart, so that the losses of all versions are comparable."""
-    return sample_examples(corpus, encoder, corpus.list_passages(True, objective, limit=token_count), token_count)
+    keys = corpus.list_passages(True, objective, limit=token_count, is_private=is_private)
+    return sample_examples(corpus, encoder, keys, token_count)
 
 
 def sample_examples(corpus: Corpus, encoder: ExampleEncoder, keys: list[int], token_count: int) -> list[Example]:

@@ -1,0 +1,34 @@
+package member_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/member"
+)
+
+func (m *testMember) listFailedChecks() (names []string) {
+	for _, finding := range member.RunChecks(m.t.Context(), m.directory) {
+		if finding.Severity == member.SeverityFailure {
+			names = append(names, finding.Check)
+		}
+	}
+	return names
+}
+
+func TestCheckReportsLostExclusions(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	path := filepath.Join(m.directory, "exclusions.txt")
+	require.NoError(t, os.WriteFile(path, []byte("privileged\n"), 0o600))
+	cluster.createRun(nil)
+	m.startAgent()
+	m.waitForTask()
+	require.Empty(t, m.listFailedChecks())
+	require.NoError(t, os.Remove(path))
+	require.Equal(t, []string{"restrictions"}, m.listFailedChecks())
+}

@@ -1,0 +1,11 @@
+# `member check` missed a lost privacy ledger
+
+**Finder.** An independent model that tested the member's side.
+
+**Symptom.** It printed only `ok` for a member that could not train.
+
+**Cause.** `RunChecks` called neither `checkCompleteness` nor `checkExclusions`.
+
+**Fix.** It reports them as the failures `privacy` and `restrictions`. The trainer's preflight only logs those, because its flags can repair them.
+
+**Test.** `TestCheckReportsLostExclusions`, and the ledger test in `rollback_test.go`.

@@ -1,0 +1,64 @@
+"""The passages and models that a member evaluates, without a cluster."""
+
+import random
+import shutil
+from unittest import mock
+
+import peft
+import pytest
+from tiny_models import create_model
+from transformers import AutoTokenizer
+
+import sparsemerge
+from sparsemerge.commands.adapt import create_parser
+from sparsemerge.documents.corpus import Corpus
+from sparsemerge.privacy.budget import Budget
+from sparsemerge.privacy.ledger import store_own_budget
+from sparsemerge.training import contract_adaptation
+from sparsemerge.training.language_model import ModelOptions
+
+
+@pytest.fixture
+def corpus(tmp_path, base_directory):
+    tokenizer, generator = AutoTokenizer.from_pretrained(base_directory), random.Random(0)
+    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, tmp_path / "adapter", sequence_length=32)
+    (tmp_path / "data").mkdir()
+    (tmp_path / "member").mkdir()
+    shutil.move(tmp_path / "adapter", tmp_path / "member")
+    for index in range(300):
+        (tmp_path / "data" / f"{index}.txt").write_text(" ".join(f"w{generator.randrange(9999)}" for _ in range(100)))
+    corpus = Corpus(tmp_path / "member" / "corpus.sqlite")
+    corpus.scan_files(tmp_path / "data")
+    yield corpus
+    corpus.close()
+
+
+def run_adaptation(corpus):
+    options = ModelOptions.from_arguments(create_parser().parse_args(["--data=data", "--precision=float32"]))
+    record = mock.Mock(step_count=1, training_seconds=0, version=1)
+    arguments = corpus.directory / "adapter", record, corpus, corpus.directory / "adapted", options
+    return contract_adaptation.adapt_to_corpus(*arguments, batch_size=1, evaluation_token_count=256, trains_alone=False)
+
+
+def test_private_member_evaluates_no_trained_passage(corpus, tmp_path):
+    for index in range(150):
+        path = tmp_path / "data" / f"{index}.txt"
+        path.write_text(path.read_text() + " Signed by both parties.")
+    corpus.scan_files(tmp_path / "data")
+    units = corpus.list_privacy_units("text", False).tolist()
+    trained_keys = {key for unit in units for key in corpus.list_group_passages("text", unit)}
+    assert trained_keys.intersection(corpus.list_passages(True))
+    expected = set(corpus.list_passages(True)) - trained_keys
+    store_own_budget(corpus.directory, Budget(8))
+    with mock.patch.object(contract_adaptation, "_sample_examples", wraps=contract_adaptation._sample_examples) as spy:
+        run_adaptation(corpus)
+    assert {key for call in spy.call_args_list for keys in call.args[2] for key in keys} == expected
+    assert set(corpus.list_passages(True, is_private=True)) == expected
+
+
+def test_base_loss_does_not_depend_on_the_adapter_initialization(corpus):
+    expected = run_adaptation(corpus)["base"]["contract_losses"]
+    config = peft.PeftConfig.from_pretrained(corpus.directory / "adapter")
+    config.init_lora_weights = False
+    config.save_pretrained(corpus.directory / "adapter")
+    assert run_adaptation(corpus)["base"]["contract_losses"] == pytest.approx(expected, 1e-5)
