@@ -379,3 +379,20 @@ def test_hiding_class_applies_with_a_deferred_sheet_or_an_unrelated_desktop_clas
 )
 def test_page_gets_the_display_value_that_its_script_sets(markup, script, expected):
     assert extract_html_text(f"{markup}<script>{script}</script>").text == expected
+
+
+@pytest.mark.parametrize(
+    ("markup", "script", "expected"),
+    [
+        ("<style>body{display:none!important}</style>secret", "document.body.style.display = 'block'", ""),
+        ("<style>body{visibility:hidden!important}</style>secret", "document.body.style.visibility = 'visible'", ""),
+        ("<body style='display:none'>secret", "document.body.innerHTML = ''; $('body').show()", ""),
+        (
+            "<style>body{display:none}</style><body style='display:block'>kept",
+            "if (isLocked) document.body.style.display = ''",
+            "kept",
+        ),
+    ],
+)
+def test_script_reveals_only_a_page_that_a_browser_displays(markup, script, expected):
+    assert extract_html_text(f"{markup}<script>{script}</script>").text == expected

@@ -266,3 +266,9 @@ def test_redline_with_expanded_character_spacing_keeps_its_order():
     )
     text = extract_pdf_text(convert_with_libreoffice(create_word_file(format_paragraph(*runs)), "pdf", "test")).text
     assert "".join(text.split()) == "".join(list_unstruck_words([line]))
+
+
+def test_text_is_skipped_if_its_last_dash_touches_a_later_word():
+    dashes = "".join(f"{left} 743 3 0.6 re f " for left in range(110, 156, 5))
+    operators = draw_lines("Rent") + draw_lines("secret", left=120) + dashes + draw_lines("is due", left=156)
+    assert extract_pdf_text(create_pdf(operators)).text == "Rent is due"

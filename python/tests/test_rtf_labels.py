@@ -30,3 +30,17 @@ def test_struck_label_after_the_bookmark_limit_is_skipped(monkeypatch):
     monkeypatch.setattr("sparsemerge.documents.rtf.MAXIMUM_BOOKMARK_COUNT", 1)
     content = rb"{\rtf1\pard %sRent\par%s{\strike secret}\par}" % (LABEL % 1, LABEL % 2)
     assert extract_office_text(content).text == "1.\tRent"
+
+
+@pytest.mark.parametrize(
+    "preceding",
+    [
+        pytest.param(rb"\cbpat1{\cf2 Title}", id="shading"),
+        pytest.param(rb"\pvpg\phpg\posx2000\posy6000\absw3000\absh-280 Title", id="frame"),
+    ],
+)
+def test_numbered_paragraph_inherits_no_properties_of_the_preceding_one(preceding):
+    header = rb"\rtf1{\colortbl;\red0\green0\blue0;\red255\green255\blue255;}\pard Lease\par"
+    paragraph = LABEL % 1 + rb"\pard\plain\ls1 Rent is due {\cf2 secret}\par"
+    text = extract_office_text(rb"{%s\pard%s\par%s\pard End\par}" % (header, preceding, paragraph)).text
+    assert sorted(filter(None, text.splitlines())) == ["1.\tRent is due", "End", "Lease", "Title"]

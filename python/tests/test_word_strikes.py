@@ -303,3 +303,16 @@ def test_word_beside_a_black_highlight_is_read_if_the_page_header_repeats_both()
     body = paragraph + format_paragraph(format_shape(0, 400, 10, 10))
     body += '<w:sectPr><w:headerReference w:type="default" r:id="header"/></w:sectPr>'
     assert extract_office_text(create_word_file(body, header=paragraph)).text == "Pay within 45 days."
+
+
+def test_white_text_is_skipped_although_the_region_of_the_whole_table_has_a_fill():
+    styles = (
+        '<w:style w:type="table" w:styleId="Blue"><w:name w:val="Blue"/><w:tblStylePr w:type="wholeTable">'
+        '<w:tcPr><w:shd w:val="clear" w:fill="4472C4"/></w:tcPr></w:tblStylePr></w:style>'
+    )
+    paragraph = format_paragraph("Rent ", ("secret", '<w:color w:val="FFFFFF"/>'))
+    body = (
+        '<w:tbl><w:tblPr><w:tblStyle w:val="Blue"/></w:tblPr><w:tblGrid><w:gridCol w:w="6000"/></w:tblGrid>'
+        f"<w:tr><w:tc>{paragraph}</w:tc></w:tr></w:tbl>"
+    )
+    assert extract_office_text(create_word_file(body, styles=styles)).text == "Rent"

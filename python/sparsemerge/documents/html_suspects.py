@@ -118,13 +118,13 @@ def reveal_page(script_effects: ScriptEffects) -> None:
     """Undoes a style that hides the whole page until a script shows it, as a protection against framing does."""
     page_effects: dict[HtmlElement, list[_Effect]] = {}
     for element, effect in script_effects:
-        if element.tag in ("html", "body") and effect.mechanism in REVEALING_VALUES:
+        if element.tag in ("html", "body") and (effect.is_hiding or effect.mechanism in REVEALING_VALUES):
             page_effects.setdefault(element, []).append(effect)
     for element, effects in page_effects.items():
         values = {effect.mechanism: effect.value for effect in effects if not effect.is_hiding}
         for name, value in () if _is_hidden(effects) else values.items():
-            style = re.sub(rf"(?i)(?<![\w-]){name}\s*:[^;]*", "", element.get("style", ""))
-            element.set("style", f"{style};{name}:{value}!important" if value else style)
+            style = re.sub(rf"(?i)(?<![\w-]){name}\s*:\s*(none|hidden)[^;]*", "", element.get("style", ""))
+            element.set("style", f"{style};{name}:{value}" if value else style)
 
 
 def _has_unknown_screen_styles(root: HtmlElement) -> bool:

@@ -196,7 +196,9 @@ def _list_rules(parts: list[tuple[int, ndarray]], stroke_count: int, text: PageT
         else:
             rules.append(part)
             cell_rules.append(part)
-    rules = list(dict.fromkeys(rules + cell_rules))
+    rules += cell_rules
+    # The last dash can reach a glyph that is drawn later, which would make the whole strike a form's rule.
+    rules = list(dict.fromkeys(rules + [rule._replace(dash_gap=0) for rule in rules if rule.dash_gap]))
     rules = [rule for rule in rules if rule.right - rule.left > max(MINIMUM_RULE_WIDTH, rule.height)]
     return rules, boxes[(rights - lefts < THIN_RULE_HEIGHT) & (heights > THIN_RULE_HEIGHT)]
 

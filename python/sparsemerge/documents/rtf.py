@@ -16,6 +16,8 @@ OBJECT_START = re.compile(rb"\{\s*(\\\*)?\\(shp|shpgrp|shppict|pict|object|footn
 # RTF stores each displayed number as a label. Without these control words it is text, and is not counted again.
 LIST_WORD = re.compile(rb"(?<!\\)\\(listtext|ls\d+)\b ?")
 LABEL_GROUP = re.compile(rb"(?s)(?<!\\)\{\s*\\listtext\b(?:\\.|[^\\{}]|\{[^{}]*\})*+\}")
+# The opening brace of a label, and the control words before its first character.
+LABEL_PREFIX = re.compile(rb"\{\s*(?:\\(?!(?:%s)(?![a-z]))[a-zA-Z]+(?:-?\d+)?\s*)*" % CHARACTER_WORD.pattern)
 PARAGRAPH_END_OR_DELETION = re.compile(rb"\\(?:par|cell|nestcell|listtext|(deleted|mvf))(?![a-z0])|\Z")
 # The name of the bookmark around a label. It has the suffix if the label's paragraph has a tracked deletion.
 LABEL_BOOKMARK, DELETION_SUFFIX = "SparsemergeLabel", "Deletion"
@@ -48,12 +50,16 @@ def prepare_rtf(content: bytes) -> bytes:
 
 
 def _add_label_bookmark(label: re.Match[bytes], has_changes: bool) -> bytes:
-    """The bookmark distinguishes the label from typed text after the conversion."""
+    """The bookmark distinguishes the label from typed text after the conversion.
+
+    It is inside the label's group. Outside, LibreOffice would apply the preceding paragraph's frame and shading.
+    """
     has_deletion = next(PARAGRAPH_END_OR_DELETION.finditer(label.string, label.end()))[1]
     name = f"{LABEL_BOOKMARK}{label.start()}{DELETION_SUFFIX if has_deletion else ''}".encode()
     if has_changes:  # Word writes a label in the group of the preceding paragraph mark, which can be deleted.
         name = rb"\deleted0\mvf0 " + name
-    return rb"{\*\bkmkstart %s}%s{\*\bkmkend %s}" % (name, label[0], name)
+    prefix = next(LABEL_PREFIX.finditer(label[0]))[0]
+    return rb"%s{\*\bkmkstart %s}%s{\*\bkmkend %s}}" % (prefix, name, label[0][len(prefix) : -1], name)
 
 
 def _replace_solid_shading(content: bytes, color_count: int) -> bytes:

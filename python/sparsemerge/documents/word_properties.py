@@ -89,7 +89,10 @@ class Styles:
 
 
 def _list_cell_regions(table: etree._Element, properties: Properties) -> Iterator[tuple[etree._Element, str]]:
-    """Yields each cell with each type of w:tblStylePr that applies to it, in ascending precedence."""
+    """Yields each cell with each type of w:tblStylePr that applies to it, in ascending precedence.
+
+    The type "wholeTable" is omitted, because its fill is not rendered.
+    """
     look = table.find(f"{W}tblPr/{W}tblLook")
     attributes = {f"{W}val": DEFAULT_TABLE_LOOK} if look is None else look.attrib
     mask = int(value, 16) if re.fullmatch("[0-9A-Fa-f]+", value := attributes.get(f"{W}val", "")) else 0
@@ -118,7 +121,7 @@ def _list_cell_regions(table: etree._Element, properties: Properties) -> Iterato
         for column_index, cell in enumerate(cells):
             column_region = get_region(column_index, len(cells), "Column", "Vert")
             pair = row_region, column_region
-            regions = "wholeTable", *(pair if "band" in row_region else reversed(pair)), CORNER_REGIONS.get(pair)
+            regions = *(pair if "band" in row_region else reversed(pair)), CORNER_REGIONS.get(pair)
             yield from ((cell, region) for region in regions if region)
 
 
