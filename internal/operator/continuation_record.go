@@ -44,8 +44,8 @@ func (o *Operator) ClearContinuation() error {
 	return os.Remove(path)
 }
 
-// FindUnconfirmedContinuation returns the active run if a `run continue` created it but could not report it, and selected
-// is that run or the one that it continues. Otherwise it returns nil.
+// FindUnconfirmedContinuation returns the newest run if a `run continue` created it but could not report it, and selected
+// is the one that it continues, or that run while it is active. Otherwise it returns nil.
 func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, selected protocol.RunID) (*protocol.RunStatus, error) {
 	record, err := durable.ReadIndexFile[continuationRecord](filepath.Join(o.Directory, continuationFile), "sparsemerge run continue", continuationFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -59,9 +59,12 @@ func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, selected pro
 		return nil, err
 	}
 	run := status.Runs[len(status.Runs)-1]
+	if selected == record.Previous {
+		return &run, nil
+	}
 	// The remedy for a paused or damaged run is another continuation.
 	needsRemedy := run.State == protocol.RunPaused || run.LossRegression != nil
-	if hasEnded(run) || run.State == protocol.RunStopping || needsRemedy || (selected != run.ID && selected != record.Previous) {
+	if hasEnded(run) || run.State == protocol.RunStopping || needsRemedy || selected != run.ID {
 		return nil, nil
 	}
 	return &run, nil

@@ -29,6 +29,7 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 		"title and empty rows": "The \"A\" list, 2027\n\nname,city,contracts\n\n\"Müller, Roth & Co\",Bonn,120000.0\n,,\nIto,,2000000\n",
 		"spaces and NFD":       " NAME , contract_count \n \"Mu\u0308ller,\u00a0Roth\n& Co\", 120000 \nIto ,2'000'000\n",
 		"R and old macOS":      "\"\",\"name\",\"contracts\"\r\"1\",\"Müller, Roth & Co\",1.2e+05\r\"2\",\"Ito\",2e+06\r",
+		"invisible characters": "name,contracts\n\"Müller, Roth & Co\u200b\",120000\n\ufeffIto,2000000\n",
 		"repeated header":      "name,contracts\n\"Müller, Roth & Co\",120000\nname,contracts\nIto,2000000\n",
 	} {
 		actual, err := ReadInvitees(writeTestFile(t, content))

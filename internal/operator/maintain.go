@@ -171,11 +171,16 @@ func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.N
 }
 
 // RevokeCertificates revokes all certificates of name. It first issues a new one unless name is a former coordinator.
-func (o *Operator) RevokeCertificates(ctx context.Context, name string) (protocol.Revocations, error) {
+func (o *Operator) RevokeCertificates(ctx context.Context, name string) (_ protocol.Revocations, err error) {
 	cutoff, err := o.prepareRevocation(ctx, name)
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil && !o.IsFormerCoordinator(name) {
+			err = fmt.Errorf("%w\nif the cluster already refuses %s, copy the new identity.pem from the cluster directory to its machine", err, name)
+		}
+	}()
 	// The operator's own certificate may be the one that was replaced.
 	reopened, err := OpenDirectory(o.Directory)
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/testbed/browsertest"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestAuditRefusesAnUnknownEvent(t *testing.T) {
@@ -42,6 +44,46 @@ func TestRepeatedContinueWithRunFlagReportsTheCreatedRun(t *testing.T) {
 
 	c.expectError(4, "run stop", "run", "continue", "--rounds", "50", "--run", first.ID.String())
 	require.Equal(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40", "--run", first.ID.String()).ID)
+}
+
+func TestRepeatedContinueReportsTheCreatedRunAfterItsEnd(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	first := c.createRun("initial")
+	second := runJSON[protocol.RunStatus](c.shell, "run", "continue")
+	c.runCommand("run", "stop")
+	c.cluster.Operator.RecordContinuation(first.ID)
+	require.Equal(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--run", first.ID.String()).ID)
+}
+
+func TestMinimumCannotRiseAboveTheMembersThatAreNotSuspended(t *testing.T) {
+	t.Parallel()
+	c, _ := startTraining(t, 0)
+	c.enrolMember("third", "third", "--contracts", "100")
+	c.runCommand("member", "suspend", "third")
+	c.expectError(4, "not suspended", "run", "update", "--set", "minimum_updates=3")
+	c.runCommand("member", "reinstate", "third")
+	c.runCommand("run", "update", "--set", "minimum_updates=3")
+}
+
+func TestFailedRevocationNamesTheNewCertificate(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.cluster.Coordinators[0].KillProcess()
+	c.expectError(3, "copy the new identity.pem", "cluster", "revoke", c.cluster.Coordinators[1].Name, "--timeout", "5s")
+}
+
+func TestMemberEvidenceCoversAnEarlierRun(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	trained := c.getRun()
+	c.runCommand("run", "continue")
+	var err error
+	if index := runJSON[evidence.Index](c.shell, "member", "evidence", "own", "--directory", firms[0].directory); index.Run != trained.ID {
+		err = fmt.Errorf("the evidence is of run %s, expected %s", index.Run, trained.ID)
+	}
+	knownbug.ExpectFailure(t, "`member evidence` covers only the newest run", err)
 }
 
 func TestRefusedContinueDoesNotAffectTheNextCommand(t *testing.T) {

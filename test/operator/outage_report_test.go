@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/testbed/faults"
 )
 
@@ -55,4 +57,16 @@ func TestMemberCommandWithoutAQuorumSaysThatARestoreDoesNotRepeatIt(t *testing.T
 		require.Contains(t, message, "no restore repeats it")
 		require.NotContains(t, message, "may or may not")
 	}
+}
+
+func TestFailedInitializationCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	definition, directory := clustertest.CreateCluster(t, 1, 0).Operator.Cluster, t.TempDir()
+	obstacle := filepath.Join(directory, provision.ClusterFile)
+	require.NoError(t, os.Mkdir(obstacle, 0o700))
+	require.Error(t, provision.CreateCluster(directory, definition))
+	require.NoError(t, os.Remove(obstacle))
+	require.NoError(t, provision.CreateCluster(directory, definition))
+	_, err := operator.OpenDirectory(directory)
+	require.NoError(t, err)
 }

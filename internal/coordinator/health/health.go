@@ -3,6 +3,7 @@
 package health
 
 import (
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"strings"
@@ -137,6 +138,9 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	case strings.Contains(replica.Error, "is "+identity.ErrRevoked.Error()):
 		r.addWarning("replica_unreachable", SeverityWarning, "coordinator %d at %s uses a revoked certificate; copy its new identity.pem from the cluster directory to its machine",
 			replica.ID, replica.Address)
+	case strings.Contains(replica.Error, x509.CertificateInvalidError{Reason: x509.Expired}.Error()):
+		r.addWarning("replica_unreachable", SeverityWarning,
+			"the certificate of coordinator %d at %s has expired; check the clocks, or run `sparsemerge cluster renew` and copy its new identity.pem", replica.ID, replica.Address)
 	case replica.Error != "" && replica.Replaces != 0:
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"the new coordinator %d at %s does not answer; install and start it or, if the address is wrong, "+

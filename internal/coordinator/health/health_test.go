@@ -1,6 +1,7 @@
 package health
 
 import (
+	"crypto/x509"
 	"testing"
 	"time"
 
@@ -56,6 +57,12 @@ func TestWarningNamesTheLinkSpeedThatAdmitsSlowMembers(t *testing.T) {
 	}}})
 	require.Contains(t, report.Warnings[0].Message, "lower slowest_link_mbit to 0.85")
 	require.Contains(t, report.Members[0].Note, "slowest_link_mbit = 2.5")
+}
+
+func TestWarningAdvisesTheRenewalOfAnExpiredCertificate(t *testing.T) {
+	failure := x509.CertificateInvalidError{Reason: x509.Expired, Detail: "current time is after the expiry"}
+	report := NewReport(Observation{HasQuorum: true, Status: protocol.Status{Replicas: []protocol.ReplicaStatus{{ID: 1, Error: "tls: " + failure.Error()}}}})
+	require.Contains(t, report.Warnings[0].Message, "sparsemerge cluster renew")
 }
 
 func TestNotesStateEachMembersCondition(t *testing.T) {

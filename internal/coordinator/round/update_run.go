@@ -107,6 +107,28 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	return nil
 }
 
+// CheckReachableMinimum refuses a higher minimum_updates that needs a member whom the operator has suspended.
+// It is not part of UpdateRun, because stored logs can have such a command.
+func (s *State) CheckReachableMinimum(id protocol.RunID, settings protocol.RunSettings) error {
+	run := s.GetLastRun()
+	if run == nil || run.ID != id || !run.hasSavedUpdates() {
+		return nil
+	}
+	availableCount, suspendedCount := 0, 0
+	for _, member := range s.Members {
+		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
+			suspendedCount++
+		} else if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
+			availableCount++
+		}
+	}
+	if _, previous := run.Settings.ComputeQuorum(availableCount + suspendedCount); suspendedCount > 0 && settings.MinimumUpdates > max(previous, availableCount) {
+		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members that are not suspended, because it cannot be lowered again",
+			settings.MinimumUpdates, availableCount)
+	}
+	return nil
+}
+
 // checkPrivateExtension refuses further rounds after the one for which the members spend the rest of the run's budget.
 func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) error {
 	hasSameLength := settings.DurationSeconds == run.Settings.DurationSeconds && (settings.DurationSeconds > 0 || settings.Rounds == run.Settings.Rounds)

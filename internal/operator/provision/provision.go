@@ -82,10 +82,18 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
-	if _, err := identity.CreateAuthority(filepath.Join(directory, authorityDirectory)); err != nil {
+	authorityPath := filepath.Join(directory, authorityDirectory)
+	if err := os.Mkdir(authorityPath, 0o700); err != nil { // Only a directory that this call has created is deleted below.
 		return err
 	}
-	return saveCluster(directory, cluster)
+	_, err := identity.CreateAuthority(authorityPath)
+	if err == nil {
+		err = saveCluster(directory, cluster)
+	}
+	if err != nil { // Nobody has the new keys yet, and they would prevent a repetition.
+		return errors.Join(err, os.RemoveAll(filepath.Join(directory, OperatorDirectory)), os.RemoveAll(authorityPath))
+	}
+	return nil
 }
 
 // saveCluster writes every node's directory and then the cluster file.

@@ -176,6 +176,9 @@ func (c *Credentials) reloadCertificate() error {
 	if role := getRole(certificate.Leaf); c.certificate != nil && role != c.Role {
 		return fmt.Errorf("%s has role %q, expected %q", c.identityPath, role, c.Role)
 	}
+	if name := certificate.Leaf.Subject.CommonName; c.certificate != nil && name != c.certificate.Leaf.Subject.CommonName {
+		return fmt.Errorf("%s is the certificate of %q, expected %q", c.identityPath, name, c.certificate.Leaf.Subject.CommonName)
+	}
 	c.identityPEM, c.certificate = content, &certificate
 	return nil
 }

@@ -134,5 +134,10 @@ func TestReloadKeepsTheLastValidCertificate(t *testing.T) {
 	require.Same(t, original, replaceIdentity(renewed.identityPEM[:len(renewed.identityPEM)/2]), "partly copied")
 	require.Same(t, original, replaceIdentity(issueTestCredentials(t, createTestAuthority(t), RoleCoordinator).identityPEM), "another cluster")
 	require.Same(t, original, replaceIdentity(issueTestCredentials(t, authority, RoleAggregator).identityPEM), "another role")
+	otherDirectory := t.TempDir()
+	require.NoError(t, authority.IssueCredentials(otherDirectory, Subject{Name: "coordinator-2", Role: RoleCoordinator, Lifetime: time.Hour}))
+	other, err := LoadCredentials(otherDirectory)
+	require.NoError(t, err)
+	require.Same(t, original, replaceIdentity(other.identityPEM), "another node")
 	require.Equal(t, renewed.certificate.Leaf.Raw, replaceIdentity(renewed.identityPEM).Leaf.Raw)
 }
