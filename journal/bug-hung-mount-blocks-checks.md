@@ -17,5 +17,6 @@ An access that takes over 5 s cancels a running upload, which is repeated.
 
 **Limit.** If the repeated check blocks too, a link that is added meanwhile can wait for the next check, up to a minute later.
 The main thread still lists the used files and streams JSON Lines during a scan. Moving that work, with its SQLite transaction and its forks, was not attempted.
+A timeout bounds such a stop: see [bug-hung-scan-ignores-stop-signals.md](bug-hung-scan-ignores-stop-signals.md).
 
 **Tests.** `python/tests/test_blocked_mount.py`. `test_stop_signal_ends_a_scan_that_blocks_while_it_reads` is expected to fail.

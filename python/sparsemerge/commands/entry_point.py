@@ -10,6 +10,7 @@ from collections.abc import Callable
 import transformers
 from tqdm.contrib.logging import logging_redirect_tqdm
 
+from sparsemerge.commands.stop_watchdog import record_handler_call, run_stop_watchdog
 from sparsemerge.errors import SparsemergeError
 
 EXIT_INTERRUPTED = 130
@@ -29,7 +30,7 @@ def run_entry_point(function: Callable[[], None]) -> None:
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:  # A shell's background job ignores it.
         signal.signal(signal.SIGINT, _handle_stop_signal)
     try:
-        with logging_redirect_tqdm():
+        with run_stop_watchdog(EXIT_INTERRUPTED), logging_redirect_tqdm():
             function()
     except (SparsemergeError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
@@ -56,6 +57,7 @@ def _handle_stop_signal(*_: object) -> None:
 
 def _repeat_discarded_interrupt(*_: object) -> None:
     """Does not interrupt the cleanup code that a KeyboardInterrupt is running, or that of a closing generator."""
+    record_handler_call()
     error = sys.exception()
     while error and not isinstance(error, KeyboardInterrupt | GeneratorExit):
         error = error.__context__
