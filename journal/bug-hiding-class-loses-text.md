@@ -53,6 +53,6 @@ Only the last changes a saved page: engadget regains its 2,375 words.
 ## Other losses, shared with 0.4.0
 
 Several of the other 18 pages lose markup that a script writes as text, or text that their own styles clip or draw black on black. Chromium does not finish printing cnet, also without its styles; the cause was not found.
-In ietf-1, the PDF reader removes lines as running headers and page numbers, although a web page has none. No fix was attempted; `extract_pdf_text` needs a parameter that skips `remove_running_lines`.
+In ietf-1, the PDF reader removes lines as running headers and page numbers, although a web page has none. That was [fixed later](bug-html-running-lines-lost.md).
 
 **Tests.** `test_hiding_class_applies_only_if_a_style_sheet_can_hide_it_on_a_desktop` and `test_hidden_page_is_read_if_a_script_shows_it_at_the_load`. The two tests after them are expected to fail.

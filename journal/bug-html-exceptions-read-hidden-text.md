@@ -7,5 +7,5 @@
 - **Fix:** The exception for fonts and printing needs a page without scripts and preloaded sheets. A desktop class cancels only a class for the same property.
   The script's last value replaces the page's inline one, unless the script hides the page again.
 - **Cost:** A page with a script and only font sheets loses text with a hiding class, with a report.
-- **Still open:** A page is left out, with a report, if its script shows it by removing a `style` element or by setting `opacity`.
+- **[Fixed later](bug-html-revealed-page-lost.md):** A page was left out, with a report, if its script shows it by removing a `style` element or by setting `opacity`.
 - **Tests:** `test_hiding_class_applies_with_a_deferred_sheet_or_an_unrelated_desktop_class` and `test_page_gets_the_display_value_that_its_script_sets`

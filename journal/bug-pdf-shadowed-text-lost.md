@@ -7,5 +7,4 @@
   The painted one is tested for visibility and strikes as usual.
 - **Result:** Five generated files with shadows lose no character, instead of 1,091.
 - **Test:** The case with `text-shadow` of `test_other_decorations_remove_nothing`, and `test_hidden_text_with_a_blurred_shadow_is_skipped`, in `test_pdf_decorations.py`
-- **Open:** If the shadowed text is also struck, the whole page is left out and reported as scanned, as it was before this fix.
-  That case of the second test is expected to fail. No fix was attempted.
+- **[Fixed later](bug-pdf-shadow-counts-as-scan.md):** If the shadowed text was also struck, the whole page was left out and reported as scanned, as it was before this fix.

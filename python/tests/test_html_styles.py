@@ -341,7 +341,6 @@ def test_text_whose_hiding_class_no_style_sheet_defines_is_read():
     assert extract_html_text(f"{REMOTE_LINK}<p class=hide>kept").text == "kept"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the PDF reader removes page numbers")
 def test_number_at_the_top_of_a_rendered_page_is_read():
     assert extract_html_text("<p>12<p style='clip-path:inset(0);margin-top:60px'>Rent").text == "12\nRent"
 
@@ -395,4 +394,50 @@ def test_page_gets_the_display_value_that_its_script_sets(markup, script, expect
     ],
 )
 def test_script_reveals_only_a_page_that_a_browser_displays(markup, script, expected):
+    assert extract_html_text(f"{markup}<script>{script}</script>").text == expected
+
+
+def test_rendered_table_of_several_pages_has_each_row_once_and_no_print_margins():
+    rows = [f"Instalment {index}" for index in range(200)]
+    sheet = "table{clip-path:inset(0)} @page{margin:1in;@top-left{content:'secret'}@bottom-left{content:counter(page)}}"
+    body = "".join(f"<tr><td>{row}" for row in rows)
+    markup = f"<style>{sheet}</style><table><thead><tr><th>Rent<tbody>{body}<tfoot><tr><td>Total</table>"
+    extraction = extract_html_text(markup)
+    assert (extraction.text.splitlines(), extraction.omissions) == (["Rent", *rows, "Total"], {})
+
+
+@pytest.mark.parametrize("margin", ["1in", "1in!important"])
+def test_print_margin_of_a_rendered_page_is_skipped(margin):
+    sheet = f"p{{clip-path:inset(0)}} @page{{margin:{margin};@top-center{{content:'secret';padding-top:40px}}}}"
+    assert extract_html_text(f"<style>{sheet}</style><p>kept").text == "kept"
+
+
+def test_rendered_page_reports_possibly_garbled_text():
+    markup = "<p style='clip-path:inset(0)'>The rent is due<p style='letter-spacing:1em'>SCHEDULE"
+    assert list(extract_html_text(markup).omissions) == ["possibly garbled"]
+
+
+@pytest.mark.parametrize(
+    ("sheet", "script", "expected"),
+    [
+        ("html,body{visibility:hidden}", "document.getElementById('guard').remove()", "kept"),
+        (
+            "body{display:none !important}",
+            "if (self === top) { var s = document.getElementById('guard'); s.parentNode.removeChild(s) }",
+            "kept",
+        ),
+        ("body{opacity:0}", "$('#guard').remove()", "kept"),
+        ("body{opacity:0}", "window.onload = () => { document.body.style.opacity = '1' }", "kept"),
+        ("html{opacity:0}", "$('html').css('opacity', 1)", "kept"),
+        ("body{display:none}", "$('body').show(); document.body.style.opacity = 0; fadeBody()", "kept"),
+        ("body{display:none}", "guard.remove(); document.body.innerHTML = ''", ""),
+        ("body{display:none}", "$('#guard').hide()", ""),
+        ("body{display:none}", "guard.parentNode.removeChild(other)", ""),
+        ("body{display:none}", "button.onclick = () => guard.remove()", ""),
+        ("body{opacity:0}", "document.body.style.opacity = 1 - level", ""),
+        ("body{opacity:0}", "document.body.style.opacity = 1; document.body.style.opacity = 0", ""),
+    ],
+)
+def test_hidden_page_is_read_if_a_script_removes_its_style_or_sets_its_opacity(sheet, script, expected):
+    markup = f"<style id=guard>{sheet} .note{{display:none}}</style><p class=note>secret<p>kept"
     assert extract_html_text(f"{markup}<script>{script}</script>").text == expected

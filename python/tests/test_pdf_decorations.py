@@ -138,10 +138,7 @@ def test_comma_under_a_thick_wave_is_skipped():
     [
         "color:transparent",
         "background:black",
-        pytest.param(
-            "text-decoration:line-through",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole page counts as a scan"),
-        ),
+        "text-decoration:line-through",
     ],
 )
 def test_hidden_text_with_a_blurred_shadow_is_skipped(style):
@@ -168,3 +165,21 @@ def test_text_under_a_decoration_beyond_the_rendering_limit_is_skipped(monkeypat
 )
 def test_name_under_a_signature_or_its_line_is_read(operators):
     assert "Miller" in extract_pdf_text(create_pdf(draw_lines("Miller", left=90) + operators)).text
+
+
+def test_underlined_text_with_a_blurred_shadow_is_read():
+    markup = '<body style="print-color-adjust:exact"><p>Rent<p><u style="text-shadow:1px 1px 2px gray">is<br>due</u>'
+    extraction = extract_pdf_text(print_with_chromium(markup))
+    assert (extraction.text.split(), extraction.omissions) == (["Rent", "is", "due"], {})
+
+
+def test_transparent_image_of_text_before_a_stamp_is_a_scan():
+    lines = 30 * "The tenant shall pay the rent.<br>"
+    markup = f'<div style="filter:blur(.3px);height:900px;border:1px solid">{lines}</div>ACME 0001'
+    assert "scanned" in extract_pdf_text(print_with_chromium(markup)).omissions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a band of that height counts as a highlight")
+def test_text_under_a_thick_gradient_strike_is_skipped():
+    style = "background:linear-gradient(transparent 40%,red 40%,red 70%,transparent 70%)"
+    assert_struck_text_is_skipped(print_redline(style))

@@ -329,3 +329,25 @@ def test_scan_uses_no_update_from_clause_which_needs_sqlite_3_33():
         corpus._database.set_trace_callback(statements.append)
         corpus.scan_files(Path("data"))
     assert statements and not any(re.match(r"\s*UPDATE [^(]*\bFROM\b", statement) for statement in statements)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the form's other contracts are about as similar")
+def test_lightly_revised_drafts_from_shared_forms_get_one_side_in_the_first_scan():
+    drafts = [text.split() for text in FORM_TEXTS]
+    for index, words in enumerate(drafts):
+        words[70::20] = generate_text(index + 3000, 8).split()[:8]
+    replace_contracts(FORM_TEXTS + [" ".join(words) for words in drafts])
+    training, held_out = scan_sides()
+    assert not training & held_out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the side of a unit overrides that of a removed file")
+def test_drafts_from_shared_forms_that_return_at_their_paths_keep_their_sides():
+    replace_contracts(FORM_TEXTS)
+    expected = scan_sides()
+    for index in range(0, len(FORM_TEXTS), 3):
+        Path(f"data/{index}.txt").unlink()
+    scan_sides()
+    for index in range(0, len(FORM_TEXTS), 3):
+        Path(f"data/{index}.txt").write_text(f"{FORM_TEXTS[index]} signed")
+    assert scan_sides() == expected

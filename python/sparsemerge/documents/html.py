@@ -33,8 +33,9 @@ HIDDEN_ELEMENTS = (
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
 )
-# The width equals that of Chromium's window.
+# The width equals that of Chromium's window. A table's header or footer that may break is not repeated on each page.
 PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
+thead, tfoot { break-inside: auto !important }
 * { print-color-adjust: exact !important; font-variant-ligatures: none !important; transition: none !important;
     animation-duration: 0s !important; animation-delay: 0s !important }"""
 
@@ -65,10 +66,12 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     # Hidden and clipped text is not in the PDF, so the PDF reader cannot count it.
     character_count = _count_characters(root)
     (embedder := ResourceEmbedder(path)).embed_resources(root, base_reference)
-    text = extract_pdf_text(_print_page(root, DOCTYPE.findall(markup)[0])).text
-    own_text = text.replace(OMITTED_WORD, "")
+    printed = extract_pdf_text(_print_page(root, DOCTYPE.findall(markup)[0]), has_running_lines=False)
+    own_text = printed.text.replace(OMITTED_WORD, "")
     omissions = describe_hidden_text(hidden_count + max(0, character_count - sum(map(len, own_text.split()))))
-    if own_text != text:
+    # The count of hidden characters already includes the redacted ones.
+    omissions |= {kind: detail for kind, detail in printed.omissions.items() if kind != "partly redacted"}
+    if own_text != printed.text:
         omissions["partly unsupported"] = "the words that a linked style sheet adds are skipped; save the page as PDF"
     return Extraction(own_text, omissions, tuple(sorted(embedder.paths)))
 

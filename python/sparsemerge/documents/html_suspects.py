@@ -4,6 +4,7 @@ import re
 from typing import Any, NamedTuple
 
 import cssselect2
+import tinycss2
 import tree_sitter
 import tree_sitter_javascript
 from lxml.html import HtmlElement
@@ -29,6 +30,7 @@ HIDING_EFFECT = re.compile(
     r"(?P<attribute>hidden=(true|!0|hidden)|setAttribute\(hidden,)"
     rf"|(?P<display>{STYLE}display[=,:]none|(hide|fadeOut|slideUp)\([\d,]*\))"
     rf"|(?P<visibility>{STYLE}visibility[=,:]hidden)"
+    rf"|(?P<opacity>{STYLE}opacity[=,:]0(\.0+)?([,)}}]|$))"
     r"|(?P<content>(innerHTML|innerText|textContent)=$|(remove|empty)\([\d,]*\))"
     rf"|(classList\.add|addClass)\((?P<class>{HIDING_CLASS.pattern})\)"
 )
@@ -37,6 +39,7 @@ SHOWING_EFFECT = re.compile(
     rf"|(?P<display>{STYLE}display[=,:](?P<value>(inline-)?(block|flex|grid|table)|inline|(?=\)|$))"
     r"|(show|fadeIn|slideDown)\()"
     rf"|(?P<visibility>{STYLE}visibility[=,:]visible)"
+    rf"|(?P<opacity>{STYLE}opacity[=,:]1(\.0+)?([,)}}]|$))"
     rf"|(classList\.remove|removeClass)\((?P<class>{HIDING_CLASS.pattern})\)"
 )
 # The values of `type` with which a script runs, and those with which a loader may run it. Others mark data.
@@ -47,7 +50,11 @@ FIRST_SUFFIX, UNKNOWN_INDEX_SUFFIX = ":first", ":eq(?)"
 SELECTOR_FORMATS = {"getElementById": '[id="{}"]', "getElementsByClassName": ".{}"}
 SELECTOR_FORMATS |= {"querySelectorAll": "{}", "$": "{}", "jQuery": "{}", "querySelector": "{}" + FIRST_SUFFIX}
 PAGE_SELECTORS = {"document.documentElement": "html", "document.body": "body"}
-REVEALING_VALUES = {"display": "block", "visibility": "visible"}
+REVEALING_VALUES = {"display": "block", "visibility": "visible", "opacity": "1"}
+PAGE_HIDING_RULE = re.compile(
+    r"((html|body|:root)[\s,]*)+\{(.*[;\s])?(display\s*:\s*none|visibility\s*:\s*hidden|opacity\s*:\s*0(?![\d.]))",
+    re.IGNORECASE | re.DOTALL,
+)
 # The suffixes that the methods in a chain of jQuery calls add.
 CHAINED_METHODS = {"hide": "", "delay": "", "first": FIRST_SUFFIX}
 CONDITIONAL_TYPES = ("if_statement", "switch_statement", "ternary_expression", "binary_expression", "catch_clause")
@@ -101,7 +108,8 @@ def list_suspect_elements(root: HtmlElement, script_effects: ScriptEffects) -> l
             hiding_names = [name for name in filter(HIDING_CLASS.fullmatch, names) if not _is_overridden(name, names)]
             effects[element] = [_Effect("", name, True, _Context()) for name in hiding_names]
     for element, effect in script_effects:
-        effects.setdefault(element, []).append(effect)
+        if effect.mechanism != "opacity":  # The computed values of a fade are unknown.
+            effects.setdefault(element, []).append(effect)
     # Without a style sheet, the text that it hides would be read.
     return [item for item in effects if item.tag not in ("html", "body", "style", "link") and _is_hidden(effects[item])]
 
@@ -120,11 +128,21 @@ def reveal_page(script_effects: ScriptEffects) -> None:
     for element, effect in script_effects:
         if element.tag in ("html", "body") and (effect.is_hiding or effect.mechanism in REVEALING_VALUES):
             page_effects.setdefault(element, []).append(effect)
+    # An opacity of 0 often starts a fade, so it does not cancel the other properties.
+    if any(_is_hidden([item for item in effects if item.mechanism != "opacity"]) for effects in page_effects.values()):
+        return
     for element, effects in page_effects.items():
         values = {effect.mechanism: effect.value for effect in effects if not effect.is_hiding}
-        for name, value in () if _is_hidden(effects) else values.items():
-            style = re.sub(rf"(?i)(?<![\w-]){name}\s*:\s*(none|hidden)[^;]*", "", element.get("style", ""))
+        if _is_hidden(effects):
+            values.pop("opacity", None)
+        for name, value in values.items():
+            style = re.sub(rf"(?i)(?<![\w-]){name}\s*:\s*(none|hidden|0)[^;]*", "", element.get("style", ""))
             element.set("style", f"{style};{name}:{value}" if value else style)
+    for element, effect in script_effects:
+        if element.tag == "style" and effect.mechanism == "content":  # Its other rules still hide their text.
+            rules = tinycss2.parse_stylesheet(element.text or "")
+            sources = [rule.serialize() for rule in rules if rule.type != "error"]
+            element.text = "".join(source for source in sources if not PAGE_HIDING_RULE.match(source))
 
 
 def _has_unknown_screen_styles(root: HtmlElement) -> bool:
@@ -243,6 +261,7 @@ class _ScriptScanner:
         while target.type == "member_expression":
             if selector := self._find_selector(target := target.child_by_field_name("object")):
                 effect = _get_text(node, target.end_byte - node.start_byte).lstrip("?.")
+                effect = effect.replace(f"parentNode.removeChild({_get_text(target)})", "remove()")
                 if match := HIDING_EFFECT.match(effect):
                     self.effects.append(_Effect(selector, match["class"] or match.lastgroup, True, context))
                 elif (match := SHOWING_EFFECT.match(effect)) and UNKNOWN_INDEX_SUFFIX not in selector:

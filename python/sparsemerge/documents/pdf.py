@@ -37,12 +37,17 @@ MAXIMUM_SKEW_RADIANS = math.radians(15)
 MAXIMUM_STAMP_LENGTH = 400
 # In square points. The images of a page without text are a scan unless they are an icon.
 MAXIMUM_ICON_AREA = 1000
+# In points. A blurred shadow extends at most this far above and below its text.
+MAXIMUM_SHADOW_MARGIN = 24
 # The codes of a font without Unicode values are often those of ASCII, but not if this share are control characters.
 MAXIMUM_CONTROL_SHARE = 0.1
 
 
-def extract_pdf_text(content: bytes) -> Extraction:
-    """Returns the text in reading order, without redacted text, scanned pages, running headers and page numbers."""
+def extract_pdf_text(content: bytes, *, has_running_lines: bool = True) -> Extraction:
+    """Returns the text in reading order, without redacted text and scanned pages.
+
+    Running headers and page numbers are removed if `has_running_lines` is true.
+    """
     pages, scanned_indices, words_on_images, hidden_count = [], set(), set(), 0
     omissions, unmapped_count, ambiguous_count = {}, 0, 0
     with contextlib.closing(FormDocument(content)) as document:
@@ -55,7 +60,7 @@ def extract_pdf_text(content: bytes) -> Extraction:
                 objects, text = _load_page(pdf_page)
                 if _is_image_without_ocr(pdf_page, objects, text.text):
                     words_on_images.update(re.findall(r"[^\W\d]+", text.text))
-                    if len(text.text) <= MAXIMUM_STAMP_LENGTH:
+                    if len(text.text) <= MAXIMUM_STAMP_LENGTH and _has_scan_besides_shadows(pdf_page, objects, text):
                         scanned_indices.add(index)
                 hidden = find_hidden_characters(pdf_page, objects, text)
                 hidden_count += len(hidden)
@@ -89,7 +94,8 @@ def extract_pdf_text(content: bytes) -> Extraction:
     # Stamps repeat their words on every page. With more distinct words, the images are a letterhead or a background.
     if sum(map(len, words_on_images)) <= MAXIMUM_STAMP_LENGTH:
         pages = [page for index, page in enumerate(pages) if index not in scanned_indices]
-    remove_running_lines(pages)
+    if has_running_lines:
+        remove_running_lines(pages)
     body = "\n".join(line for page in pages for line in order_lines(page))
     return Extraction(join_hyphenated_words(body), omissions)
 
@@ -173,7 +179,36 @@ def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
 def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
     if text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes:
         return False  # That mode marks the result of OCR.
-    boxes = objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
+    return _has_scan_area(page, objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE), text)
+
+
+def _has_scan_besides_shadows(page: pypdfium2.PdfPage, objects: PageObjects, text: PageText) -> bool:
+    indices = (objects.kinds == raw.FPDF_PAGEOBJ_IMAGE).nonzero()[0].tolist()
+    indices = [index for index in indices if not _is_text_shadow(page, objects, index)]
+    return _has_scan_area(page, objects.boxes[indices], text.text)
+
+
+def _is_text_shadow(page: pypdfium2.PdfPage, objects: PageObjects, index: int) -> bool:
+    """Reports whether the image `index` is transparent except around the line of the next text object.
+
+    Chromium draws the blurred shadow of decorated text as such a deflated image, which has the size of the page.
+    """
+    image = pypdfium2.PdfObject(ctypes.cast(objects.addresses[index], raw.FPDF_PAGEOBJECT), page=page, pdf=page.pdf)
+    text_boxes = objects.boxes[index:][objects.is_text[index:]]
+    _, bottom, _, top = objects.boxes[index]
+    if not len(text_boxes) or image.get_filters() != ["FlateDecode"]:
+        return False
+    try:
+        bitmap = image.get_bitmap(render=True, scale_to_original=False)
+    except pypdfium2.PdfiumError:
+        return False
+    is_painted = bitmap.to_numpy()[..., 3].any(axis=1)
+    heights = numpy.linspace(top, bottom, len(is_painted))[is_painted]
+    distances = numpy.maximum(text_boxes[0, 1] - heights, heights - text_boxes[0, 3])
+    return bool(0 < is_painted.mean() < 0.5 and distances.max() <= MAXIMUM_SHADOW_MARGIN)
+
+
+def _has_scan_area(page: pypdfium2.PdfPage, boxes: numpy.ndarray, text: str) -> bool:
     return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (
         math.prod(page.get_size()) / 2 if text.strip() else MAXIMUM_ICON_AREA
     )

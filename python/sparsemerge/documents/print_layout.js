@@ -1,8 +1,9 @@
 // Makes Chromium print a page as it appears on a screen, including the text that a reader reaches by scrolling.
 
-// Replaces each media query by its result on the screen.
+// Replaces each media query by its result on the screen, and empties the headers and footers of `@page`.
 function freezeMediaQueries(rule) {
   if (rule.media) rule.media.mediaText = matchMedia(rule.media.mediaText).matches ? "all" : "not all";
+  if (rule.parentRule instanceof CSSPageRule) rule.style.cssText = "";
   try {
     for (const child of (rule.styleSheet ?? rule).cssRules ?? []) freezeMediaQueries(child);
   } catch {
