@@ -441,3 +441,23 @@ def test_rendered_page_reports_possibly_garbled_text():
 def test_hidden_page_is_read_if_a_script_removes_its_style_or_sets_its_opacity(sheet, script, expected):
     markup = f"<style id=guard>{sheet} .note{{display:none}}</style><p class=note>secret<p>kept"
     assert extract_html_text(f"{markup}<script>{script}</script>").text == expected
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        ("hidden sm:contents lg:hidden", "kept"),
+        ("sr-only sm:not-sr-only lg:sr-only", "kept"),
+        ("d-none d-sm-block d-lg-none", "kept"),
+        ("hidden sm:hidden lg:block", "kept note"),
+    ],
+)
+def test_class_of_the_widest_breakpoint_decides(names, expected):
+    markup = f'<link rel="stylesheet" href="https://example.org/site.css"><p>kept<p class="{names}">note'
+    assert extract_html_text(markup).text.split() == expected.split()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protection against framing has the same form")
+def test_page_that_only_a_false_condition_shows_is_skipped():
+    script = "if (sessionStorage.token) document.body.style.display = 'block'"
+    assert not extract_html_text(f"<style>body{{display:none}}</style>secret<script>{script}</script>").text

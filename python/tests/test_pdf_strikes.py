@@ -272,3 +272,10 @@ def test_text_is_skipped_if_its_last_dash_touches_a_later_word():
     dashes = "".join(f"{left} 743 3 0.6 re f " for left in range(110, 156, 5))
     operators = draw_lines("Rent") + draw_lines("secret", left=120) + dashes + draw_lines("is due", left=156)
     assert extract_pdf_text(create_pdf(operators)).text == "Rent is due"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last dash is extended by the gap between two dashes")
+def test_word_is_read_if_a_dash_overlaps_its_start():
+    dashes = "".join(f"{left} 743 3 0.6 re f " for left in range(120, 156, 5))
+    operators = draw_lines("Rent") + draw_lines("secret", left=120) + draw_lines("is due", left=156) + dashes
+    assert extract_pdf_text(create_pdf(operators)).text == "Rent is due"

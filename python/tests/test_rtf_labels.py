@@ -44,3 +44,9 @@ def test_numbered_paragraph_inherits_no_properties_of_the_preceding_one(precedin
     paragraph = LABEL % 1 + rb"\pard\plain\ls1 Rent is due {\cf2 secret}\par"
     text = extract_office_text(rb"{%s\pard%s\par%s\pard End\par}" % (header, preceding, paragraph)).text
     assert sorted(filter(None, text.splitlines())) == ["1.\tRent is due", "End", "Lease", "Title"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion ends the paragraph at the page break")
+def test_label_is_read_before_deleted_text_and_a_page_break():
+    content = rb"{\rtf1\pard %s\ls1{\deleted secret}\page Rent\par}" % (LABEL % 1)
+    assert "1." in extract_office_text(content).text

@@ -19,6 +19,7 @@ DISPLAY_VALUE = (
     r"(inline-)?(block|flex|grid|table)|inline|contents|flow-root|list-item|table-(row|cell|caption|\w+-group)"
 )
 DESKTOP_DISPLAY_CLASS = re.compile(rf"d-(sm|md|lg|xl)-(?!none).*|(sm|md|lg|xl):!?(?:{DISPLAY_VALUE})!?")
+BREAKPOINTS = ("sm", "md", "lg", "xl")
 OVERRIDING_CLASSES = {"invisible": "visible", "sr-only": "not-sr-only"}
 IMPORTED_URL = re.compile(r"""(?i)@import\s*(?:url\(\s*)?["']?([^"')\s]*)""")
 # The style sheets of these services only define fonts.
@@ -116,6 +117,9 @@ def list_suspect_elements(root: HtmlElement, script_effects: ScriptEffects) -> l
 
 def _is_overridden(hiding_name: str, names: list[str]) -> bool:
     """Reports whether a class in `names` resets, on a desktop, the property that the class `hiding_name` sets."""
+    for index, width in enumerate(BREAKPOINTS):  # A hiding class cancels the classes of narrower screens.
+        if f"{width}:{hiding_name}" in names or f"d-{width}-none" in names:
+            names = [name for name in names if not name.removeprefix("d-").startswith(BREAKPOINTS[:index])]
     if re.fullmatch(r"(\w+-)?invisible|sr-only|visually-?hidden|.*line-through", hiding_name):
         override = OVERRIDING_CLASSES.get(hiding_name)
         return bool(override) and any(re.fullmatch(rf"(sm|md|lg|xl):!?{override}!?", name) for name in names)
