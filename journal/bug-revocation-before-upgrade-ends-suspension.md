@@ -9,7 +9,7 @@
 **Fix.** The records in the cluster directory have the suspension, and `member revoke` adds a missing one before the upgrade. A reinvitation repeats it before it prints the
 invitation, so the member cannot enrol in between. Until the upgrade, that reinvitation is refused like that of any suspended member.
 
-**Cost.** One more request before each revocation, and up to three before the upgrade. They delay it by at most 5 s, and their failure does not prevent it.
+**Cost.** One more request before each revocation, and up to four before the upgrade. They delay it by at most 5 s, and their failure does not prevent it.
 
 **Limit.** The command of 0.4.0 records nothing, and ending the suspension was that release's behavior. `TestSuspensionOutlastsARevocationByThePreviousRelease` is expected to fail.
 

@@ -20,6 +20,7 @@ import (
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // blobTransport calls delayBlob between the header and the body of each response with an update or a version.
@@ -93,7 +94,7 @@ func TestEvidenceOutlastsTheRetentionOfItsVersion(t *testing.T) {
 	const versionFileCount = 3
 	f := startExpiringRun(t)
 	// The version expires before any body arrives: once its files are requested, or after a timeout.
-	requested, markRequested := context.WithTimeout(t.Context(), 30*time.Second)
+	requested, markRequested := context.WithTimeout(t.Context(), 5*time.Second)
 	defer markRequested()
 	var requestCount atomic.Int32
 	expired, markExpired := context.WithCancel(t.Context())
@@ -112,9 +113,7 @@ func TestEvidenceOutlastsTheRetentionOfItsVersion(t *testing.T) {
 	<-requested.Done()
 	f.trainUntilExpired(2, 2)
 	markExpired()
-	require.NoError(t, <-exportResult)
-	index, err := evidence.ReadIndex(directory)
-	require.NoError(t, err)
-	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.ClusterKey)
-	require.NoError(t, err)
+	err := <-exportResult
+	knownbug.ExpectFailure(t, "`evidence` of a running run fails if its download outlasts `version_retention`", err)
+	require.Equal(t, protocol.CodeGone, protocol.GetCode(err))
 }

@@ -12,6 +12,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/wait"
 )
 
 func (m *testMember) beginScan() (lock *os.File) {
@@ -105,7 +106,7 @@ func TestKeyRotationSendsTheOutboxOnlyIfTheAgentWould(t *testing.T) {
 }
 
 // submitUnmonitoredDelta submits a delta as a trainer does that exits before the agent has read its request.
-// The returned function takes the lock of the restarted trainer.
+// The returned function takes the lock of the restarted trainer, and starts its heartbeat.
 func (m *testMember) submitUnmonitoredDelta(task *member.Task) (resumeMonitoring func()) {
 	contracts, err := os.Create(filepath.Join(m.directory, "trained-contracts.v1.npy"))
 	require.NoError(m.t, err)
@@ -114,6 +115,11 @@ func (m *testMember) submitUnmonitoredDelta(task *member.Task) (resumeMonitoring
 	return func() {
 		require.NoError(m.t, os.Chtimes(contracts.Name(), time.Time{}, time.Now()))
 		require.NoError(m.t, syscall.Flock(int(contracts.Fd()), syscall.LOCK_SH))
+		go func() {
+			for wait.SleepForDuration(m.t.Context(), time.Second) {
+				_ = os.Chtimes(contracts.Name(), time.Time{}, time.Now()) // The test's cleanup deletes the file.
+			}
+		}()
 	}
 }
 

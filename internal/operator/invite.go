@@ -79,13 +79,10 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 // the suspension. Other invitees are accepted, so that a stolen key can be replaced during an upgrade.
 // It returns the invitees' suspensions that only the records still have.
 func (o *Operator) checkReinvitation(ctx context.Context, invitees []Invitee) (suspensions []protocol.MemberChange, _ error) {
-	records, err := o.readRecords()
-	if err != nil {
-		return nil, err
-	}
+	records, recordError := o.readRecords()
 	overwritten := findOverwrittenSuspensions(records)
 	isUpgraded, err := o.Client.IsUpgraded(ctx)
-	if err != nil || (isUpgraded && len(overwritten) == 0) {
+	if err != nil || (isUpgraded && recordError == nil && len(overwritten) == 0) {
 		return nil, err
 	}
 	status, err := o.Client.GetStatus(ctx)
@@ -94,8 +91,12 @@ func (o *Operator) checkReinvitation(ctx context.Context, invitees []Invitee) (s
 	}
 	for _, invitee := range invitees {
 		member, _ := findMember(status.Members, invitee.Name) // The cluster refuses an unknown invitee.
+		needsRecords := member.State == protocol.MemberRevoked || member.State == protocol.MemberInvited
+		if needsRecords && recordError != nil {
+			return nil, fmt.Errorf("cannot check whether member %q is suspended; repair the record or move it away: %w", invitee.Name, recordError)
+		}
 		suspension, isOverwritten := overwritten[invitee.Name]
-		isOverwritten = isOverwritten && (member.State == protocol.MemberRevoked || member.State == protocol.MemberInvited)
+		isOverwritten = isOverwritten && needsRecords
 		if !isUpgraded && (isOverwritten || member.State == protocol.MemberSuspended) {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "member %q is suspended, and a reinvitation would end the suspension until every "+
 				"coordinator runs the new release; complete the upgrade, and repeat the command", invitee.Name)

@@ -31,12 +31,14 @@ func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChang
 
 // SendMemberChange applies change, and records it for a restore.
 func (o *Operator) SendMemberChange(ctx context.Context, change protocol.MemberChange) error {
+	record := memberRecord{Changes: []protocol.MemberChange{change}}
 	if change.Action == protocol.ActionRevoke {
-		if err := o.recordBeforeRevocation(ctx); err != nil {
+		var err error
+		if record.RevokesActiveMember, err = o.recordBeforeRevocation(ctx, change.Name); err != nil {
 			slog.Warn("cannot check the member's suspension; until every coordinator is upgraded, the revocation can end it", "error", err)
 		}
 	}
-	return o.sendRecordedCommand(ctx, memberRecord{Changes: []protocol.MemberChange{change}}, func(ctx context.Context) error {
+	return o.sendRecordedCommand(ctx, record, func(ctx context.Context) error {
 		return o.Client.ChangeMember(ctx, change)
 	})
 }

@@ -63,6 +63,8 @@ type memberRecord struct {
 	Time   time.Time `json:"time"`
 	// IsUnconfirmed is true if the command ended without the cluster's response.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitzero"`
+	// RevokesActiveMember is true if the member of a revocation before the upgrade was active, whatever the earlier records say.
+	RevokesActiveMember bool `json:"revokes_active_member,omitzero"`
 	// AddsMembers is true if Changes are first invitations, which replace no key.
 	AddsMembers bool                                    `json:"adds_members,omitzero"`
 	Changes     []protocol.MemberChange                 `json:"changes"`

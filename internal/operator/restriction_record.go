@@ -103,13 +103,21 @@ func (s stateHeader) listUnrecordedRestrictions(records []memberRecord, backupTi
 }
 
 // recordBeforeRevocation records the suspensions that a revocation would overwrite, as it does until the upgrade is complete.
-func (o *Operator) recordBeforeRevocation(ctx context.Context) error {
+// Until then, it also reports whether the member name is active.
+func (o *Operator) recordBeforeRevocation(ctx context.Context, name string) (isActive bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, revocationDelayLimit)
 	defer cancel()
 	if isUpgraded, err := o.Client.IsUpgraded(ctx); err != nil || isUpgraded {
-		return err
+		return false, err
 	}
-	return o.recordRestrictions(ctx)
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return false, err
+	}
+	if member, _ := findMember(status.Members, name); member.State != protocol.MemberSuspended {
+		return member.State == protocol.MemberActive, nil
+	}
+	return false, o.recordRestrictions(ctx)
 }
 
 // findOverwrittenSuspensions returns, by member name, the suspensions that a revocation before the upgrade has removed from the state.
@@ -120,7 +128,7 @@ func findOverwrittenSuspensions(records []memberRecord) map[string]protocol.Memb
 			continue
 		}
 		for _, change := range record.Changes {
-			if change.Action == protocol.ActionSuspend || change.Action == protocol.ActionReinstate {
+			if change.Action == protocol.ActionSuspend || change.Action == protocol.ActionReinstate || record.RevokesActiveMember {
 				current[change.Name] = change
 				delete(overwritten, change.Name)
 			} else if last := current[change.Name]; change.Action == protocol.ActionRevoke && record.Number == 0 && last.Action == protocol.ActionSuspend {

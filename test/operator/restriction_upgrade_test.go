@@ -177,3 +177,25 @@ func TestRestoredRevocationKeepsTheSuspensionOfANewerBackup(t *testing.T) {
 	c.enrolMember("third-key", "first", "--reinvite")
 	require.NoError(t, c.checkFirstMemberState(protocol.MemberSuspended))
 }
+
+func TestReinvitationDoesNotRepeatASuspensionThatEndedWithoutARecord(t *testing.T) {
+	t.Parallel()
+	c := startPreviousReleaseWithMember(t, "first")
+	c.runCommand("member", "suspend", "first")
+	c.changeWithoutRecord("first", protocol.ActionReinstate)
+	c.runCommand("member", "revoke", "first")
+	c.runCommand("member", "revoke", "first")
+	c.upgradeOnlyCoordinator()
+	c.enrolMember("new-key", "first", "--reinvite")
+	require.NoError(t, c.checkFirstMemberState(protocol.MemberActive))
+}
+
+func TestDamagedRecordDoesNotPreventTheReinvitationOfAnActiveMember(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.enrolMember("first", "first", "--contracts", "100")
+	c.writeFile("cluster/member-changes/0.json", "")
+	c.enrolMember("new-key", "first", "--reinvite")
+	c.runCommand("member", "revoke", "first")
+	c.expectError(1, "0.json", "member", "invite", "first", "--reinvite") // That file could have the member's suspension.
+}

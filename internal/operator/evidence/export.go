@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
@@ -47,30 +46,25 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 			return index, err
 		}
 	}
+	if err := e.exportSpecification(ctx); err != nil {
+		return index, err
+	}
 	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
 	start := e.findRetainedVersion(ctx, e.Version-min(e.Version, e.RoundCount))
 	e.manifests = make([]protocol.Manifest, e.Version+1)
+	// Updates expire within a few rounds, versions later, and manifests never. They are downloaded in that order.
 	if err := e.exportManifests(ctx, start+1, e.Version+1); err != nil {
 		return index, err
 	}
-	// Updates and versions expire unless their download has started, so both precede the files that never expire.
-	group, groupContext := errgroup.WithContext(ctx)
-	manifests := slices.Clone(e.manifests) // exportVersions writes e.manifests.
-	group.Go(func() (err error) {
-		index.LastUnsummedRound, err = e.exportUpdates(groupContext, manifests, start)
-		return err
-	})
-	group.Go(func() (err error) {
-		for start := start; ; start = e.findRetainedVersion(groupContext, start+1) {
-			if index.BaseVersion, err = e.exportVersions(groupContext, start); protocol.GetCode(err) != protocol.CodeGone || start == e.Version {
-				return err
-			}
-		}
-	})
-	if err := group.Wait(); err != nil {
+	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
-	if err := e.exportSpecification(ctx); err != nil {
+	for ; ; start = e.findRetainedVersion(ctx, start+1) {
+		if index.BaseVersion, err = e.exportVersions(ctx, start); protocol.GetCode(err) != protocol.CodeGone || start == e.Version {
+			break
+		}
+	}
+	if err != nil {
 		return index, err
 	}
 	if err := e.exportManifests(ctx, 0, index.BaseVersion); err != nil {
@@ -116,9 +110,9 @@ func (e *exporter) exportManifests(ctx context.Context, start, end uint32) error
 }
 
 // exportUpdates downloads the retained updates of the rounds after start, and returns the newest round without them.
-func (e *exporter) exportUpdates(ctx context.Context, manifests []protocol.Manifest, start uint32) (round uint32, err error) {
+func (e *exporter) exportUpdates(ctx context.Context, start uint32) (round uint32, err error) {
 	for round = e.Version; e.IncludesUpdates && round > start; round-- {
-		updates := manifests[round].Updates
+		updates := e.manifests[round].Updates
 		err := runDownloads(ctx, len(updates), func(ctx context.Context, index int) error {
 			name := updates[index].Update
 			return saveDownload(e.getUpdatePath(name), func() (io.ReadCloser, error) { return e.client.OpenBlob(ctx, name) })
