@@ -8,4 +8,6 @@
 
 **Fix.** The trainer also writes the record when it leaves a run because of its budget.
 
+**Cost.** Without `--follow`, the next start only delivers that result, even with a higher `--epsilon`. The start after it, without `--resume`, joins the later run.
+
 **Test.** `test_command_spends_its_budget_across_a_crash_and_then_leaves` has one more assertion.

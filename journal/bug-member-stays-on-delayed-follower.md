@@ -10,7 +10,8 @@
 In two runs of the same case, the members of that follower missed at most 10 and 6 rounds before they left it.
 
 **Rejected.** Adding the wait to the bodies' backlog without the download's size gave 6 missed rounds in one run. By reading, it would leave a coordinator that sends a large delta 3 s late but fast.
+A reviewing model showed that for weights and delta prefixes, which have no `Content-Length`. The wait is therefore recorded when the body is closed, with at least the bytes read.
 
 **Cost.** A member whose own round trip exceeds 300 ms can try each coordinator once a minute if the deltas are small, as one with a slow link does.
 
-**Test.** `TestMemberLeavesACoordinatorThatDelaysItsDownloads`.
+**Test.** `TestMemberLeavesACoordinatorThatDelaysItsDownloads` and `TestMemberStaysOnACoordinatorThatSendsALargeStreamLateButFast`.

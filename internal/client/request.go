@@ -11,6 +11,8 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -98,8 +100,11 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 	}
 	if response.StatusCode == expectedStatus {
 		if message.isDownload && !message.isForCache { // A replica with a delayed link to its peers answers late, but sends fast.
-			delay := max(0, time.Since(connectionTime)-roundTripAllowance)
-			c.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{max(0, response.ContentLength), delay})
+			delay, declaredSize := max(0, time.Since(connectionTime)-roundTripAllowance), response.ContentLength
+			// A stream has no Content-Length, so its size is known only at the end.
+			body.onClose = sync.OnceFunc(func() {
+				c.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{max(body.byteCount.Load(), declaredSize), delay})
+			})
 		}
 		if message.onResponse != nil {
 			message.onResponse(response.Header, time.Since(connectionTime))
@@ -146,6 +151,9 @@ type watchedBody struct {
 	io.ReadCloser
 	timer  *stallTimer
 	onRead func(received transfer) (hasLeftServer bool)
+	// onClose may be nil.
+	onClose   func()
+	byteCount atomic.Int64
 }
 
 func (b *watchedBody) Read(buffer []byte) (int, error) {
@@ -153,6 +161,7 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 	defer b.timer.stopTimeout()
 	startTime := time.Now()
 	count, err := b.ReadCloser.Read(buffer)
+	b.byteCount.Add(int64(count))
 	if b.onRead(transfer{int64(count), time.Since(startTime)}) && err == nil {
 		b.timer.cancel(ErrSlowTransfer)
 	}
@@ -161,5 +170,8 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 
 func (b *watchedBody) Close() error {
 	defer b.timer.cancel(nil)
+	if b.onClose != nil {
+		b.onClose()
+	}
 	return b.ReadCloser.Close()
 }

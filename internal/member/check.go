@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,7 +53,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		return []Finding{{Check: "identity", Severity: SeverityFailure, Detail: err.Error()}}
 	}
 	findings := []Finding{{Check: "identity", Severity: SeverityOK, Detail: fmt.Sprintf("member %d, %s", loaded.Member, loaded.Name)}, checkPermissions(directory)}
-	findings = append(findings, checkRestrictions(directory)...)
+	findings = append(findings, checkRestrictions(directory, key)...)
 
 	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
 	var group sync.WaitGroup
@@ -128,7 +129,8 @@ func checkPermissions(directory string) Finding {
 }
 
 // checkRestrictions reports a lost privacy ledger or exclusion, with which the agent gives no task.
-func checkRestrictions(directory string) (findings []Finding) {
+// After a rollback, key verifies the restrictions against the tag of the cluster's mark.
+func checkRestrictions(directory string, key ed25519.PrivateKey) (findings []Finding) {
 	current, err := readState(directory)
 	if err != nil {
 		return nil // checkState reports it.
@@ -136,7 +138,8 @@ func checkRestrictions(directory string) (findings []Finding) {
 	if err := readPrivacyStatus(directory, current).checkCompleteness(); err != nil {
 		findings = append(findings, Finding{Check: "privacy", Severity: SeverityFailure, Detail: err.Error()})
 	}
-	if _, err := checkExclusions(directory, current); err != nil {
+	found, err := compareRestrictions(directory, current, key)
+	if err := errors.Join(err, found.loss); err != nil {
 		findings = append(findings, Finding{Check: "restrictions", Severity: SeverityFailure, Detail: err.Error()})
 	}
 	return findings

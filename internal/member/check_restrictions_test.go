@@ -32,3 +32,21 @@ func TestCheckReportsLostExclusions(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.Equal(t, []string{"restrictions"}, m.listFailedChecks())
 }
+
+func TestCheckAcceptsTheNewestExclusionsAfterARestore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(1)
+	oldCopy := m.copyState()
+	m.writeMemberFile("exclusions.txt", "privileged\n")
+	m.startAgent()
+	m.trainRounds(1)
+	m.restoreOldCopy(oldCopy)
+	require.NoError(t, m.agent.StopProcess())
+	require.Contains(t, m.listFailedChecks(), "restrictions")
+	m.writeMemberFile("exclusions.txt", "privileged\n")
+	require.NotContains(t, m.listFailedChecks(), "restrictions")
+}

@@ -56,6 +56,21 @@ def test_private_member_evaluates_no_trained_passage(corpus, tmp_path):
     assert set(corpus.list_passages(True, is_private=True)) == expected
 
 
+def test_private_member_evaluates_no_passage_of_a_distinct_near_duplicate(corpus, tmp_path):
+    generator = random.Random(1)
+    for index in range(300):
+        text = " ".join(f"w{generator.randrange(9999)}" for _ in range(1000))
+        (tmp_path / "data" / f"{index}.txt").write_text(text)
+        (tmp_path / "data" / f"{index}-signed.txt").write_text(text + " Signed by both parties.")
+    corpus.scan_files(tmp_path / "data")
+    units = corpus.list_privacy_units("text", are_distinct=True).tolist()
+    trained_keys = {key for unit in units for key in corpus.list_group_passages("text", unit)}
+    assert trained_keys.intersection(corpus.list_passages(True))
+    evaluated_keys = set(corpus.list_passages(True, is_private=True))
+    assert evaluated_keys and not evaluated_keys & trained_keys
+    assert {key for keys in corpus.list_held_out_units("text", -1, is_private=True) for key in keys} == evaluated_keys
+
+
 def test_base_loss_does_not_depend_on_the_adapter_initialization(corpus):
     expected = run_adaptation(corpus)["base"]["contract_losses"]
     config = peft.PeftConfig.from_pretrained(corpus.directory / "adapter")

@@ -135,9 +135,11 @@ UPDATE contracts SET is_held_out = unit IN (SELECT unit FROM contracts GROUP BY 
     unit % {HELD_OUT_PERIOD} = 0) AND count(*) <= {MAXIMUM_HELD_OUT_GROUP_SIZE}) WHERE is_held_out IS NULL
 """
 # Private training ignores `is_held_out`. This selects the passages that it reads in neither a contract nor its drafts.
+# With `are_distinct`, it reads a near-duplicate by its own `group_key`, whatever its `unit`.
 PRIVATE_HELD_OUT_CONDITION = f"""group_key % {HELD_OUT_PERIOD} = 0 AND NOT EXISTS (
     SELECT 1 FROM samples AS copy CROSS JOIN contracts AS owner ON owner.id = copy.contract
-    WHERE copy.objective = samples.objective AND copy.key = samples.key AND owner.unit % {HELD_OUT_PERIOD})"""
+    WHERE copy.objective = samples.objective AND copy.key = samples.key
+        AND (owner.unit % {HELD_OUT_PERIOD} OR owner.group_key % {HELD_OUT_PERIOD}))"""
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = -65536;
