@@ -412,6 +412,22 @@ def test_print_margin_of_a_rendered_page_is_skipped(margin):
     assert extract_html_text(f"<style>{sheet}</style><p>kept").text == "kept"
 
 
+@pytest.mark.parametrize(
+    "sheet",
+    ["thead{page-break-inside:avoid!important}", "#total{display:table-footer-group;break-inside:avoid}"],
+)
+def test_unbreakable_header_and_footer_of_a_rendered_table_are_read_once(sheet):
+    rows = [f"Instalment {index}" for index in range(200)]
+    body = "".join(f"<tr><td>{row}" for row in rows)
+    table = f"<table style='clip-path:inset(0)'><thead><tr><th>Rent<tbody>{body}<tbody id=total><tr><td>Total</table>"
+    assert extract_html_text(f"<style>{sheet}</style>{table}").text.splitlines() == ["Rent", *rows, "Total"]
+
+
+def test_page_is_read_if_its_removed_style_has_an_escaped_control_character():
+    markup = r"<style id=guard>body{display:none} p{font-family:'\14'}</style><p>kept"
+    assert extract_html_text(f"{markup}<script>$('#guard').remove()</script>").text == "kept"
+
+
 def test_rendered_page_reports_possibly_garbled_text():
     markup = "<p style='clip-path:inset(0)'>The rent is due<p style='letter-spacing:1em'>SCHEDULE"
     assert list(extract_html_text(markup).omissions) == ["possibly garbled"]
@@ -461,3 +477,16 @@ def test_class_of_the_widest_breakpoint_decides(names, expected):
 def test_page_that_only_a_false_condition_shows_is_skipped():
     script = "if (sessionStorage.token) document.body.style.display = 'block'"
     assert not extract_html_text(f"<style>body{{display:none}}</style>secret<script>{script}</script>").text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no script runs, so a conditional removal counts")
+def test_paragraphs_are_read_if_a_script_removes_only_empty_ones():
+    script = "document.querySelectorAll('p').forEach(p => { if (!p.textContent) p.parentNode.removeChild(p) })"
+    assert "kept" in extract_html_text(f"<h1>Lease</h1><p>kept<script>{script}</script>").text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each printed page repeats a fixed pseudo-element")
+def test_fixed_generated_text_is_read_once():
+    style = "<style>body::after{content:'DRAFT';position:fixed;top:0;right:0}</style>"
+    markup = style + "".join(f"<p style='height:900px'>Clause {index}" for index in range(60))
+    assert extract_html_text(markup).text.count("DRAFT") <= 1

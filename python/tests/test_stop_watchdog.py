@@ -10,7 +10,7 @@ from test_blocked_mount import TIMEOUT_SECONDS
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="block_thread needs clone(2)")
 
 COMMAND = """
-import argparse, atexit, ctypes, os, pathlib, signal, time
+import argparse, atexit, ctypes, os, pathlib, signal, threading, time
 from sparsemerge.commands import scan, stop_watchdog
 from sparsemerge.commands.entry_point import run_entry_point
 from sparsemerge.documents import parallel_reading
@@ -39,6 +39,14 @@ def stop_command(clean_up):
         signal.raise_signal(signal.SIGTERM)
     finally:
         clean_up()
+
+def signal_other_thread():
+    # Any thread can receive a signal that was sent while the process was suspended.
+    threading.Timer(1, signal.raise_signal, [signal.SIGTERM]).start()
+    try:
+        os.read(0, 1)
+    finally:
+        print("complete")
 
 def signal_child():
     if not os.fork():
@@ -82,3 +90,9 @@ def test_slow_cleanup_and_signal_of_a_child_cause_no_early_exit(tmp_path, expres
     with start_command(tmp_path, expression) as process:
         assert process.stdout.readline() == "complete\n"
         assert process.wait(TIMEOUT_SECONDS) == exit_code
+
+
+def test_signal_that_another_thread_receives_causes_an_orderly_stop(tmp_path):
+    with start_command(tmp_path, "signal_other_thread()") as process:
+        assert process.stdout.readline() == "complete\n"
+        assert process.wait(TIMEOUT_SECONDS) == 130

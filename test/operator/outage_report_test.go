@@ -70,3 +70,12 @@ func TestFailedInitializationCanBeRepeated(t *testing.T) {
 	_, err := operator.OpenDirectory(directory)
 	require.NoError(t, err)
 }
+
+func TestInitializationKeepsALinkToAnUnmountedOperatorDirectory(t *testing.T) {
+	t.Parallel()
+	definition, directory := clustertest.CreateCluster(t, 1, 0).Operator.Cluster, t.TempDir()
+	linkPath := filepath.Join(directory, provision.OperatorDirectory)
+	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "unmounted"), linkPath))
+	require.ErrorContains(t, provision.CreateCluster(directory, definition), "already holds a cluster")
+	require.FileExists(t, linkPath)
+}

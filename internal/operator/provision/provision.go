@@ -74,7 +74,7 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 		return err
 	}
 	for _, name := range []string{authorityDirectory, OperatorDirectory} {
-		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
 			return fmt.Errorf("%q already holds a cluster; choose another directory, or run `sparsemerge cluster renew` after editing its %s",
 				directory, ClusterFile)
 		}

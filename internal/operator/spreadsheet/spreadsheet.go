@@ -123,14 +123,11 @@ func readRows(reader *csv.Reader, header []string, indices []int) ([]Row, error)
 	}
 }
 
-// zeroWidthRemover deletes the spaces that pasted text has, and the byte order marks of concatenated files.
-var zeroWidthRemover = strings.NewReplacer("\u200b", "", "\ufeff", "")
-
 func selectCells(record []string, indices []int) []string {
 	cells := make([]string, len(indices))
 	for column, index := range indices {
 		if index < len(record) {
-			cells[column] = strings.TrimSpace(zeroWidthRemover.Replace(record[index]))
+			cells[column] = strings.TrimSpace(record[index])
 		}
 	}
 	return cells

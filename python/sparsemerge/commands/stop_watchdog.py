@@ -31,11 +31,13 @@ def run_stop_watchdog(exit_code: int) -> Iterator[None]:
     That timeout outlasts the context, because Python's exit waits for child processes, which can block too.
     """
     _register_fork_hooks()
+    signal.signal(signal.SIGURG, lambda *_: None)  # An ignored signal would not interrupt a system call.
     read_descriptor, write_descriptor = os.pipe()
     os.set_blocking(read_descriptor, False)
     os.set_blocking(write_descriptor, False)
     previous_descriptor = signal.set_wakeup_fd(write_descriptor, warn_on_full_buffer=False)
-    threading.Thread(target=_poll_signals, args=(read_descriptor, exit_code), daemon=True).start()
+    main_thread_id = threading.get_ident()
+    threading.Thread(target=_poll_signals, args=(read_descriptor, main_thread_id, exit_code), daemon=True).start()
     try:
         yield
     finally:
@@ -52,7 +54,7 @@ def _register_fork_hooks() -> None:
     os.register_at_fork(before=block_signals, after_in_parent=unblock_signals, after_in_child=unblock_signals)
 
 
-def _poll_signals(read_descriptor: int, exit_code: int) -> None:
+def _poll_signals(read_descriptor: int, main_thread_id: int, exit_code: int) -> None:
     is_stopping, poll_count, call_count = False, 0, _handler_call_count
     with os.fdopen(read_descriptor, "rb", buffering=0) as pipe:
         while (signal_numbers := pipe.read()) != b"" or is_stopping:  # An empty pipe that is open returns None.
@@ -62,6 +64,8 @@ def _poll_signals(read_descriptor: int, exit_code: int) -> None:
             signal.pthread_sigmask(signal.SIG_SETMASK, signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS))
             previous_count, call_count = call_count, _handler_call_count
             poll_count = poll_count + 1 if is_stopping and call_count == previous_count else 0
+            if poll_count:  # A stop signal that another thread has received does not wake the main thread.
+                signal.pthread_kill(main_thread_id, signal.SIGURG)
             if poll_count > TIMEOUT_POLL_COUNT:
                 _exit_process(exit_code)
 

@@ -33,9 +33,8 @@ HIDDEN_ELEMENTS = (
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
 )
-# The width equals that of Chromium's window. A table's header or footer that may break is not repeated on each page.
+# The width equals that of Chromium's window.
 PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
-thead, tfoot { break-inside: auto !important }
 * { print-color-adjust: exact !important; font-variant-ligatures: none !important; transition: none !important;
     animation-duration: 0s !important; animation-delay: 0s !important }"""
 

@@ -146,7 +146,9 @@ def reveal_page(script_effects: ScriptEffects) -> None:
         if element.tag == "style" and effect.mechanism == "content":  # Its other rules still hide their text.
             rules = tinycss2.parse_stylesheet(element.text or "")
             sources = [rule.serialize() for rule in rules if rule.type != "error"]
-            element.text = "".join(source for source in sources if not PAGE_HIDING_RULE.match(source))
+            sheet = "".join(source for source in sources if not PAGE_HIDING_RULE.match(source))
+            # The parser has decoded the escapes of control characters, which lxml refuses.
+            element.text = re.sub(r"[\x01-\x08\x0b-\x1f]", lambda match: f"\\{ord(match[0]):x} ", sheet)
 
 
 def _has_unknown_screen_styles(root: HtmlElement) -> bool:

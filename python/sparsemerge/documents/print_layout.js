@@ -21,6 +21,8 @@ addEventListener("load", () => {
     }
     // A fixed element would be printed over the text of every page.
     if (style.position === "fixed") changes.push([element, { position: "relative" }]);
+    // A table's header or footer that may break is not repeated on each page.
+    if (/table-(header|footer)-group/.test(style.display)) changes.push([element, { "break-inside": "auto" }]);
     if (/auto|scroll/.test(style.overflow) && element.clientHeight && element.scrollHeight > element.clientHeight) {
       for (let box = element; box; box = box.parentElement) {
         changes.push([box, { overflow: "visible", height: "auto", "max-height": "none" }]);
