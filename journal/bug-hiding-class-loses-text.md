@@ -13,6 +13,8 @@ The renderer's timeout was 40 s.
 | Less often as a substring, without spaces | 19 | 29 | 28 |
 | Never as a substring | 15 | 25 | 24 |
 
+With all later corrections, the three figures are 39, 27 and 24.
+
 **The figure remains above that of 0.4.0.** These ten pages are the difference. The descriptions are model-labelled.
 
 | Page | Lost words | Class | Text |
