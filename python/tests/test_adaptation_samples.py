@@ -14,8 +14,9 @@ from sparsemerge.commands.adapt import create_parser
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import store_own_budget
-from sparsemerge.training import contract_adaptation
+from sparsemerge.training import contract_adaptation, contract_training
 from sparsemerge.training.language_model import ModelOptions
+from sparsemerge.training.settings import TrainerSettings
 
 
 @pytest.fixture
@@ -40,7 +41,9 @@ def run_adaptation(corpus):
     return contract_adaptation.adapt_to_corpus(*arguments, batch_size=1, evaluation_token_count=256, trains_alone=False)
 
 
-def test_private_member_evaluates_no_trained_passage(corpus, tmp_path):
+@pytest.fixture
+def trained_keys(corpus, tmp_path):
+    """Edits half of the contracts, and returns the passages that private training then reads."""
     for index in range(150):
         path = tmp_path / "data" / f"{index}.txt"
         path.write_text(path.read_text() + " Signed by both parties.")
@@ -48,12 +51,49 @@ def test_private_member_evaluates_no_trained_passage(corpus, tmp_path):
     units = corpus.list_privacy_units("text", False).tolist()
     trained_keys = {key for unit in units for key in corpus.list_group_passages("text", unit)}
     assert trained_keys.intersection(corpus.list_passages(True))
+    return trained_keys
+
+
+def test_private_member_evaluates_no_trained_passage(corpus, trained_keys):
     expected = set(corpus.list_passages(True)) - trained_keys
     store_own_budget(corpus.directory, Budget(8))
     with mock.patch.object(contract_adaptation, "_sample_examples", wraps=contract_adaptation._sample_examples) as spy:
         run_adaptation(corpus)
     assert {key for call in spy.call_args_list for keys in call.args[2] for key in keys} == expected
     assert set(corpus.list_passages(True, is_private=True)) == expected
+
+
+@pytest.mark.parametrize(
+    ("epsilon", "run_privacy", "ledger_status", "is_private"),
+    [
+        (None, None, None, False),
+        (8, None, None, True),
+        (None, {"epsilon": 8}, None, True),
+        (None, None, {"epsilon": 8}, True),
+    ],
+)
+def test_trainer_selects_private_held_out_passages(
+    corpus, trained_keys, epsilon, run_privacy, ledger_status, is_private
+):
+    member = mock.Mock(directory=corpus.directory)
+    member.get_run().privacy = run_privacy
+    member.get_status.return_value = {"privacy": ledger_status}
+    member.get_trainer_settings.return_value = TrainerSettings()
+    member.get_run().contract_count = 0
+    sample_examples = mock.Mock(side_effect=InterruptedError)  # The selection precedes the first round.
+    with (
+        mock.patch.multiple(
+            contract_training,
+            load_trainer=mock.Mock(return_value=(None, None)),
+            ExampleEncoder=mock.DEFAULT,
+            PositionCheckpoint=mock.DEFAULT,
+            _count_evaluation_tokens=lambda _: 10_000,
+            sample_examples=sample_examples,
+        ),
+        pytest.raises(InterruptedError),
+    ):
+        contract_training.train_on_corpus(member, member.get_run(), corpus, None, None, None, epsilon=epsilon)
+    assert bool(trained_keys.intersection(sample_examples.call_args.args[2])) != is_private
 
 
 def test_private_member_evaluates_no_passage_of_a_distinct_near_duplicate(corpus, tmp_path):

@@ -83,17 +83,25 @@ func (r *Run) hasSavedUpdates() bool {
 	return r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 }
 
+// countRunMembers counts a member whose suspension ends automatically as available.
+func (s *State) countRunMembers(run *Run) (availableCount, suspendedCount int) {
+	for _, member := range s.Members {
+		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
+			suspendedCount++
+		} else if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
+			availableCount++
+		}
+	}
+	return availableCount, suspendedCount
+}
+
 // checkMinimum compares the minimum_updates that settings give for the run's members with the present one.
 func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	if !s.HasFormat(ResultFormatVersion) || !run.hasSavedUpdates() {
 		return nil
 	}
-	memberCount := 0
-	for _, member := range s.Members {
-		if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
-			memberCount++
-		}
-	}
+	availableCount, suspendedCount := s.countRunMembers(run)
+	memberCount := availableCount + suspendedCount
 	_, previous := run.Settings.ComputeQuorum(memberCount)
 	switch _, next := settings.ComputeQuorum(memberCount); {
 	case next < previous && settings.MinimumUpdates == 0:
@@ -114,14 +122,7 @@ func (s *State) CheckReachableMinimum(id protocol.RunID, settings protocol.RunSe
 	if run == nil || run.ID != id || !run.hasSavedUpdates() {
 		return nil
 	}
-	availableCount, suspendedCount := 0, 0
-	for _, member := range s.Members {
-		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
-			suspendedCount++
-		} else if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
-			availableCount++
-		}
-	}
+	availableCount, suspendedCount := s.countRunMembers(run)
 	if _, previous := run.Settings.ComputeQuorum(availableCount + suspendedCount); suspendedCount > 0 && settings.MinimumUpdates > max(previous, availableCount) {
 		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members that are not suspended, because it cannot be lowered again",
 			settings.MinimumUpdates, availableCount)
