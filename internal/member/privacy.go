@@ -17,7 +17,7 @@ import (
 // The trainer writes the privacy ledger: see python/sparsemerge/privacy/ledger.py.
 const (
 	privacyLedgerFileName      = "privacy-ledger.json"
-	privacyLedgerFormatVersion = 3
+	privacyLedgerFormatVersion = 4
 )
 
 // Values of PrivacyStatus.BudgetSource. Format version 1 does not record the source, so its budget applies to every run.

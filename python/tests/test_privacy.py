@@ -155,3 +155,22 @@ def test_lower_budget_keeps_the_spent_epsilon(tmp_path, run_epsilon):
         spend_rounds(tmp_path, "a", [round_number], run_epsilon, own_epsilon=3)
         assert json.loads((tmp_path / FILE_NAME).read_text())["spent_epsilon"] == expected
         assert f"epsilon {expected:.3g} of 3 " in BudgetAccount(tmp_path, Run("a", "")).describe_budget()
+
+
+def test_higher_budget_does_not_inflate_the_spent_epsilon(tmp_path):
+    spent_epsilons = []
+    for own_epsilon in (5, 20):  # The run's budget sets the same noise for both.
+        (directory := tmp_path / str(own_epsilon)).mkdir()
+        spend_rounds(directory, "a", [1], own_epsilon=5)
+        spend_rounds(directory, "b", [1], run_epsilon=1, own_epsilon=own_epsilon)
+        spent_epsilons.append(Ledger.read_file(directory).spent_epsilon)
+    assert spent_epsilons[1] == spent_epsilons[0] < 5
+
+
+def test_restored_delta_restores_the_spent_epsilon(tmp_path):
+    spend_rounds(tmp_path, "a", [1], own_epsilon=8, rounds=100)
+    expected = Ledger.read_file(tmp_path).spent_epsilon
+    spend_rounds(tmp_path, "b", [1], run_epsilon=0.5)
+    store_own_budget(tmp_path, Budget(8, 1e-9))
+    store_own_budget(tmp_path, Budget(8, 1e-7))
+    assert Ledger.read_file(tmp_path).spent_epsilon == pytest.approx(expected, rel=0.01)

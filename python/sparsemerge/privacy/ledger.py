@@ -12,7 +12,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.budget import ORDERS, Budget, convert_to_epsilon
 
 FILE_NAME = "privacy-ledger.json"
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 
 def create_ledger_error(directory: Path, cause: str) -> SparsemergeError:
@@ -57,6 +57,7 @@ class Ledger:
             higher revision. It is a time in microseconds, so that it also increases after a restore.
         spent_epsilon: The result of compute_spent_epsilon at the last charge. The order of a later budget does not
             change it, because it can give a much weaker bound for the same releases.
+        earlier_orders: The orders of the member's earlier budgets, which still bound the spent epsilon.
     """
 
     budget: Budget
@@ -68,6 +69,7 @@ class Ledger:
     is_incomplete: bool = False
     budget_revision: int = 0
     spent_epsilon: float = 0
+    earlier_orders: list[float] = dataclasses.field(default_factory=list)
 
     @classmethod
     def read_file(cls, directory: Path) -> "Ledger | None":
@@ -99,10 +101,10 @@ class Ledger:
         return any(entry.step_count and len(entry.divergences) > 1 for entry in self.runs.values())
 
     def compute_spent_epsilon(self) -> float:
-        """Returns the epsilon of all releases so far, at the budget's delta and the best order that a budget uses."""
+        """Returns the epsilon of all releases so far, at the budget's delta and the best order of any budget."""
         if not any(entry.step_count for entry in self.runs.values()):
             return 0
-        orders = {self.order, *(entry.order for entry in self.runs.values())} - {0} or ORDERS
+        orders = {self.order, *self.earlier_orders, *(entry.order for entry in self.runs.values())} - {0} or ORDERS
         return min(convert_to_epsilon(self.sum_divergence(order), order, self.budget.delta) for order in orders)
 
     def write_file(self, directory: Path) -> None:
@@ -126,6 +128,7 @@ def store_own_budget(directory: Path, budget: Budget) -> None:
     if budget.delta != previous_budget.delta:
         ledger.spent_epsilon = ledger.compute_spent_epsilon()
     if ledger.first_schedule and budget != previous_budget:
+        ledger.earlier_orders = sorted({ledger.order, *ledger.earlier_orders} - {0})
         ledger.order = 0
     ledger.budget_revision = max(ledger.budget_revision + 1, time.time_ns() // 1000)
     ledger.write_file(directory)
