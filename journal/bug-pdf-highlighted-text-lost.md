@@ -6,4 +6,4 @@
 - **Fix:** A band that is no wave must be under 0.25 of the font size, measured at half of its contrast. An oblique segment is no candidate.
 - **Test:** `test_other_decorations_remove_nothing` and `test_clipped_hatching_is_not_rendered_and_removes_nothing` in `test_pdf_decorations.py`
 - **Cost:** Text under a gradient's band of 0.25 of the font size or more is read, even if it is meant as a strike.
-  The limit of 0.45 was the attempt to omit such text, and it lost these highlights. `test_text_under_a_thick_gradient_strike_is_skipped` is expected to fail.
+  The limit of 0.45 was the attempt to omit such text, and it lost these highlights. A [later fix](bug-pdf-thick-gradient-strike-read.md) also tests the color and the elevation.

@@ -179,7 +179,36 @@ def test_transparent_image_of_text_before_a_stamp_is_a_scan():
     assert "scanned" in extract_pdf_text(print_with_chromium(markup)).omissions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a band of that height counts as a highlight")
+def format_band(color, top_percent=40, bottom_percent=70):
+    stops = f"transparent {top_percent}%,{color} {top_percent}%,{color} {bottom_percent}%,transparent {bottom_percent}%"
+    return f"background:linear-gradient({stops})"
+
+
 def test_text_under_a_thick_gradient_strike_is_skipped():
     style = "background:linear-gradient(transparent 40%,red 40%,red 70%,transparent 70%)"
     assert_struck_text_is_skipped(print_redline(style))
+
+
+@pytest.mark.parametrize(
+    ("paragraph_style", "band_style", "is_struck"),
+    [
+        ("color:#333", format_band("blue"), True),
+        ("color:white;background:black", format_band("white"), True),
+        ("color:white;background:black", format_band("navy"), False),
+        ("color:black", format_band("yellow"), False),
+        ("color:#555", format_band("lime"), False),
+        ("color:black", format_band("red", 50, 85), False),
+        pytest.param(
+            "color:black",
+            format_band("red", 45, 80),
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a highlight also reaches the baseline"),
+        ),
+    ],
+)
+def test_contrast_and_elevation_distinguish_a_strike_from_a_highlight(paragraph_style, band_style, is_struck):
+    markup = f'<p style="{paragraph_style}">Rent <span style="{band_style}">is not</span> due'
+    text = extract_pdf_text(
+        print_with_chromium(f'<body style="font:16px Arial;print-color-adjust:exact">{markup}')
+    ).text
+    assert text == ("Rent due" if is_struck else "Rent is not due")

@@ -56,8 +56,14 @@ FONT_SIZE_PIXELS = 40
 # A rendered rule has ink in this share of its columns. A wave crosses its center line this often, unlike a
 # radical sign. A pattern can be cut off after its first crossing.
 MINIMUM_INKED_SHARE, MINIMUM_WAVE_CROSSING_COUNT = 0.3, 4
-# A rendered band that is higher and is no wave is a highlight, a shading or a hatch line.
+# A rendered band that is higher and is no wave is a highlight, a shading or a hatch line, unless it obscures text.
 MAXIMUM_BAND_PIXELS = FONT_SIZE_PIXELS / 4
+# In units of the font size. A band with a lower bottom edge reaches the baseline, as a highlight does.
+MINIMUM_BAND_ELEVATION = 0.05
+# The weights of red, green and blue in ITU-R BT.601.
+LUMA_WEIGHTS = numpy.array([0.299, 0.587, 0.114])
+# In levels of luma, of 255, between a highlight and its background.
+MAXIMUM_HIGHLIGHT_CONTRAST = 128
 # In points. The last dot of a rule can extend this far beyond its text, because it is rounded to pixels.
 MAXIMUM_DOT_OVERHANG = 0.75
 
@@ -66,7 +72,8 @@ class Rule(NamedTuple):
     """A line in the direction of the text, in points. Annotations follow the last object in `object_index`.
 
     `dash_gap` is the gap before the last dot or dash, or 0 if the rule is solid. `is_joined` is true if it
-    has several parts, and `is_rendered` if it was measured in a rendering.
+    has several parts, and `is_rendered` if it was measured in a rendering. `is_band` is true if it is as high as a
+    highlight.
     """
 
     left: float
@@ -77,6 +84,7 @@ class Rule(NamedTuple):
     dash_gap: float = 0
     is_joined: bool = False
     is_rendered: bool = False
+    is_band: bool = False
 
 
 def select_struck_glyphs(page: PdfPage, objects: PageObjects, text: PageText, strokes: list[ndarray]) -> ndarray:
@@ -246,8 +254,29 @@ def _list_rendered_rules(page: PdfPage, objects: PageObjects, text: PageText) ->
         call_for_each(raw.FPDFPageObj_SetIsActive, [objects.handles[index]], [False])
         if rule := _measure_rule(pixels, area, size, index, is_pattern[index]):
             rules.append(rule)
+    call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, (~objects.is_text).tolist())
+    rules = [rule for rule in rules if not rule.is_band or _obscures_text(page, text, rule, strike_zones)]
     call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, itertools.repeat(True))
     return rules
+
+
+def _obscures_text(page: PdfPage, text: PageText, band: Rule, strike_zones: ndarray) -> bool:
+    """Reports whether `band` is above the baseline, and its luma is closer to the text's than to the background's.
+
+    The text objects of `page` must be inactive. `strike_zones` has a box for each of `text.glyph_indices`.
+    """
+    if not (is_crossed := has_overlap(strike_zones, (band.left, band.middle, band.right, band.middle))).any():
+        return False
+    baseline, size = (float(numpy.median(values[is_crossed])) for values in text.font_metrics)
+    if band.middle - band.height / 2 < baseline + MINIMUM_BAND_ELEVATION * size or size <= band.height:
+        return False
+    area = numpy.array([band.left, band.middle, band.right, band.middle + band.height])
+    pixels = _render_area(page, area, text.direction, FONT_SIZE_PIXELS / size)[[0, -1]]
+    lumas = 255 - (255 - pixels[..., 2::-1]) @ LUMA_WEIGHTS * pixels[..., 3] / 255
+    background_luma, band_luma = numpy.median(lumas, axis=1)
+    colors = read_for_each(raw.FPDFText_GetFillColor, "u4", 4, *text.create_arguments(text.glyph_indices[is_crossed]))
+    text_contrast = abs(band_luma - numpy.median(colors[:, :3] @ LUMA_WEIGHTS))
+    return bool(abs(band_luma - background_luma) > max(MAXIMUM_HIGHLIGHT_CONTRAST, text_contrast))
 
 
 def _is_diagonal_line(objects: PageObjects, index: int) -> bool:
@@ -313,12 +342,14 @@ def _measure_rule(pixels: ndarray, area: ndarray, font_size: float, object_index
     # Only the center of a smooth gradient has the contrast of ink.
     row_contrasts = numpy.median(contrasts[:, columns], axis=1)
     height = max(0 if is_pattern else numpy.ptp(rows), (row_contrasts > row_contrasts[rows].max() / 2).sum() - 1)
-    if not is_wave and crossing_count < MINIMUM_WAVE_CROSSING_COUNT and height >= MAXIMUM_BAND_PIXELS:
-        return None
+    is_band = not is_wave and crossing_count < MINIMUM_WAVE_CROSSING_COUNT and height >= MAXIMUM_BAND_PIXELS
+    if is_band and (height > thickness or numpy.ptp(row_contrasts[rows[0] + 1 : rows[-1]]) >= MINIMUM_CONTRAST):
+        return None  # The band is oblique, or has no uniform color.
     if thickness >= min(maximum_height, numpy.ptp(columns)):
         return None
     left, right = area[0] + columns[0] / scale, area[0] + (columns[-1] + 1) / scale
-    return Rule(left, right, area[3] - middle / scale, thickness / scale, object_index, is_rendered=True)
+    rule = Rule(left, right, area[3] - middle / scale, thickness / scale, object_index)
+    return rule._replace(is_rendered=True, is_band=is_band)
 
 
 def _has_glyph_between(text: PageText, first: Rule, second: Rule) -> bool:
