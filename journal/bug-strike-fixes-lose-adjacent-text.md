@@ -7,6 +7,6 @@ An RTF paragraph loses its number if only deleted text lies between it and a pag
 
 **Cause.** An overlapped glyph counts as [struck](bug-pdf-decorative-strikes-read.md), and the number seems to have no remaining text.
 
-**Decision.** No fix was attempted. Undoing either change would read deleted text again, which is worse.
+**Decision.** The PDF case is [partly fixed](bug-pdf-word-start-after-dashes-lost.md). No other fix was attempted. Undoing either change would read deleted text again, which is worse.
 
 **Tests.** `test_word_is_read_if_a_dash_overlaps_its_start` and `test_label_is_read_before_deleted_text_and_a_page_break` are expected to fail.

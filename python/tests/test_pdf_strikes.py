@@ -279,3 +279,15 @@ def test_word_is_read_if_a_dash_overlaps_its_start():
     dashes = "".join(f"{left} 743 3 0.6 re f " for left in range(120, 156, 5))
     operators = draw_lines("Rent") + draw_lines("secret", left=120) + draw_lines("is due", left=156) + dashes
     assert extract_pdf_text(create_pdf(operators)).text == "Rent is due"
+
+
+def test_word_is_read_if_an_earlier_dash_overlaps_its_start():
+    dashes = "".join(draw_rule(left, left + 3) for left in range(120, 156, 5))
+    operators = draw_lines("Rent") + SECRET + dashes + draw_lines("is due", left=156)
+    assert extract_pdf_text(create_pdf(operators)).text == "Rent is due"
+
+
+def test_struck_first_letter_in_the_gap_after_the_last_dash_is_skipped():
+    dashes = "".join(draw_rule(left, left + 2) for left in range(120, 141, 5))
+    operators = "50 Tz " + SECRET + draw_lines("atypical", left=141) + dashes
+    assert extract_pdf_text(create_pdf(KEPT_LINE + operators)).text == "Rent\ntypical"

@@ -117,6 +117,7 @@ def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rul
     lower_limits = baselines + MINIMUM_STRIKE_ELEVATION * sizes
     # A large operator or bracket of a formula hangs from its baseline, which can be just below a fraction bar.
     is_above_baseline = boxes[:, 3] > baselines + MINIMUM_GLYPH_ELEVATION * sizes
+    is_confirmed = numpy.zeros_like(is_struck)
     for rule in rules:
         is_annotation = rule.object_index == len(objects.handles)
         upper_limits = baselines + (MAXIMUM_ANNOTATION_ELEVATION if is_annotation else MAXIMUM_STRIKE_ELEVATION) * sizes
@@ -148,8 +149,20 @@ def _select_crossed_glyphs(objects: PageObjects, text: PageText, rules: list[Rul
             rule.object_index, owners[0]
         )
         if is_annotation or _fits_text(rule, line_boxes, owners, is_clipped, upright_boxes):
-            is_struck |= is_crossed | (is_in_line & ((baselines < rule.middle) | (sizes < MAXIMUM_SCRIPT_SIZE * size)))
+            is_crossed |= is_in_line & ((baselines < rule.middle) | (sizes < MAXIMUM_SCRIPT_SIZE * size))
+            is_struck |= is_crossed
+            # A rule that is drawn between two text objects belongs to the first one.
+            is_next_text = (centers > rule.right) & (find_owners() > rule.object_index)
+            is_confirmed |= is_crossed & ~(is_next_text & (owners.min() < rule.object_index))
+    if (is_unconfirmed := is_struck & ~is_confirmed).any():
+        is_struck &= ~(is_unconfirmed & _select_glyphs_before_unstruck_text(text, find_owners(), is_struck))
     return is_struck
+
+
+def _select_glyphs_before_unstruck_text(text: PageText, owners: ndarray, is_struck: ndarray) -> ndarray:
+    """Reports which glyphs precede an unstruck letter or digit of the same word and the same object in `owners`."""
+    is_continuation = ~text.is_boundary[:-1] & text.is_alphanumeric & ~is_struck
+    return numpy.append(is_continuation[1:] & (owners[1:] == owners[:-1]), False)
 
 
 def _fits_text(rule: Rule, text_boxes: ndarray, owners: ndarray, is_clipped: bool, upright_boxes: ndarray) -> bool:
