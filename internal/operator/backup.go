@@ -216,6 +216,9 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 		}
 		backup.KeyRecords.AddRecords(records)
 	}
+	if err := o.commitStoredRevocations(ctx); err != nil {
+		return RestoreSummary{}, fmt.Errorf("nothing was restored, because the revocations of the cluster directory are not committed: %w", err)
+	}
 	recordPath, commandCount := o.newRecordPath(), backup.CommandCount
 	ctx = client.WithCommandObserver(ctx, func(number uint64) { // The next restore must continue above this one's count.
 		commandCount = max(commandCount, number)

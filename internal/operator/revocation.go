@@ -21,6 +21,24 @@ func (o *Operator) signRevocations(revocations protocol.Revocations) error {
 	return o.Credentials.AddSignedRevocations(signed)
 }
 
+// commitStoredRevocations repeats the revocations of the cluster directory, because reinstalled coordinators may have none.
+func (o *Operator) commitStoredRevocations(ctx context.Context) error {
+	stored, err := provision.ReadRevocations(o.Directory, o.Cluster)
+	if err != nil || len(stored) == 0 {
+		return err
+	}
+	revocations := protocol.Revocations{}
+	for name, cutoff := range stored {
+		if cutoff.Equal(identity.PermanentCutoff) { // The cluster refuses a future cutoff. A former coordinator gets no later certificate.
+			if cutoff, err = provision.GetNextValidityStart(o.Directory); err != nil {
+				return err
+			}
+		}
+		revocations[name] = cutoff
+	}
+	return o.Client.AddRevocations(ctx, revocations)
+}
+
 // fetchRevocations returns the committed revocations, but only after a majority of the coordinators has answered. One of those
 // then has reported every revoked coordinator, which could otherwise supply false revocations for permanent storage.
 func (o *Operator) fetchRevocations(ctx context.Context) (_ protocol.Revocations, isKnown bool) {

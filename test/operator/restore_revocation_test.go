@@ -1,0 +1,38 @@
+package operator_test
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/identity"
+)
+
+func TestRestoreRepeatsTheRevocationsThatOnlyTheOperatorHas(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 1)
+	c.runCommand("cluster", "backup", "backup")
+	revoked := c.copyCredentials("monitor")
+	c.runCommand("cluster", "revoke", "monitor")
+	c.runCommand("cluster", "remove-aggregator", "1")
+	replaced := protocol.Revocations{"coordinator-9": identity.PermanentCutoff}
+	require.NoError(t, identity.StoreRevocations(c.getPath("cluster", provision.OperatorDirectory), replaced))
+	for _, node := range c.cluster.ListNodes() {
+		node.KillProcess()
+		require.NoError(t, os.RemoveAll(node.Directory))
+	}
+	c.runCommand("cluster", "renew")
+	require.NoError(t, c.cluster.ReloadDefinition())
+	clustertest.StartNodes(t, c.cluster)
+
+	c.runCommand("cluster", "restore", "backup")
+	revocations := runJSON[protocol.Revocations](c.shell, "cluster", "revocations")
+	require.Equal(t, []string{"aggregator-1", "coordinator-9", "monitor"}, slices.Sorted(maps.Keys(revocations)))
+	c.waitUntilRefused(revoked, c.cluster.Coordinators)
+}
