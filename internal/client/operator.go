@@ -96,6 +96,7 @@ func (c *Client) OpenBackup(ctx context.Context) (backup protocol.Backup, source
 	const sourceAttemptLimit = 5 // The stall timeouts add up to a minute.
 	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		source = c.SelectReplica(address, sourceAttemptLimit)
+		source.config.OnFailure = c.reportFailure // The next call must not select a replica that cannot serve its blobs.
 		return c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteBackup), func(content []byte) error { return json.Unmarshal(content, &backup) })
 	})
 	return backup, source, err
