@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/durable"
@@ -78,6 +79,11 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 			return fmt.Errorf("%q already holds a cluster; choose another directory, or run `sparsemerge cluster renew` after editing its %s",
 				directory, ClusterFile)
 		}
+	}
+	// The file may be that of another cluster with a replaced coordinator. A cluster of joining coordinators never forms.
+	cluster.Coordinators = slices.Clone(cluster.Coordinators)
+	for index := range cluster.Coordinators {
+		cluster.Coordinators[index].Join, cluster.Coordinators[index].PreviousAddress = false, ""
 	}
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
