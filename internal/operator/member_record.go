@@ -114,8 +114,11 @@ func writeRecord(path string, record memberRecord) error {
 // readRecords returns the records, oldest first.
 func (o *Operator) readRecords() (records []memberRecord, _ error) {
 	directory := filepath.Join(o.Directory, memberRecordDirectory)
+	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) { // A link to an unmounted volume is an error.
+		return nil, nil
+	}
 	files, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return nil, err
 	}
 	for _, file := range files {
