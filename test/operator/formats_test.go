@@ -147,6 +147,7 @@ func (s shell) startStoredCoordinator() {
 	s.provisionBehindProxy(definition)
 	if _, err := os.Stat(s.getPath(testAuthority)); err == nil { // From 0.5.0 on, the log and the backup name their authority.
 		require.NoError(s.t, os.RemoveAll(s.getPath(authorityPath)))
+		require.NoError(s.t, os.RemoveAll(s.getPath("cluster", provision.OperatorDirectory))) // It is from the replaced authority.
 		require.NoError(s.t, os.Rename(s.getPath(testAuthority), s.getPath(authorityPath)))
 	} else {
 		s.writeFile(signingKeyPath, s.readFile(testSigningKey))

@@ -97,6 +97,13 @@ func LoadAuthority(directory string) (*Authority, error) {
 	return &Authority{certificate: certificate, key: key, signingKey: signingKey}, nil
 }
 
+// IsForeignDirectory reports whether directory has the AuthorityFile of another authority. It is false for a missing or
+// damaged file, which a renewal must be able to replace.
+func (a *Authority) IsForeignDirectory(directory string) bool {
+	certificate, err := readPEM[*x509.Certificate](filepath.Join(directory, AuthorityFile), x509.ParseCertificate)
+	return err == nil && !certificate.Equal(a.certificate)
+}
+
 // IssueIdentity returns a new key and certificate for subject, in the form of an IdentityFile.
 func (a *Authority) IssueIdentity(subject Subject) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
