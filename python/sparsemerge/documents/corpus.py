@@ -43,7 +43,7 @@ from sparsemerge.errors import SparsemergeError
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 # The first version with the tables of SCHEMA. An earlier corpus is rebuilt, and so loses its held-out split.
 SCHEMA_VERSION = 6
 PASSAGE_LENGTH = 4000
