@@ -485,8 +485,30 @@ def test_paragraphs_are_read_if_a_script_removes_only_empty_ones():
     assert "kept" in extract_html_text(f"<h1>Lease</h1><p>kept<script>{script}</script>").text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each printed page repeats a fixed pseudo-element")
-def test_fixed_generated_text_is_read_once():
-    style = "<style>body::after{content:'DRAFT';position:fixed;top:0;right:0}</style>"
-    markup = style + "".join(f"<p style='height:900px'>Clause {index}" for index in range(60))
-    assert extract_html_text(markup).text.count("DRAFT") <= 1
+WATERMARK_STYLE = "content:'DRAFT';position:fixed;top:0;right:0"
+
+
+@pytest.mark.parametrize(
+    "sheet",
+    [
+        f"body::after{{{WATERMARK_STYLE}}} p{{height:900px}}",
+        f"body::before{{{WATERMARK_STYLE};text-shadow:2px 2px gray}} p{{page-break-after:always}}",
+        pytest.param(
+            f"body::after{{{WATERMARK_STYLE};content:'*** DRAFT ***'}} p{{height:900px}}",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeated characters can be a strike"),
+        ),
+    ],
+)
+def test_fixed_generated_text_is_not_repeated(sheet):
+    clauses = [f"Clause {index}" for index in range(10)]
+    assert extract_html_text("<p>".join([f"<style>{sheet}</style>", *clauses])).text.splitlines() == clauses
+
+
+def test_fixed_generated_text_of_a_single_printed_page_is_read():
+    markup = f"<style>body::after{{{WATERMARK_STYLE}}}</style><p>Rent"
+    assert sorted(extract_html_text(markup).text.split()) == ["DRAFT", "Rent"]
+
+
+def test_background_of_fixed_generated_text_covers_each_printed_page():
+    sheet = f"body::after{{{WATERMARK_STYLE};inset:0;background:currentColor}} p{{height:900px}}"
+    assert not extract_html_text(f"<style>{sheet}</style>" + "<p>secret" * 5).text

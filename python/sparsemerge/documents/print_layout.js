@@ -1,5 +1,9 @@
 // Makes Chromium print a page as it appears on a screen, including the text that a reader reaches by scrolling.
 
+const PAGE_HEIGHT_PIXELS = 1600; // As in PRINT_STYLE of html.py.
+// Generated text with a word and without three equal characters in sequence, which can cover or strike other text.
+const WATERMARK_PATTERN = /^(?!.*(\S)\1\1).*(\p{L})\s*(?!\2)\p{L}/u;
+
 // Replaces each media query by its result on the screen, and empties the headers and footers of `@page`.
 function freezeMediaQueries(rule) {
   if (rule.media) rule.media.mediaText = matchMedia(rule.media.mediaText).matches ? "all" : "not all";
@@ -9,6 +13,29 @@ function freezeMediaQueries(rule) {
   } catch {
     // The rules of a blocked style sheet cannot be read.
   }
+}
+
+// Each printed page repeats a fixed pseudo-element, so its text is omitted like a running header.
+// Its box keeps its position and background, which can cover other text.
+function omitFixedGeneratedText(elements) {
+  const sheet = new CSSStyleSheet();
+  for (const name of ["before", "after"]) {
+    const attribute = `data-sparsemerge-fixed-${name}`;
+    const owners = elements.filter((element) => {
+      const style = getComputedStyle(element, `::${name}`);
+      return style.position === "fixed" && WATERMARK_PATTERN.test(style.content);
+    });
+    for (const owner of owners) owner.setAttribute(attribute, "");
+    // An important declaration in a layer overrides those outside layers, regardless of specificity.
+    sheet.insertRule(`@layer { [${attribute}]::${name} { -webkit-text-fill-color: transparent !important;
+      -webkit-text-stroke-color: transparent !important; text-shadow: none !important } }`);
+  }
+  document.adoptedStyleSheets = [sheet];
+}
+
+function hasPageBreak(element) {
+  const style = getComputedStyle(element);
+  return [style.breakBefore, style.breakAfter].includes("page");
 }
 
 addEventListener("load", () => {
@@ -32,4 +59,7 @@ addEventListener("load", () => {
   for (const [element, values] of changes) {
     for (const name in values) element.style.setProperty(name, values[name], "important");
   }
+  const elements = [...document.querySelectorAll("*")];
+  const { scrollHeight } = document.scrollingElement ?? document.documentElement;
+  if (scrollHeight > PAGE_HEIGHT_PIXELS || elements.some(hasPageBreak)) omitFixedGeneratedText(elements);
 });
