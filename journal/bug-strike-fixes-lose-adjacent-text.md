@@ -9,4 +9,4 @@ An RTF paragraph loses its number if only deleted text lies between it and a pag
 
 **Decision.** The PDF case is [partly fixed](bug-pdf-word-start-after-dashes-lost.md). No other fix was attempted. Undoing either change would read deleted text again, which is worse.
 
-**Tests.** `test_word_is_read_if_a_dash_overlaps_its_start` and `test_label_is_read_before_deleted_text_and_a_page_break` are expected to fail.
+**Tests.** `test_word_is_read_if_a_dash_overlaps_its_start` is expected to fail. The RTF number was [fixed later](bug-rtf-label-lost-at-page-break.md).

@@ -46,7 +46,33 @@ def test_numbered_paragraph_inherits_no_properties_of_the_preceding_one(precedin
     assert sorted(filter(None, text.splitlines())) == ["1.\tRent is due", "End", "Lease", "Title"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion ends the paragraph at the page break")
-def test_label_is_read_before_deleted_text_and_a_page_break():
-    content = rb"{\rtf1\pard %s\ls1{\deleted secret}\page Rent\par}" % (LABEL % 1)
+@pytest.mark.parametrize("separator", [rb"\page ", rb"\column ", rb"{\deleted\page}"])
+@pytest.mark.parametrize("deletion", [rb"{\deleted secret}", rb"{\strike secret}"])
+def test_label_is_read_before_deleted_text_and_a_page_break(deletion, separator):
+    template = rb"{\rtf1\pard %s\ls1%s%sRent\par}"
+    extraction = extract_office_text(template % (LABEL % 1, deletion, separator))
+    assert extraction.text == "1.\tRent"
+    assert extraction == extract_office_text(template % (LABEL % 1, deletion, b""))
+
+
+@pytest.mark.parametrize(
+    "separator",
+    [
+        rb"\par\page",
+        rb"\page\par",
+        rb"{\deleted\page\par}\pard",
+        rb"\page{\strike secret}\par",
+        rb"{\strike \\page}\par\page",
+        rb"\page\par\pard\pvpg\posx2000\posy6000\absw3000",
+    ],
+)
+def test_deleted_label_is_skipped_if_the_text_after_a_page_break_is_another_paragraph(separator):
+    content = rb"{\rtf1\pard Lease\par%s\ls1{\deleted secret}%s Rent\par}" % (LABEL % 1, separator)
+    assert extract_office_text(content).text == "Lease\nRent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text after the break may be another paragraph's")
+@pytest.mark.parametrize("remainder", [rb"\page\page Rent", rb"\page Rent{\deleted\par}", rb"\page Rent\sect"])
+def test_label_is_read_before_two_page_breaks_or_without_a_paragraph_mark(remainder):
+    content = rb"{\rtf1\pard %s\ls1{\deleted secret}%s\par}" % (LABEL % 1, remainder)
     assert "1." in extract_office_text(content).text

@@ -21,6 +21,14 @@ LABEL_PREFIX = re.compile(rb"\{\s*(?:\\(?!(?:%s)(?![a-z]))[a-zA-Z]+(?:-?\d+)?\s*
 PARAGRAPH_END_OR_DELETION = re.compile(rb"\\(?:par|cell|nestcell|listtext|(deleted|mvf))(?![a-z0])|\Z")
 # The name of the bookmark around a label. It has the suffix if the label's paragraph has a tracked deletion.
 LABEL_BOOKMARK, DELETION_SUFFIX = "SparsemergeLabel", "Deletion"
+LABEL_NAME = re.compile(rf"{LABEL_BOOKMARK}\w+".encode())
+# The name ends with this suffix if the paragraph has a page or column break, at which LibreOffice splits it.
+BREAK_SUFFIX = "Break"
+# It replaces a deleted paragraph mark until the names of the bookmarks are complete.
+DELETED_MARK = rb"\sparsemergedeletedmark "
+PARAGRAPH_END_OR_BREAK = re.compile(
+    rb"\\(?:[\\\r\n]|(?:page|column|par|sect|cell|nestcell|listtext)(?![a-z]))|" + re.escape(DELETED_MARK)
+)
 # LibreOffice's conversion time grows at least quadratically with the number of bookmarks.
 MAXIMUM_BOOKMARK_COUNT = 5000
 # LibreOffice draws these shapes in front of the text. Group 1 is the color of the fill.
@@ -37,6 +45,7 @@ def prepare_rtf(content: bytes) -> bytes:
     content = LABEL_GROUP.sub(lambda label: _add_label_bookmark(label, has_changes), content, MAXIMUM_BOOKMARK_COUNT)
     if has_changes:
         content = b"".join(_accept_changes(content))
+    content = LABEL_NAME.sub(_add_break_suffix, content).replace(DELETED_MARK, b"")
     if rb"\listtext" in content:
         content = LIST_WORD.sub(b"{}", content)
     # LibreOffice keeps an unknown field, but turns each kind of AUTONUM into SEQ AutoNr.
@@ -60,6 +69,17 @@ def _add_label_bookmark(label: re.Match[bytes], has_changes: bool) -> bytes:
         name = rb"\deleted0\mvf0 " + name
     prefix = next(LABEL_PREFIX.finditer(label[0]))[0]
     return rb"%s{\*\bkmkstart %s}%s{\*\bkmkend %s}}" % (prefix, name, label[0][len(prefix) : -1], name)
+
+
+def _add_break_suffix(name: re.Match[bytes]) -> bytes:
+    """Adds no suffix if the paragraph mark is deleted, because the next paragraph's text then follows the break."""
+    suffix = b""
+    for token in PARAGRAPH_END_OR_BREAK.finditer(name.string, name.end()):
+        if token[0] in (rb"\page", rb"\column"):
+            suffix = BREAK_SUFFIX.encode()
+        elif token[0] != rb"\\":
+            return name[0] + suffix if token[0] == rb"\par" else name[0]
+    return name[0]
 
 
 def _replace_solid_shading(content: bytes, color_count: int) -> bytes:
@@ -128,3 +148,5 @@ def _accept_changes(content: bytes) -> Iterator[bytes]:
         if not is_dropped:
             # The token that ended a control word may be dropped.
             yield token + b" " if word and word != b"bin" and not token.endswith(b" ") else token
+        elif word == b"par" or token in (b"\\\r", b"\\\n"):
+            yield DELETED_MARK

@@ -9,7 +9,7 @@ from lxml import etree
 
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, parse_opaque_color
 from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
-from sparsemerge.documents.rtf import DELETION_SUFFIX, LABEL_BOOKMARK
+from sparsemerge.documents.rtf import BREAK_SUFFIX, DELETION_SUFFIX, LABEL_BOOKMARK
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
 from sparsemerge.documents.word_layout import CONTAINERS, DrawnParagraph, Layout
 from sparsemerge.documents.word_numbering import Numbering
@@ -57,6 +57,7 @@ LABEL_STARTS = compile_xpath(
     f"w:bookmarkStart[starts-with(@w:name, '{LABEL_BOOKMARK}')][@w:id = following-sibling::w:bookmarkEnd/@w:id]"
 )
 BOOKMARK_END = compile_xpath("following-sibling::w:bookmarkEnd[@w:id = $bookmark_id]")
+HAS_PAGE_BREAK = compile_xpath("boolean(w:br[@w:type = 'page' or @w:type = 'column'])")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 
@@ -89,6 +90,8 @@ class WordReader:
         self._has_balanced_fields = functools.cache(_has_balanced_fields)
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
+        # Maps the part of an RTF paragraph after a page break to the label that was omitted before the break.
+        self._pending_labels: dict[etree._Element, str] = {}
         self._omitted_runs: list[str] = []
         self._drawn_paragraphs: list[DrawnParagraph] = [[]]
 
@@ -221,6 +224,10 @@ class WordReader:
         """An RTF paragraph has text before a stored label, or several labels, if paragraph marks were deleted."""
         bounds = [*map(paragraph.index, LABEL_STARTS(paragraph)), len(paragraph)]
         text = self._read_elements(paragraph[: bounds[0]], properties)
+        # Only the first line counts, because LibreOffice anchors the frame of the next paragraph in this one.
+        if (label := self._pending_labels.pop(paragraph, "")) and text.partition("\n")[0].strip():
+            self._hidden_count -= len(label.strip())
+            text = label + text
         for start, end in itertools.pairwise(bounds):
             text += self._read_labeled_runs(paragraph[start:end], properties)
         return text
@@ -236,6 +243,8 @@ class WordReader:
         if text.strip() or not (has_hidden_text or DELETION_SUFFIX in elements[0].get(f"{W}name")):
             return label + text
         self._hidden_count += len(label.strip())
+        if elements[0].get(f"{W}name").endswith(BREAK_SUFFIX) and any(map(HAS_PAGE_BREAK, elements)):
+            self._pending_labels[elements[0].getparent().getnext()] = label
         return ""
 
     def _filter_text(self, text: str, properties: Properties) -> str:
