@@ -1,7 +1,10 @@
-# Large invisible text behind other text can be read (open)
+# Large invisible text behind other text was read
 
 - **Found by:** the developer of the [watermark fix](bug-html-fixed-watermark-repeated.md), on generated pages. It is older than that fix.
 - **Symptom:** A transparent, illegible or covered word of 120 pixels behind the body text of a web page is read, in 7 of 14 pages with such a watermark, mostly dark ones. At 16 pixels, none of 14 was read.
-- **Probable cause:** `pdf_visibility.py` renders overlapping glyphs separately only if their centers are within `MAXIMUM_OVERLAP_DISTANCE`. The pixels of the body text then count for the large glyph.
-- **Decision:** No fix was attempted.
-- **Test:** `test_large_transparent_text_behind_other_text_is_skipped` is expected to fail.
+- **Cause:** `pdf_visibility.py` rendered overlapping glyphs separately only if their centers were within 10 points. The pixels of the body text then counted for the large glyph.
+- **Fix:** Each glyph's size is its search radius.
+- **Failed:** The first version raised an error for a page without a tested glyph, in 12 public files. An existing test also showed it.
+- **Measured:** Of 1,934 public PDFs, 550 word-processor files and 330 web pages, one changed: a logo of overlapping letters loses 18 of them instead of 15, with a report.
+  The public PDFs took 161 CPU seconds instead of 135, in one run each under unequal load.
+- **Test:** `test_large_transparent_text_behind_other_text_is_skipped`.

@@ -514,9 +514,6 @@ def test_background_of_fixed_generated_text_covers_each_printed_page():
     assert not extract_html_text(f"<style>{sheet}</style>" + "<p>secret" * 5).text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a large glyph that overlaps other text counts as visible"
-)
 def test_large_transparent_text_behind_other_text_is_skipped():
     style = "position:absolute;top:300px;left:400px;font-size:120px;color:transparent;z-index:-1"
     markup = f"<!doctype html><style>html{{background:#111;color:white}}</style><div style='{style}'>SECRET</div>"

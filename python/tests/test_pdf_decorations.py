@@ -127,7 +127,6 @@ def test_other_overprinted_characters_are_read(operators, expected):
     assert expected in extract_pdf_text(create_pdf(operators)).text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the thickness of the wave exceeds MAXIMUM_RULE_SHARE")
 def test_small_text_under_a_thick_wave_is_skipped():
     markup = '<body style="font:10px Arial">Rent <span style="text-decoration:line-through wavy 3px">secret</span> due'
     assert extract_pdf_text(print_with_chromium(markup)).text == "Rent due"

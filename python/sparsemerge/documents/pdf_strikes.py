@@ -56,6 +56,8 @@ FONT_SIZE_PIXELS = 40
 # A rendered rule has ink in this share of its columns. A wave crosses its center line this often, unlike a
 # radical sign. A pattern can be cut off after its first crossing.
 MINIMUM_INKED_SHARE, MINIMUM_WAVE_CROSSING_COUNT = 0.3, 4
+# The share of a wave's columns that are at a crest or a trough.
+WAVE_CREST_SHARE = 0.1
 # A rendered band that is higher and is no wave is a highlight, a shading or a hatch line, unless it obscures text.
 MAXIMUM_BAND_PIXELS = FONT_SIZE_PIXELS / 4
 # In units of the font size. A band with a lower bottom edge reaches the baseline, as a highlight does.
@@ -358,6 +360,8 @@ def _measure_rule(pixels: ndarray, area: ndarray, font_size: float, object_index
     is_band = not is_wave and crossing_count < MINIMUM_WAVE_CROSSING_COUNT and height >= MAXIMUM_BAND_PIXELS
     if is_band and (height > thickness or numpy.ptp(row_contrasts[rows[0] + 1 : rows[-1]]) >= MINIMUM_CONTRAST):
         return None  # The band is oblique, or has no uniform color.
+    if is_wave:  # The vertical extent of a slope exceeds the width of the line.
+        thickness = numpy.quantile(bottoms - tops, WAVE_CREST_SHARE)
     if thickness >= min(maximum_height, numpy.ptp(columns)):
         return None
     left, right = area[0] + columns[0] / scale, area[0] + (columns[-1] + 1) / scale

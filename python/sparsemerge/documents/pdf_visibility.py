@@ -24,7 +24,6 @@ from sparsemerge.documents.pdf_objects import (
 
 # In points. Lower shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 3
-MAXIMUM_OVERLAP_DISTANCE = 10
 MAXIMUM_BORDER_SEGMENTS = 8
 RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
@@ -215,7 +214,9 @@ def _is_layer(mark_address: int) -> bool:
 def _separate_overlapping_objects(boxes: ndarray, owners: ndarray, object_count: int) -> ndarray:
     """Returns a group for each object, so that text is never rendered with a replacement that is typed over it."""
     tree = KDTree((boxes[:, :2] + boxes[:, 2:]) / 2)
-    pairs = tree.query_pairs(MAXIMUM_OVERLAP_DISTANCE, output_type="ndarray")
+    # On each axis, the centers of overlapping boxes are within the longest side of either.
+    neighbors = tree.query_ball_point(tree.data, abs(boxes[:, 2:] - boxes[:, :2]).max(axis=1), p=math.inf)
+    pairs = numpy.fromiter(((index, other) for index, others in enumerate(neighbors) for other in others), (int, 2))
     pairs = pairs[owners[pairs[:, 0]] != owners[pairs[:, 1]]]
     overlaps = boxes[pairs, 2:].min(axis=1) - boxes[pairs, :2].max(axis=1)
     earlier_objects = collections.defaultdict(set)
