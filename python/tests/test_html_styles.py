@@ -486,22 +486,51 @@ def test_paragraphs_are_read_if_a_script_removes_only_empty_ones():
 
 
 WATERMARK_STYLE = "content:'DRAFT';position:fixed;top:0;right:0"
+PAGE_BREAK_SHEET = f"body::before{{{WATERMARK_STYLE};text-shadow:2px 2px gray}} p{{page-break-after:always}}"
 
 
 @pytest.mark.parametrize(
-    "sheet",
+    ("sheet", "clause_count"),
     [
-        f"body::after{{{WATERMARK_STYLE}}} p{{height:900px}}",
-        f"body::before{{{WATERMARK_STYLE};text-shadow:2px 2px gray}} p{{page-break-after:always}}",
+        (f"body::after{{{WATERMARK_STYLE}}} p{{height:900px}}", 60),
+        (PAGE_BREAK_SHEET, 10),
+        pytest.param(
+            PAGE_BREAK_SHEET,
+            60,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason='"Clause 11" is read as "Clause 1 1"'),
+        ),
         pytest.param(
             f"body::after{{{WATERMARK_STYLE};content:'*** DRAFT ***'}} p{{height:900px}}",
+            60,
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeated characters can be a strike"),
         ),
     ],
 )
-def test_fixed_generated_text_is_not_repeated(sheet):
-    clauses = [f"Clause {index}" for index in range(10)]
+def test_fixed_generated_text_is_not_repeated(sheet, clause_count):
+    clauses = [f"Clause {index}" for index in range(clause_count)]
     assert extract_html_text("<p>".join([f"<style>{sheet}</style>", *clauses])).text.splitlines() == clauses
+
+
+@pytest.mark.parametrize("rule", ["div{transform:translateZ(0)}", "main{contain:paint}", "body{will-change:transform}"])
+def test_fixed_generated_text_with_a_containing_element_is_read_once(rule):
+    sheet = f"div::after{{{WATERMARK_STYLE}}} p{{height:900px}} {rule}"
+    markup = f"<style>{sheet}</style><main><div>Lease</div></main>" + "<p>Rent" * 5
+    assert extract_html_text(markup).text.count("DRAFT") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pixels of the body text count for the watermark")
+@pytest.mark.parametrize("style", ["color:rgba(0,0,0,.87)", "overflow:hidden;border-radius:8px"])
+def test_large_watermark_behind_translucent_or_clipped_text_is_not_repeated(style):
+    sheet = "body::after{content:'DRAFT';position:fixed;top:40%;left:30%;font-size:120px;color:#ccc;z-index:-1}"
+    markup = f"<!doctype html><style>{sheet}</style><main style='{style}'>" + "the tenant pays the rent " * 2000
+    assert extract_html_text(markup).text.count("DRAFT") <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the banner covers the top of each printed page")
+def test_text_that_scrolls_under_a_fixed_generated_banner_is_read():
+    sheet = f"body::before{{{WATERMARK_STYLE};left:0;height:40px;background:red}} body{{margin-top:50px}}"
+    markup = f"<!doctype html><style>{sheet}</style>" + "<p>Rent" * 100
+    assert extract_html_text(markup).text.count("Rent") == 100
 
 
 def test_fixed_generated_text_of_a_single_printed_page_is_read():

@@ -15,6 +15,18 @@ function freezeMediaQueries(rule) {
   }
 }
 
+// A property such as `transform` makes `element` or an ancestor the containing block, and the box is printed once.
+function hasFixedContainingBlock(element) {
+  if (!element) return false;
+  const { transform, translate, scale, rotate, perspective, contain, willChange } = getComputedStyle(element);
+  return (
+    [transform, translate, scale, rotate, perspective].some((value) => value !== "none") ||
+    /layout|paint|content|strict/.test(contain) ||
+    willChange.includes("transform") ||
+    hasFixedContainingBlock(element.parentElement)
+  );
+}
+
 // Each printed page repeats a fixed pseudo-element, so its text is omitted like a running header.
 // Its box keeps its position and background, which can cover other text.
 function omitFixedGeneratedText(elements) {
@@ -23,7 +35,7 @@ function omitFixedGeneratedText(elements) {
     const attribute = `data-sparsemerge-fixed-${name}`;
     const owners = elements.filter((element) => {
       const style = getComputedStyle(element, `::${name}`);
-      return style.position === "fixed" && WATERMARK_PATTERN.test(style.content);
+      return style.position === "fixed" && WATERMARK_PATTERN.test(style.content) && !hasFixedContainingBlock(element);
     });
     for (const owner of owners) owner.setAttribute(attribute, "");
     // An important declaration in a layer overrides those outside layers, regardless of specificity.
