@@ -8,7 +8,7 @@
 - **Measured:** None of the 330 [public pages](bug-script-order-and-mechanism.md#public-pages) changed. No hidden text became readable in 103 generated pages with banners, overlays, shadows,
   rotations and backgrounds. Only the watermark was removed, except in two pages whose white word was legible only on a black watermark letter of 3,000 pixels.
 - **Limits:** Text with three equal characters in sequence still repeats, because `XXX` can strike other text. A large watermark behind the body text still repeated
-  on a dark or pictured background, or behind translucent or clipped text, because [it counts as visible](bug-large-transparent-text-read.md).
+  on a dark or pictured background, or behind translucent or clipped text, until [another fix](bug-large-transparent-text-read.md).
 - **Also seen:** `Clause 11` in the same line as a watermark is read as `Clause 1 1`, with and without this fix and in 0.4.0. The cause is unknown.
   The background of a fixed `::before` banner also covers the first lines of each printed page, which are omitted with a report, with and without this fix. No fix was attempted for either.
 - **Regression:** An independent model that checked this fix found that it also omitted fixed text inside an element with `transform`, `contain` or `will-change`, which is printed only once.

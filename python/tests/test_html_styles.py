@@ -518,7 +518,6 @@ def test_fixed_generated_text_with_a_containing_element_is_read_once(rule):
     assert extract_html_text(markup).text.count("DRAFT") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pixels of the body text count for the watermark")
 @pytest.mark.parametrize("style", ["color:rgba(0,0,0,.87)", "overflow:hidden;border-radius:8px"])
 def test_large_watermark_behind_translucent_or_clipped_text_is_not_repeated(style):
     sheet = "body::after{content:'DRAFT';position:fixed;top:40%;left:30%;font-size:120px;color:#ccc;z-index:-1}"
