@@ -88,8 +88,9 @@ func loadAuthority(directory string) (*identity.Authority, error) {
 		return nil, fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
 	}
 	if operatorPath := filepath.Join(directory, OperatorDirectory); authority.IsForeignDirectory(operatorPath) {
-		return nil, fmt.Errorf("%q and %q are from different clusters; copy this cluster's own directories back",
-			filepath.Join(directory, authorityDirectory), operatorPath)
+		return nil, fmt.Errorf("%q and %q are from different clusters; copy this cluster's own authority back, "+
+			"or, if it is already there, delete %q and run `sparsemerge cluster renew`",
+			filepath.Join(directory, authorityDirectory), operatorPath, filepath.Join(operatorPath, identity.AuthorityFile))
 	}
 	return authority, nil
 }

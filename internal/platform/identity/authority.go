@@ -101,7 +101,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 // damaged file, which a renewal must be able to replace.
 func (a *Authority) IsForeignDirectory(directory string) bool {
 	certificate, err := readPEM[*x509.Certificate](filepath.Join(directory, AuthorityFile), x509.ParseCertificate)
-	return err == nil && !certificate.Equal(a.certificate)
+	return err == nil && !certificate.Equal(a.certificate) && certificate.CheckSignatureFrom(certificate) == nil
 }
 
 // IssueIdentity returns a new key and certificate for subject, in the form of an IdentityFile.
