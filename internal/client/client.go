@@ -169,7 +169,7 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 	for attemptCount := 1; ; attemptCount++ {
 		address := c.getAddress()
 		err := attempt(address, stallTimeout)
-		if protocol.IsConclusive(err) {
+		if protocol.IsConclusive(err) || errors.Is(err, errKeyExpired) {
 			return err
 		}
 		if errors.Is(err, ErrUnknownRoute) {

@@ -11,9 +11,22 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+// errKeyExpired ends the retries of a command whose idempotency key the cluster may no longer retain.
+var errKeyExpired = fmt.Errorf("%w: more than %d commands have taken effect since the first attempt, so a retry could apply it twice",
+	ErrUnreachable, protocol.RecentKeyLimit)
+
+// commandCounts are the counts that the attempts of one command have named.
+type commandCounts struct {
+	// first is the first count above 0.
+	first uint64
+	// current is nil until the next attempt reads it. 0 is kept too, because the upgrade can complete between two attempts.
+	current *uint64
+}
+
 // sendCommand posts an operator's command. Each attempt names the count of the commands before it, so an attempt that
 // the network delays cannot take effect after a later command. A retry keeps that count until it is refused as outdated,
-// which proves that no earlier attempt took effect. The last number is therefore the one that the command got.
+// which proves that no earlier attempt took effect within the last protocol.RecentKeyLimit commands. The last number is
+// therefore the one that the command got.
 //
 // A replica of an earlier release has no such count, and ignores the fields that it does not know. With hasSettings,
 // that could drop a safeguard such as privacy, so the command is refused.
@@ -23,7 +36,7 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 		return fmt.Errorf("encode %T: %w", input, err)
 	}
 	command.setContent(content)
-	var sentCount *uint64 // 0 is kept too, because the upgrade can complete between two attempts.
+	counts := command.counts
 	return c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		attempt := command
 		var count, number uint64
@@ -35,15 +48,20 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 		case hasSettings:
 			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; upgrade the one at %s", address)
 		}
-		sentCount = cmp.Or(sentCount, &count)
-		attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, *sentCount)
-		if *sentCount > 0 {
-			number = *sentCount + 1
+		if counts.current == nil {
+			if counts.first = cmp.Or(counts.first, count); count > counts.first+protocol.RecentKeyLimit {
+				return errKeyExpired
+			}
+			counts.current = &count
+		}
+		attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, *counts.current)
+		if *counts.current > 0 {
+			number = *counts.current + 1
 		}
 		notifyCommandObserver(ctx, number)
 		err = c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
 		if protocol.GetCode(err) == protocol.CodeOutdatedCount {
-			sentCount = nil
+			counts.current = nil
 		}
 		return err
 	})

@@ -26,6 +26,7 @@ type request struct {
 	content        io.ReaderAt
 	contentSize    int64
 	idempotencyKey string
+	counts         *commandCounts
 	offset         int64
 	isDownload     bool
 	isForCache     bool
@@ -41,7 +42,7 @@ func newRequest(route protocol.Route, values ...any) request {
 // newCommand returns a request that takes effect once however often it is retried.
 func newCommand(route protocol.Route, values ...any) request {
 	message := newRequest(route, values...)
-	message.idempotencyKey = rand.Text()
+	message.idempotencyKey, message.counts = rand.Text(), new(commandCounts)
 	return message
 }
 

@@ -2,6 +2,8 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"testing"
 
@@ -53,4 +55,38 @@ func TestADelayedUpdateDoesNotUndoALaterOneThatChangedNothing(t *testing.T) {
 	run, err = operator.FindRun(f.getContext(), "")
 	require.NoError(t, err)
 	require.Equal(t, update.Previous, run.Settings)
+}
+
+// responseDroppingTransport drops the response to the first POST request, after it has called onDrop.
+type responseDroppingTransport struct {
+	http.RoundTripper
+	onDrop     func()
+	hasDropped bool
+}
+
+func (d *responseDroppingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := d.RoundTripper.RoundTrip(request)
+	if err != nil || request.Method != http.MethodPost || d.hasDropped {
+		return response, err
+	}
+	d.hasDropped = true
+	d.onDrop()
+	return nil, errors.Join(io.ErrUnexpectedEOF, response.Body.Close())
+}
+
+func TestARetriedCommandDoesNotUndoLaterOnes(t *testing.T) {
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	operator := f.cluster.Operator
+	for laterCount, expectedError := range map[int]error{255: nil, 256: client.ErrUnreachable} {
+		transport := &responseDroppingTransport{RoundTripper: operator.CoordinatorHTTP.Transport, onDrop: func() {
+			for range laterCount {
+				require.NoError(t, operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionReinstate}))
+			}
+		}}
+		retrying := client.NewClient(client.Config{HTTP: &http.Client{Transport: transport}, Coordinators: operator.Client.GetCoordinators()})
+		require.ErrorIs(t, retrying.ChangeMember(t.Context(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionSuspend}), expectedError)
+		status, err := operator.Client.GetStatus(f.getContext())
+		require.NoError(t, err)
+		require.Equal(t, protocol.MemberActive, status.Members[0].State)
+	}
 }

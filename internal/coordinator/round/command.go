@@ -9,8 +9,6 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-const recentKeyLimit = 256
-
 // Command is one log entry. Exactly one of its pointer fields is set. Applying a command twice equals applying it once,
 // except that counts of refusals may grow.
 type Command struct {
@@ -177,7 +175,7 @@ func (s *State) ApplyCommand(command *Command) Result {
 			s.CommandCount++
 		}
 		s.RecentKeys = append(s.RecentKeys, command.IdempotencyKey)
-		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-recentKeyLimit):]
+		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-protocol.RecentKeyLimit):]
 	}
 	return outcome.result
 }

@@ -6,3 +6,6 @@ const RouteCommandCount Route = "GET /v1/command-count"
 
 // QueryCommandCount is that count. A command with this parameter takes effect only if no other has since.
 const QueryCommandCount = "command_count"
+
+// RecentKeyLimit is the number of the latest commands whose idempotency keys the cluster retains.
+const RecentKeyLimit = 256
