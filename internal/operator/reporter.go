@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/protocol"
@@ -11,6 +12,9 @@ import (
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
 )
+
+// partitionProbeTimeout bounds the delay that the probe of a hung coordinator adds to a report.
+const partitionProbeTimeout = time.Second
 
 // Reporter produces the reports of `sparsemerge status` and of the status page. It is safe for concurrent use.
 type Reporter struct {
@@ -52,6 +56,9 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 		}
 	}
 	observation := health.Observation{Status: status, HasQuorum: err == nil, Time: identity.GetWallTime(), OperatorCertificateExpiry: r.operator.Credentials.GetExpiry()}
+	if observation.HasQuorum {
+		observation.PartitionedIDs = r.listPartitionedReplicas(context.WithoutCancel(ctx), status.Replicas)
+	}
 	for _, aggregator := range cluster.Aggregators {
 		observation.AggregatorAddresses = append(observation.AggregatorAddresses, aggregator.Address)
 	}
@@ -60,6 +67,24 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 		observation.Curve, observation.CurveError = stored.Curve, err
 	}
 	return new(health.NewReport(observation)), err
+}
+
+// listPartitionedReplicas returns the ids of the replicas that answer this machine, but not the coordinator that sent the status.
+func (r *Reporter) listPartitionedReplicas(ctx context.Context, replicas []protocol.ReplicaStatus) (ids []uint64) {
+	var servers []config.Server
+	for _, replica := range replicas {
+		if replica.Error != "" {
+			servers = append(servers, config.Server{ID: replica.ID, Address: replica.Address})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, partitionProbeTimeout)
+	defer cancel()
+	for index, report := range r.operator.probeServers(ctx, servers) {
+		if report.Replica.Error == "" && report.Replica.ID == servers[index].ID {
+			ids = append(ids, report.Replica.ID)
+		}
+	}
+	return ids
 }
 
 // getFirstStatus asks all addresses at once, so that a hung coordinator does not delay the answer.

@@ -5,26 +5,31 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
+	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/testbed/faults"
 )
 
-func TestWaitFailsWhileTwoFollowersCannotReachEachOther(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.StartCluster(t, 3, 0)
+// blockFollowerLink makes the connections from the follower source to the follower target fail.
+func blockFollowerLink(t *testing.T, cluster *localcluster.Cluster) (source, target *localcluster.Node, repairLink func()) {
 	leader, err := cluster.Operator.FindLeader(t.Context())
 	require.NoError(t, err)
-	source, target := cluster.Coordinators[leader%3], cluster.Coordinators[(leader+1)%3]
+	source, target = cluster.Coordinators[leader%3], cluster.Coordinators[(leader+1)%3]
 	var isRepaired atomic.Bool
 	proxy := httptest.NewServer(faults.NewProxyHandler(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == target.Address && !isRepaired.Load() {
@@ -38,11 +43,55 @@ func TestWaitFailsWhileTwoFollowersCannotReachEachOther(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "proxy = %q\n%s", proxy.URL, content), 0o600))
 	require.NoError(t, errors.Join(source.StopProcess(), source.StartProcess()))
+	return source, target, func() { isRepaired.Store(true) }
+}
 
+func TestWaitFailsWhileTwoFollowersCannotReachEachOther(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 3, 0)
+	_, _, repairLink := blockFollowerLink(t, cluster)
 	s := shell{t: t, directory: filepath.Dir(cluster.Directory)}
 	s.expectError(3, "cannot reach coordinator", "cluster", "wait", "--cluster", cluster.Directory, "--timeout", "20s")
-	isRepaired.Store(true)
+	repairLink()
 	s.runCommand("cluster", "wait", "--cluster", cluster.Directory)
+}
+
+// statusSelectingTransport makes the coordinator at address the first to answer a request for the status.
+type statusSelectingTransport struct {
+	http.RoundTripper
+	address string
+}
+
+func (s statusSelectingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == protocol.RouteStatus.FormatPath() && request.URL.Host != s.address {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return s.RoundTripper.RoundTrip(request)
+}
+
+func TestStatusDistinguishesABlockedLinkFromALostCoordinator(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 3, 0)
+	source, target, repairLink := blockFollowerLink(t, cluster)
+	observer := *cluster.Operator
+	observer.Client = client.NewClient(client.Config{
+		HTTP:         &http.Client{Transport: statusSelectingTransport{observer.CoordinatorHTTP.Transport, source.Address}},
+		Coordinators: observer.Cluster.ListCoordinators(),
+	})
+	waitForWarning := func(expected string) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			report, err := observer.NewReporter().GetReport(t.Context())
+			require.NoError(collector, err)
+			require.Len(collector, report.Warnings, 1)
+			require.Contains(collector, report.Warnings[0].Message, expected)
+		}, time.Minute, 100*time.Millisecond)
+	}
+	waitForWarning(target.Address + " is running, but another coordinator cannot reach it")
+	repairLink()
+	require.NoError(t, cluster.Operator.WaitUntilHealthy(t.Context()))
+	target.KillProcess()
+	waitForWarning("replace-coordinator")
 }
 
 func TestMemberCommandWithoutAQuorumSaysThatARestoreDoesNotRepeatIt(t *testing.T) {

@@ -52,6 +52,8 @@ type Observation struct {
 	Status    protocol.Status
 	HasQuorum bool
 	Time      time.Time
+	// PartitionedIDs are the replicas that have an Error in Status, but answer the operator.
+	PartitionedIDs []uint64
 	// AggregatorAddresses come from the cluster file. Coordinators know only the aggregators with recent heartbeats.
 	AggregatorAddresses       []string
 	OperatorCertificateExpiry time.Time
@@ -72,7 +74,7 @@ func NewReport(observation Observation) Report {
 		commitIndex = max(commitIndex, replica.CommitIndex)
 	}
 	for _, replica := range report.Replicas {
-		report.checkReplica(replica, commitIndex)
+		report.checkReplica(replica, commitIndex, slices.Contains(observation.PartitionedIDs, replica.ID))
 	}
 	report.checkCertificate("the operator", observation.OperatorCertificateExpiry)
 	if report.HasQuorum {
@@ -129,7 +131,7 @@ func (r *Report) checkAggregators(addresses []string) {
 	}
 }
 
-func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64) {
+func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64, isPartitioned bool) {
 	successorIndex := slices.IndexFunc(r.Replicas, func(other protocol.ReplicaStatus) bool { return other.Replaces == replica.ID })
 	switch {
 	case replica.Error != "" && successorIndex >= 0:
@@ -141,6 +143,10 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	case strings.Contains(replica.Error, x509.CertificateInvalidError{Reason: x509.Expired}.Error()):
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"the certificate of coordinator %d at %s has expired; check the clocks, or run `sparsemerge cluster renew` and copy its new identity.pem", replica.ID, replica.Address)
+	case isPartitioned:
+		r.addWarning("replica_unreachable", SeverityWarning,
+			"coordinator %d at %s is running, but another coordinator cannot reach it; check the firewalls and proxies between them, "+
+				"and stop no coordinator until `sparsemerge cluster wait` succeeds", replica.ID, replica.Address)
 	case replica.Error != "" && replica.Replaces != 0:
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"the new coordinator %d at %s does not answer; install and start it or, if the address is wrong, "+
