@@ -1,11 +1,14 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
@@ -111,4 +114,48 @@ func TestCopiedLogWinsNoElectionAmongReplacedVoters(t *testing.T) {
 	require.Equal(t, failed.core.config.Disk.getPosition(), lagging.core.config.Disk.getPosition(), s.describeReplicas())
 	s.setIsolation(added.id, false)
 	s.requireCommit(t, lagging)
+}
+
+// A new leader serves no read before a majority has stored an entry of its term.
+func TestReadsContinueAfterTheDisksOfAFollowerAndTheLeaderFill(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulator(seed, 3)
+		leader, followers := s.startCluster(t)
+		lagging, healthy := followers[0], followers[1]
+		lagging.isDiskFull = true
+		for range 30 {
+			s.requireCommit(t, leader)
+		}
+		s.runFor(time.Duration(1+3*seed) * time.Second)
+		leader.isDiskFull = true
+		require.False(t, s.retryRequest(5*time.Second, healthy, s.submitCommand))
+		require.True(t, s.retryRequest(scenarioTimeout, healthy, s.submitRead), "seed %d: %s", seed, s.describeReplicas())
+		lagging.isDiskFull = false
+		s.requireCommit(t, healthy)
+	}
+}
+
+func TestLeaderWithFullDiskTransfersLeadershipAlthoughItHearsOnlyOneFollower(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	s.blockedLinks[link{leader.id, followers[0].id}], s.blockedLinks[link{followers[0].id, leader.id}] = true, true
+	s.runFor(2 * time.Second)
+	leader.isDiskFull = true
+	s.requireCommit(t, followers[1])
+}
+
+func TestReadsResumeAfterTheLeaderRestartsWhileAllDisksAreFull(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	for _, replica := range s.replicas {
+		replica.isDiskFull = true
+	}
+	require.True(t, s.retryRequest(scenarioTimeout, followers[0], s.submitRead))
+	leader.crashProcess(false)
+	leader.startProcess()
+	var err error
+	if !s.retryRequest(scenarioTimeout, followers[0], s.submitRead) {
+		err = errors.New("no read succeeded within scenarioTimeout")
+	}
+	knownbug.ExpectFailure(t, "While most coordinators' disks are full, a change of the leader stops `cluster backup` and `export`", err)
 }

@@ -164,6 +164,9 @@ func (c *Core) checkLeaderDisk() {
 	if diskError == nil && latency < slowDiskMargin {
 		return
 	}
+	if diskError != nil && !c.canPeersCommit() {
+		return // A successor would serve no read before its first commit, whereas this leader still confirms reads.
+	}
 	successor := c.selectSuccessor()
 	if successor == raft.None || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
@@ -175,6 +178,18 @@ func (c *Core) checkLeaderDisk() {
 		c.storage.latencies = nil
 		c.node.TransferLeader(successor)
 	}
+}
+
+// canPeersCommit reports whether a majority of the voters may store entries without this replica. A silent peer counts,
+// because another one may reach it.
+func (c *Core) canPeersCommit() bool {
+	voters, peerCount := c.applied.membership.Voters, 0
+	for _, id := range voters {
+		if id != c.config.ID && (c.election.health[id].Eligible || c.isSilent(id)) {
+			peerCount++
+		}
+	}
+	return peerCount > len(voters)/2
 }
 
 // selectSuccessor returns the eligible follower with the longest log among those that hear this replica, or raft.None.
