@@ -39,9 +39,21 @@ func (c *Client) GetReplicaReport(ctx context.Context, address string) (protocol
 
 // ReadAudit passes each audit record with a sequence number above after to visit, in order.
 func (c *Client) ReadAudit(ctx context.Context, after uint64, visit func(protocol.AuditRecord) error) error {
+	return c.readAuditPages(ctx, after, false, visit)
+}
+
+// ReadRemainingAudit is ReadAudit without the records that every coordinator has lost.
+func (c *Client) ReadRemainingAudit(ctx context.Context, after uint64, visit func(protocol.AuditRecord) error) error {
+	return c.readAuditPages(ctx, after, true, visit)
+}
+
+func (c *Client) readAuditPages(ctx context.Context, after uint64, skipsLost bool, visit func(protocol.AuditRecord) error) error {
 	for {
 		message := newRequest(protocol.RouteAudit)
 		message.path += fmt.Sprintf("?after=%d", after)
+		if skipsLost {
+			message.path += "&" + protocol.QuerySkipLost
+		}
 		records, err := callJSON[[]protocol.AuditRecord](ctx, c, message, nil)
 		if err != nil || len(records) == 0 {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
+	"sparsemerge/internal/replica/consensus"
 )
 
 const (
@@ -56,18 +58,28 @@ func (c *coordinator) handleAudit(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "after is %.40q, expected a sequence number", text)
 	}
+	return c.readAuditPage(call.request.Context(), after, call.request.URL.Query().Has(protocol.QuerySkipLost))
+}
+
+func (c *coordinator) readAuditPage(ctx context.Context, after uint64, skipsLost bool) ([]protocol.AuditRecord, error) {
 	page := auditArchive{Records: []protocol.AuditRecord{}}
-	var name digest.Digest
+	var selected round.AuditArchive
 	c.machine.readState(func(state *round.State) {
 		if index := slices.IndexFunc(state.Audit.Archives, func(archive round.AuditArchive) bool { return archive.LastSequence > after }); index >= 0 {
-			name = state.Audit.Archives[index].Digest
+			selected = state.Audit.Archives[index]
 		} else {
 			page.Records = append(page.Records, state.Audit.Pending...)
 		}
 	})
-	if !name.IsZero() {
-		content, err := c.node.ReadBlob(call.request.Context(), name)
-		if err != nil {
+	if name := selected.Digest; !name.IsZero() {
+		content, err := c.node.ReadBlob(ctx, name)
+		switch isLost := errors.Is(err, consensus.ErrNoCopy); {
+		case isLost && skipsLost:
+			return c.readAuditPage(ctx, selected.LastSequence, skipsLost)
+		case isLost:
+			return nil, protocol.NewRefusal(protocol.CodeNotFound, "every coordinator has lost blob %s with the audit records %d to %d; "+
+				"see `sparsemerge status`, or read the later records with --after %d", name, selected.FirstSequence, selected.LastSequence, selected.LastSequence)
+		case err != nil:
 			return nil, err
 		}
 		if err := json.Unmarshal(content, &page); err != nil {

@@ -105,7 +105,7 @@ func (e *Evaluator) followUntilError(ctx context.Context) (err error) {
 			return err
 		}
 		e.Client.SetCoordinators(view.Coordinators)
-		if err := e.Client.ReadAudit(ctx, auditSequence, func(record protocol.AuditRecord) error {
+		if err := e.Client.ReadRemainingAudit(ctx, auditSequence, func(record protocol.AuditRecord) error {
 			if auditSequence = record.Sequence; record.Event == protocol.EventPublished && record.Run == e.Run {
 				candidates = append(candidates, health.CurvePoint{Version: record.Round, TrainedSeconds: record.TrainedSeconds})
 			}

@@ -31,7 +31,7 @@ const (
 // Routes for the operator. Monitors may also read the status.
 const (
 	RouteStatus           Route = "GET /v1/operator/status"                // Status
-	RouteAudit            Route = "GET /v1/operator/audit"                 // ?after= -> []AuditRecord, empty at the end
+	RouteAudit            Route = "GET /v1/operator/audit"                 // ?after=&skip_lost -> []AuditRecord, empty at the end
 	RouteGetBlob          Route = "GET /v1/operator/blobs/{digest}"        // bytes; supports Range
 	RoutePutBlob          Route = "PUT /v1/operator/blobs/{digest}"        // stages a blob on one replica
 	RouteCreateRun        Route = "POST /v1/operator/runs"                 // RunRequest; same replica as its blobs
@@ -82,3 +82,6 @@ func (r Route) FormatPath(values ...any) string {
 	}
 	return strings.Join(segments, "/")
 }
+
+// QuerySkipLost makes RouteAudit omit the records that every coordinator has lost, instead of refusing with CodeNotFound.
+const QuerySkipLost = "skip_lost"
