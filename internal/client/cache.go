@@ -98,8 +98,11 @@ func (d *download) openFromCache() bool {
 	}
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
+	startTime := time.Now()
 	body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout+d.client.config.ExtraStallTime, message)
-	if err != nil && protocol.GetCode(err) != protocol.CodeGone {
+	if protocol.GetCode(err) == protocol.CodeGone { // A member that is behind waits for this refusal before each delta.
+		d.client.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{duration: max(0, time.Since(startTime)-roundTripAllowance)})
+	} else if err != nil {
 		d.client.cache.recordDownload(false)
 	}
 	d.address, d.body, d.isFromCache = address, body, err == nil

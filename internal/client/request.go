@@ -31,6 +31,7 @@ type request struct {
 	isDownload     bool
 	isForCache     bool
 	isView         bool
+	isManifest     bool
 	// onResponse, if set, receives the header of a successful response and the time since the attempt got its connection.
 	onResponse func(header http.Header, duration time.Duration)
 }
@@ -100,7 +101,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		expectedStatus = http.StatusPartialContent
 	}
 	if response.StatusCode == expectedStatus {
-		if message.isDownload && !message.isForCache { // A replica with a delayed link to its peers answers late, but sends fast.
+		if message.isManifest || message.isDownload { // A replica with a delayed link to its peers, and a cache of it, answer late but send fast.
 			delay, declaredSize := max(0, time.Since(connectionTime)-roundTripAllowance), response.ContentLength
 			// A stream has no Content-Length, so its size is known only at the end.
 			body.onClose = sync.OnceFunc(func() {

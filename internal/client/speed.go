@@ -45,7 +45,7 @@ type speedMonitor struct {
 type transferPath struct {
 	address  string
 	isUpload bool
-	// isHeaderDelay selects the waits for the headers of downloads, with the sizes of their bodies.
+	// isHeaderDelay selects the waits for the headers of downloads and manifests, with the sizes of their bodies.
 	isHeaderDelay bool
 }
 

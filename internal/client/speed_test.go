@@ -260,3 +260,57 @@ func TestOneStallClosesAllIdleConnections(t *testing.T) {
 	getServingAddress(t, member)
 	require.EqualValues(t, 1, lostCount.Load())
 }
+
+// A member that downloads its deltas from a cache requests only the manifests from its coordinator.
+func TestMemberLeavesACoordinatorThatDelaysItsManifests(t *testing.T) {
+	t.Parallel()
+	manifest := protocol.Manifest{FormatVersion: 1, Run: protocol.NewRunID(), Version: 1}
+	signed, err := protocol.SignMessage(clusterKey, manifest)
+	require.NoError(t, err)
+	member, initialAddress := startMember(t, func(isInitial bool, writer http.ResponseWriter, _ *http.Request) {
+		for index := 0; isInitial && index < 6; index++ {
+			writer.WriteHeader(http.StatusProcessing)
+			time.Sleep(100 * time.Millisecond)
+		}
+		_ = json.NewEncoder(writer).Encode(signed)
+	})
+	for range 7 {
+		_, _, err := member.GetMemberManifest(createHangContext(t), manifest.Run, manifest.Version, 1, client.MaximumListedUpdates)
+		require.NoError(t, err)
+	}
+	require.NotEqual(t, initialAddress, getServingAddress(t, member))
+}
+
+// A cache answers late if its origin is a follower with a delayed link. It refuses the deltas of a member that is behind.
+func TestMemberLeavesACacheThatDelaysItsResponses(t *testing.T) {
+	t.Parallel()
+	content, _ := createDelta()
+	for name, isGone := range map[string]bool{"content": false, "refusal": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requestCount atomic.Int64
+			cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == protocol.RouteCacheIndex.FormatPath() {
+					return
+				}
+				requestCount.Add(1)
+				for range 30 {
+					writer.WriteHeader(http.StatusProcessing)
+					time.Sleep(100 * time.Millisecond)
+				}
+				if isGone {
+					writeRefusal(writer, protocol.CodeGone)
+				} else {
+					http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+				}
+			}))
+			defer cache.Close()
+			member := startReplicasWithCache(t, cache, content)
+			for ctx := createHangContext(t); requestCount.Load() == 0; downloadDelta(t, member) {
+				require.NoError(t, ctx.Err(), "the member does not use its cache")
+			}
+			downloadDelta(t, member)
+			require.EqualValues(t, 1, requestCount.Load())
+		})
+	}
+}

@@ -31,6 +31,7 @@ func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, vers
 // if the round saved more than maximumUpdates.
 func (c *Client) GetMemberManifest(ctx context.Context, run protocol.RunID, version, member uint32, maximumUpdates int) (manifest protocol.Manifest, name digest.Digest, err error) {
 	message := newRequest(protocol.RouteManifest, run, version)
+	message.isManifest = true
 	message.path += fmt.Sprintf("?%s=%d", protocol.QueryMaximumUpdates, maximumUpdates)
 	err = c.callRoute(ctx, message, func(content []byte) (err error) {
 		if manifest, name, err = protocol.ParseMemberManifest(c.config.ClusterKey, content, member); err != nil {
