@@ -74,6 +74,14 @@ func JoinWithOptions(ctx context.Context, directory string, invitation protocol.
 		return Identity{}, err
 	}
 	enrolment, err := cluster.EnrolMember(ctx, invitation.Token)
+	if isPending && protocol.GetCode(err) == protocol.CodeBadInvitation { // An earlier attempt may have taken effect.
+		if acceptedKey, keyError := selectAcceptedPendingKey(ctx, directory, joined); keyError == nil {
+			key = acceptedKey
+			if cluster, err = joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit}); err == nil {
+				enrolment, err = cluster.EnrolMember(ctx, invitation.Token)
+			}
+		}
+	}
 	if err != nil {
 		return Identity{}, explainError(err)
 	}
@@ -152,7 +160,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	}
 	err = cluster.RotateKey(ctx, protocol.NewKeyRotation(ed25519.PublicKey(oldKey[ed25519.SeedSize:]), newKey))
 	if protocol.GetCode(err) == protocol.CodeUnauthenticated { // An earlier attempt may have taken effect.
-		err = probeKey(ctx, joined, newKey)
+		newKey, err = selectAcceptedPendingKey(ctx, directory, joined)
 	}
 	if err != nil {
 		return Identity{}, explainError(err)

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,14 +28,14 @@ func readKey(path string) (ed25519.PrivateKey, error) {
 // and stores a new one, because the old one may have leaked together with the key that it replaces.
 func loadPendingKey(ctx context.Context, directory string, joined Config) (ed25519.PrivateKey, error) {
 	path := filepath.Join(directory, pendingKeyFileName)
-	key, err := readKey(path)
-	if err == nil {
-		err = probeKey(ctx, joined, key)
-	}
-	if !isKeyUnusable(err) {
+	if key, err := selectAcceptedPendingKey(ctx, directory, joined); !isKeyUnusable(err) {
 		return key, explainError(err)
 	}
-	_, key, err = ed25519.GenerateKey(nil)
+	// The cluster may still commit the request of the interrupted command.
+	if err := os.Rename(path, path+"."+rand.Text()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, fmt.Errorf("generate key: %w", err)
 	}
@@ -43,6 +44,29 @@ func loadPendingKey(ctx context.Context, directory string, joined Config) (ed255
 		return nil, fmt.Errorf("encode key: %w", err)
 	}
 	return key, durable.WriteFile(path, encoded)
+}
+
+// listPendingKeys returns the names of pendingKeyFileName and of the earlier pending keys.
+func listPendingKeys(directory string) []string {
+	names, _ := fs.Glob(os.DirFS(directory), pendingKeyFileName+"*") // The pattern is valid.
+	return names
+}
+
+// selectAcceptedPendingKey moves the pending key that the cluster accepts to pendingKeyFileName. Without one, isKeyUnusable holds.
+func selectAcceptedPendingKey(ctx context.Context, directory string, joined Config) (key ed25519.PrivateKey, err error) {
+	err = fs.ErrNotExist
+	for _, name := range listPendingKeys(directory) {
+		if key, err = readKey(filepath.Join(directory, name)); err == nil {
+			err = probeKey(ctx, joined, key)
+		}
+		if err == nil {
+			return key, os.Rename(filepath.Join(directory, name), filepath.Join(directory, pendingKeyFileName))
+		}
+		if !isKeyUnusable(err) {
+			break
+		}
+	}
+	return nil, err
 }
 
 // isKeyUnusable reports whether err says that a key's file is absent, or that the cluster refuses the key.
@@ -54,6 +78,9 @@ func isKeyUnusable(err error) bool {
 func promotePendingKey(directory string) error {
 	if err := os.Rename(filepath.Join(directory, pendingKeyFileName), filepath.Join(directory, KeyFileName)); err != nil {
 		return err
+	}
+	for _, name := range listPendingKeys(directory) { // Their requests carry a replaced key or a used invitation.
+		removeFile(filepath.Join(directory, name))
 	}
 	return durable.SyncDirectory(directory)
 }
