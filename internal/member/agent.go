@@ -78,7 +78,7 @@ type agent struct {
 	view atomic.Pointer[timedView]
 	// storedRevocations are those in ConfigFileName. Only watchView uses them.
 	storedRevocations protocol.Revocations
-	// recordedMark is the cluster's last answer to recordMarks.
+	// recordedMark is the cluster's last answer to recordMarks, until a later view supersedes it.
 	recordedMark atomic.Pointer[protocol.StateMark]
 	// verifiedVersion is the held version once this process has verified its file.
 	verifiedVersion atomic.Pointer[heldVersion]

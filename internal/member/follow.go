@@ -27,9 +27,10 @@ type timedView struct {
 // watchView keeps a.view current until ctx ends or the member is revoked.
 func (a *agent) watchView(ctx context.Context) {
 	for tag := ""; ctx.Err() == nil; {
+		earlierMark := a.recordedMark.Load()
 		view, err := a.pollView(ctx, tag)
 		if err == nil {
-			err = a.publishView(view)
+			err = a.publishView(view, earlierMark)
 		}
 		if tag = view.Tag; err == nil || ctx.Err() != nil {
 			continue
@@ -62,8 +63,10 @@ func (a *agent) waitUntil(ctx context.Context, condition func() bool) bool {
 	}
 }
 
-func (a *agent) publishView(view client.View) error {
+// publishView forgets earlierMark, which was recorded before the request for view, because a restore may have lost it.
+func (a *agent) publishView(view client.View, earlierMark *protocol.StateMark) error {
 	previous := a.view.Swap(&timedView{View: view, receiveTime: time.Now()})
+	a.recordedMark.CompareAndSwap(earlierMark, nil)
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}

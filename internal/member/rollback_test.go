@@ -230,3 +230,26 @@ func TestOneLedgerEntryCoversOnlyOneRelease(t *testing.T) {
 	require.Equal(t, 1, status.StateLossCount)
 	require.Zero(t, status.LastSavedRound)
 }
+
+func TestRunningAgentRepeatsAMarkThatTheClusterHasLost(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	withoutMark := cluster.copyNodes()
+	cluster.createRun(nil)
+	m.startAgent()
+	m.waitForTask()
+	oldCopy := m.copyState()
+	m.startAgent()
+	m.trainRounds(1)
+	previousRun := m.waitForTask().Run
+
+	cluster.restoreNodes(withoutMark)
+	cluster.createRun(nil)
+	m.waitForStatus("the agent has entered the next run", func(status member.Status) bool { return status.Run != previousRun })
+	m.waitForTask()
+	m.restoreState(oldCopy)
+	m.startAgent()
+	m.waitForTask()
+	require.Equal(t, 1, m.countEvents(member.EventLost))
+}

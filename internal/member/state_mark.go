@@ -53,10 +53,11 @@ func (s *state) listMissingMarks(witnessed ...*protocol.StateMark) (missing []pr
 	return missing
 }
 
-// listClusterMarks returns what the cluster has reported. An element is nil before the first such report.
+// listClusterMarks returns what the cluster has reported. An element is nil without a current report.
 func (a *agent) listClusterMarks() []*protocol.StateMark {
+	recorded := a.recordedMark.Load() // Loaded first, because publishView forgets it after it has stored a later view.
 	if view := a.view.Load(); view != nil {
-		return []*protocol.StateMark{view.Member.StateMark, a.recordedMark.Load()}
+		return []*protocol.StateMark{view.Member.StateMark, recorded}
 	}
 	return nil
 }
