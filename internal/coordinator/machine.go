@@ -18,6 +18,8 @@ type machine struct {
 	mutex sync.RWMutex
 	state *round.State
 	clock roundClock
+	// finishTime is when this process first saw the last run finished, or zero. Audit timestamps follow another clock.
+	finishTime time.Time
 	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
 	progress    wait.Broadcaster
 	progressKey progressKey
@@ -97,7 +99,7 @@ func (m *machine) RestoreSnapshot(content []byte) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state = state
+	m.state, m.finishTime = state, time.Time{}
 	m.addRevocations(state.Revocations)
 	m.observeChange(true)
 	return nil
@@ -106,6 +108,11 @@ func (m *machine) RestoreSnapshot(content []byte) error {
 func (m *machine) observeChange(membersChanged bool) {
 	run := m.state.GetLastRun()
 	m.clock.observeRound(run, time.Now())
+	if run == nil || run.Ending != protocol.RunFinished {
+		m.finishTime = time.Time{}
+	} else if m.finishTime.IsZero() {
+		m.finishTime = time.Now()
+	}
 	key := progressKey{viewTag: m.state.ComputeViewTag()}
 	if run != nil && run.Round != nil {
 		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, policy.GetNextEvent(m.state, run)
@@ -114,6 +121,11 @@ func (m *machine) observeChange(membersChanged bool) {
 		m.progressKey = key
 		m.progress.NotifySubscribers()
 	}
+}
+
+// estimateFinishAge returns a lower bound of the time since the last run finished. It requires that run to be finished, and m.mutex.
+func (m *machine) estimateFinishAge() time.Duration {
+	return time.Since(m.finishTime)
 }
 
 func (m *machine) wakeWatchers() {

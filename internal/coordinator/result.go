@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -96,7 +95,7 @@ func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error
 			}
 			awaited, requiredCount := run.ListAwaitedVoters()
 			wait.removeNonEvaluators(awaited, run.HasSkippedEvaluation)
-			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), max(estimateFinishAge(state.Audit.Pending), getShortestUptime(peers)))
+			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), max(c.machine.estimateFinishAge(), getShortestUptime(peers)))
 			if !hasAllContacts(peers) { // An awaited member may be evaluating, in contact with a replica that has not answered.
 				for member := range awaited {
 					readiness[member] = protocol.ReadinessPreparing
@@ -151,16 +150,6 @@ func (w *evaluationWait) addSilentMembers(readiness map[uint32]protocol.Readines
 			readiness[member] = poll.Readiness
 		}
 	}
-}
-
-// estimateFinishAge returns a lower bound of the time since the last run finished, which only the audit log records.
-func estimateFinishAge(pending []protocol.AuditRecord) (age time.Duration) {
-	for _, record := range slices.Backward(pending) {
-		if age = time.Since(record.Time); record.Event == protocol.EventRunFinished {
-			break
-		}
-	}
-	return age
 }
 
 // addPoll takes the results of round.Run.ListAwaitedVoters, and returns whether the wait is over.

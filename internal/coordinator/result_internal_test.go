@@ -1,12 +1,16 @@
 package coordinator
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/testbed/knownbug"
 )
@@ -89,15 +93,23 @@ func TestEvaluationWaitOutlastsTheStallTimeoutOfARunningMember(t *testing.T) {
 }
 
 func TestFinishAgeIsALowerBound(t *testing.T) {
-	createRecord := func(event string, age time.Duration) protocol.AuditRecord {
-		return protocol.AuditRecord{Event: event, Time: time.Now().Add(-age)}
-	}
-	records := []protocol.AuditRecord{
-		createRecord(protocol.EventRunFinished, 3*time.Hour), createRecord(protocol.EventRunFinished, 2*time.Hour), createRecord(protocol.EventRefused, time.Hour),
-	}
-	for archivedCount, expected := range []time.Duration{2 * time.Hour, 2 * time.Hour, time.Hour, 0} {
-		require.Equal(t, expected, estimateFinishAge(records[archivedCount:]).Truncate(time.Hour))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		replica := newMachine(func(protocol.Revocations) {})
+		for index, clockOffset := range []time.Duration{0, -time.Hour, time.Hour} {
+			run := &round.Run{ID: protocol.RunID{byte(index + 1)}, Manifests: make([]digest.Digest, 1)}
+			replica.state.Runs = append(replica.state.Runs, run)
+			replica.wakeWatchers()
+			time.Sleep(time.Hour)
+			command, err := json.Marshal(round.Command{
+				FormatVersion: replica.state.FormatVersion, Time: time.Now().Add(clockOffset), ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.ActionStop},
+			})
+			require.NoError(t, err)
+			replica.ApplyCommand(command)
+			time.Sleep(time.Minute)
+			replica.wakeWatchers()
+			require.Equal(t, time.Minute, replica.estimateFinishAge(), "clock offset %s", clockOffset)
+		}
+	})
 }
 
 func TestResultThatIsFirstRequestedLateInAnOutageAwaitsARunningMember(t *testing.T) {
