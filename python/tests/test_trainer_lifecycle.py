@@ -170,6 +170,30 @@ def test_waiting_trainer_notices_removed_contracts(consortium, adapter_directory
     assert (directory / "scan-pending").exists()
 
 
+def test_previous_model_is_freed_before_the_next_is_loaded(
+    consortium, adapter_directory, contracts_directory, tmp_path
+):
+    data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
+    consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=10_000, local_steps=0, training_seconds=1)
+    interrupt = """
+import weakref
+weights = weakref.WeakValueDictionary()
+def interrupt(*arguments):
+    print(f"live model count: {len(weights)}", flush=True)
+    trainer, tokenizer = original(*arguments)
+    weights[object()] = trainer.model.get_input_embeddings().weight
+    return trainer, tokenizer
+"""
+    trainer = start_patched_trainer(consortium, data_directory, "training.contract_training", "load_trainer", interrupt)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
+    consortium.run_command("run", "pause")  # The requests for the next task and version then stay open.
+    wait_for_trainer(trainer, lambda: get_status(consortium)["round"] == 0)
+    min(data_directory.rglob("*.txt")).unlink()
+    wait_for_trainer(trainer, lambda: consortium.read_log("firm").count("live model count") == 2)
+    assert consortium.read_log("firm").count("live model count: 0") == 2
+
+
 def test_withdrawal_after_a_delta_does_not_stall_the_round(consortium, adapter_directory, contracts_directory):
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=10, deadline_seconds=3600)

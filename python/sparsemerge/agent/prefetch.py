@@ -64,8 +64,8 @@ class Prefetcher:
         self._outcome = run_in_background(fetch_until_stopped)
 
     def stop_fetching(self) -> None:
-        """Ends the thread once its current request is answered."""
-        self._is_stopped = True
+        """Ends the thread once its current request is answered. Drops `needs_version`, which can refer to a model."""
+        self._is_stopped, self._needs_version = True, lambda _: False
 
     def take_vectors(self) -> dict[str, Vector]:
         """Returns the vectors since the last call, or raises the error that has ended the thread."""

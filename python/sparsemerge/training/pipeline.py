@@ -55,6 +55,8 @@ class Pipeline:
         """Stops fetching, and completes a submission that is in progress unless the process was interrupted."""
         if self._prefetcher:
             self._prefetcher.stop_fetching()
+        # A long poll outlasts the context. It must not retain the model through the callback or a stored traceback.
+        self._prefetcher, self._needs_version = None, lambda _: False
         if self._acceptance and exception_type is not KeyboardInterrupt:
             concurrent.futures.wait([self._acceptance], CLOSE_TIMEOUT_SECONDS)
         self._is_closed = True
