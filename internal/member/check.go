@@ -53,7 +53,6 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		return []Finding{{Check: "identity", Severity: SeverityFailure, Detail: err.Error()}}
 	}
 	findings := []Finding{{Check: "identity", Severity: SeverityOK, Detail: fmt.Sprintf("member %d, %s", loaded.Member, loaded.Name)}, checkPermissions(directory)}
-	findings = append(findings, checkRestrictions(directory, key)...)
 
 	views, failures := make([]client.View, len(loaded.Coordinators)), make([]error, len(loaded.Coordinators))
 	var group sync.WaitGroup
@@ -64,6 +63,11 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	}
 	group.Wait()
 	answerIndex := slices.IndexFunc(failures, protocol.IsConclusive)
+	var view client.View
+	if answerIndex >= 0 {
+		view = views[answerIndex]
+	}
+	findings = append(findings, checkRestrictions(directory, key, view.Member.StateMark)...)
 	for index, address := range loaded.Coordinators {
 		finding := Finding{Check: "coordinator " + address, Severity: SeverityOK, Detail: "reachable, with a certificate of the pinned cluster"}
 		if err := failures[index]; !protocol.IsConclusive(err) {
@@ -77,7 +81,6 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	if answerIndex < 0 {
 		return append(findings, checkDisk(directory, protocol.Specification{}))
 	}
-	view := views[answerIndex]
 	findings = append(findings, checkMembership(view, failures[answerIndex]))
 	var specification protocol.Specification
 	if !view.Run.IsZero() {
@@ -130,10 +133,16 @@ func checkPermissions(directory string) Finding {
 
 // checkRestrictions reports a lost privacy ledger or exclusion, with which the agent gives no task.
 // After a rollback, key verifies the restrictions against the tag of the cluster's mark.
-func checkRestrictions(directory string, key ed25519.PrivateKey) (findings []Finding) {
+// clusterMark may be nil. It is read before the state, so that a running agent's progress is not mistaken for a rollback.
+func checkRestrictions(directory string, key ed25519.PrivateKey, clusterMark *protocol.StateMark) (findings []Finding) {
 	current, err := readState(directory)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		current = &state{}
+	} else if err != nil {
 		return nil // checkState reports it.
+	}
+	if missing := current.listMissingMarks(clusterMark); missing != nil {
+		current.adoptMarks(missing) // The agent does the same when it declares the loss. This copy is not stored.
 	}
 	if err := readPrivacyStatus(directory, current).checkCompleteness(); err != nil {
 		findings = append(findings, Finding{Check: "privacy", Severity: SeverityFailure, Detail: err.Error()})

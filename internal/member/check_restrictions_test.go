@@ -50,3 +50,23 @@ func TestCheckAcceptsTheNewestExclusionsAfterARestore(t *testing.T) {
 	m.writeMemberFile("exclusions.txt", "privileged\n")
 	require.NotContains(t, m.listFailedChecks(), "restrictions")
 }
+
+func TestCheckComparesARestoredDirectoryWithTheMarkOfTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	m.writeMemberFile("exclusions.txt", "privileged\n")
+	cluster.createRun(nil)
+	m.startAgent()
+	m.waitForTask()
+	m.writeMemberFile("privacy-ledger.json", `{"format_version":1,"sequence":1}`)
+	m.trainRounds(1)
+	require.NoError(t, m.agent.StopProcess())
+	for _, name := range []string{"state.db", "privacy-ledger.json", "exclusions.txt"} {
+		require.NoError(t, os.Remove(filepath.Join(m.directory, name)))
+	}
+	require.Equal(t, []string{"privacy", "restrictions"}, m.listFailedChecks())
+	m.writeMemberFile("exclusions.txt", "privileged\n")
+	require.Equal(t, []string{"privacy"}, m.listFailedChecks())
+	require.NoFileExists(t, filepath.Join(m.directory, "state.db"))
+}
