@@ -150,4 +150,5 @@ def release_unknown_budget(directory: Path) -> None:
 
 
 def _compute_checksum(fields: dict) -> str:
+    """Must agree with internal/member/privacy_checksum.go."""
     return hashlib.sha256(json.dumps(fields, sort_keys=True).encode()).hexdigest()

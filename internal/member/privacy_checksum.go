@@ -1,0 +1,59 @@
+package member
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// verifyPrivacyChecksum returns an error if the directory has a privacy ledger whose checksum the trainer would refuse.
+func verifyPrivacyChecksum(directory string) error {
+	content, err := os.ReadFile(filepath.Join(directory, privacyLedgerFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var fields map[string]json.RawMessage
+	if err := errors.Join(err, json.Unmarshal(content, &fields)); err != nil {
+		return err
+	}
+	storedChecksum := strings.Trim(string(fields["checksum"]), `"`)
+	delete(fields, "checksum")
+	if storedChecksum != fmt.Sprintf("%x", sha256.Sum256([]byte(formatLedgerObject(fields)))) {
+		return fmt.Errorf("the privacy ledger %s is damaged (its checksum is wrong), so the spent budget is unknown "+
+			"and this member does not train; restore its newest copy", privacyLedgerFileName)
+	}
+	return nil
+}
+
+// formatLedgerObject returns Python's json.dumps(fields, sort_keys=True) for an object with ASCII keys that Python has written.
+func formatLedgerObject(fields map[string]json.RawMessage) string {
+	items := make([]string, 0, len(fields))
+	for _, key := range slices.Sorted(maps.Keys(fields)) {
+		items = append(items, fmt.Sprintf("%q: %s", key, formatLedgerValue(fields[key])))
+	}
+	return "{" + strings.Join(items, ", ") + "}"
+}
+
+// formatLedgerValue keeps the text of scalars, because Go and Python format numbers differently.
+func formatLedgerValue(value json.RawMessage) string {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(value, &fields) == nil && fields != nil {
+		return formatLedgerObject(fields)
+	}
+	var elements []json.RawMessage
+	if json.Unmarshal(value, &elements) != nil || elements == nil {
+		return string(value)
+	}
+	items := make([]string, len(elements))
+	for index, element := range elements {
+		items[index] = formatLedgerValue(element)
+	}
+	return "[" + strings.Join(items, ", ") + "]"
+}

@@ -1,0 +1,23 @@
+"""`sparsemerge member check` with the privacy ledgers that the trainer writes."""
+
+import pytest
+
+from sparsemerge.agent.connection import run_preflight
+from sparsemerge.privacy.budget import Budget
+from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry
+
+
+@pytest.mark.parametrize(
+    ("original", "replacement"),
+    [('"epsilon": 3', '"epsilon": 7'), ('"step_count": 12', '"step_count": 2'), ('"checksum"', '"checksun"')],
+)
+def test_check_verifies_the_checksum_of_the_privacy_ledger(consortium, caplog, original, replacement):
+    directory = consortium.enroll_member("firm")
+    runs = {"b": RunEntry({1.5: 1e-7, 64: 1e22}, step_count=12), "a": RunEntry()}
+    Ledger(Budget(3.0, 1e-5), "member", runs=runs).write_file(directory)
+    run_preflight(directory)
+    assert "privacy: " not in caplog.text
+    path = directory / FILE_NAME
+    path.write_text(path.read_text().replace(original, replacement))
+    run_preflight(directory)
+    assert "its checksum is wrong" in caplog.text
