@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +46,11 @@ func newMemberInviteCommand() *cobra.Command {
 		case *contracts == "" && !options.Reinvite:
 			return errors.New("--contracts is required: the member's contract count becomes its weight")
 		}
-		invitees = []operator.Invitee{{Name: operator.NormalizeName(arguments[0])}}
+		name, err := parseMemberName(arguments[0])
+		if err != nil {
+			return err
+		}
+		invitees = []operator.Invitee{{Name: name}}
 		if *contracts != "" {
 			invitees[0].ContractCount, err = spreadsheet.ParseCount(*contracts, ',')
 		}
@@ -71,6 +76,14 @@ func newMemberInviteCommand() *cobra.Command {
 		return spreadsheet.WriteTable(command.OutOrStdout(), rows)
 	})
 	return command
+}
+
+// parseMemberName refuses invalid UTF-8. JSON encodes each invalid byte as U+FFFD, so different names would select one member.
+func parseMemberName(argument string) (string, error) {
+	if !utf8.ValidString(argument) {
+		return "", fmt.Errorf("NAME is %q, expected UTF-8; use a UTF-8 terminal, and copy an existing name from `sparsemerge member list`", argument)
+	}
+	return operator.NormalizeName(argument), nil
 }
 
 func newMemberListCommand() *cobra.Command {
@@ -113,7 +126,9 @@ func newMemberChangeCommand(usage, summary string, action protocol.MemberAction)
 	change := protocol.MemberChange{Action: action}
 	command.Flags().StringVar(&change.Reason, "reason", "", "reason for the audit log")
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) (err error) {
-		change.Name = operator.NormalizeName(arguments[0])
+		if change.Name, err = parseMemberName(arguments[0]); err != nil {
+			return withExitCode(exitUsage, err)
+		}
 		if action == protocol.ActionSetWeight {
 			if change.ContractCount, err = spreadsheet.ParseCount(arguments[1], ','); err != nil {
 				return withExitCode(exitUsage, err)
