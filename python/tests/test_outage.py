@@ -1,5 +1,6 @@
 """The submission of a delta while the cluster is unreachable, which the agent answers with 503 after a long poll."""
 
+import concurrent.futures
 import threading
 import types
 from unittest import mock
@@ -52,6 +53,27 @@ def test_interrupt_does_not_wait_for_the_submission(consortium, base_directory, 
         list(member.iterate_rounds(model))
     assert not answered_rounds
     outage_end.set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generator gets GeneratorExit, as after a break")
+def test_interrupt_in_the_loop_body_does_not_wait_for_the_submission(consortium, base_directory, monkeypatch):
+    outage_end = threading.Event()
+    wait_for_futures = mock.Mock(wraps=concurrent.futures.wait)
+
+    def interrupt_second_round(member):
+        for current_round in member.iterate_rounds(model):
+            if current_round.number == 2:
+                monkeypatch.setattr(concurrent.futures, "wait", wait_for_futures)
+                raise KeyboardInterrupt
+
+    monkeypatch.setattr(AgentClient, "submit_delta", lambda *arguments, **fields: outage_end.wait(TIMEOUT_SECONDS))
+    monkeypatch.setattr(pipeline, "CLOSE_TIMEOUT_SECONDS", 0)
+    model = create_model(base_directory)
+    directory = start_run(consortium, model, base_directory, calibrate=False, rounds=3, local_steps=0)
+    with pytest.raises(KeyboardInterrupt), sparsemerge.Member(directory) as member:
+        interrupt_second_round(member)
+    outage_end.set()
+    wait_for_futures.assert_not_called()
 
 
 def test_simulated_member_repeats_an_unconfirmed_delta(consortium, tmp_path):
