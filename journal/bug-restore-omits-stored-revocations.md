@@ -7,6 +7,6 @@ After the restore, the removed aggregator was in use, and the revoked key read t
 
 **Cause.** Only a coordinator's own `revocations.json` returned to the state. That of `operator/` applied only to the operator's connections.
 
-**Fix.** `cluster restore` commits the cluster directory's revocations before it uploads the backup.
+**Fix.** `cluster restore` commits the cluster directory's revocations before it uploads the backup. `cluster renew` also writes them to the coordinators' directories.
 
 **Test.** `TestRestoreRepeatsTheRevocationsThatOnlyTheOperatorHas`.

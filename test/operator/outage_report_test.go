@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +25,7 @@ import (
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/testbed/faults"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // blockFollowerLink makes the connections from the follower source to the follower target fail.
@@ -70,15 +73,34 @@ func (s statusSelectingTransport) RoundTrip(request *http.Request) (*http.Respon
 	return s.RoundTripper.RoundTrip(request)
 }
 
+// newObserver returns an operator that gets the status from the coordinator at address.
+func newObserver(cluster *localcluster.Cluster, address string) *operator.Operator {
+	observer := *cluster.Operator
+	observer.Client = client.NewClient(client.Config{
+		HTTP:         &http.Client{Transport: statusSelectingTransport{observer.CoordinatorHTTP.Transport, address}},
+		Coordinators: observer.Cluster.ListCoordinators(),
+	})
+	return &observer
+}
+
+func TestStatusFromTheLeaderReportsABlockedFollowerLink(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 3, 0)
+	source, target, _ := blockFollowerLink(t, cluster)
+	leaderIndex := slices.IndexFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node != source && node != target })
+	report, err := newObserver(cluster, cluster.Coordinators[leaderIndex].Address).NewReporter().GetReport(t.Context())
+	require.NoError(t, err)
+	if !strings.Contains(fmt.Sprint(report.Warnings), target.Address) {
+		err = fmt.Errorf("no warning names %s", target.Address)
+	}
+	knownbug.ExpectFailure(t, "`status` misses a blocked link between two followers if the leader answers first", err)
+}
+
 func TestStatusDistinguishesABlockedLinkFromALostCoordinator(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, 3, 0)
 	source, target, repairLink := blockFollowerLink(t, cluster)
-	observer := *cluster.Operator
-	observer.Client = client.NewClient(client.Config{
-		HTTP:         &http.Client{Transport: statusSelectingTransport{observer.CoordinatorHTTP.Transport, source.Address}},
-		Coordinators: observer.Cluster.ListCoordinators(),
-	})
+	observer := newObserver(cluster, source.Address)
 	waitForWarning := func(expected string) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
 			report, err := observer.NewReporter().GetReport(t.Context())

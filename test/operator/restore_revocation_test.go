@@ -3,6 +3,7 @@ package operator_test
 import (
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -29,6 +30,12 @@ func TestRestoreRepeatsTheRevocationsThatOnlyTheOperatorHas(t *testing.T) {
 	}
 	c.runCommand("cluster", "renew")
 	require.NoError(t, c.cluster.ReloadDefinition())
+	for _, node := range c.cluster.Coordinators {
+		stored, err := identity.ReadRevocations(node.Directory)
+		require.NoError(t, err)
+		require.Len(t, stored, 3)
+		require.NoError(t, os.Remove(filepath.Join(node.Directory, identity.RevocationFile))) // As in an older copy of the directory.
+	}
 	clustertest.StartNodes(t, c.cluster)
 
 	c.runCommand("cluster", "restore", "backup")
