@@ -7,4 +7,9 @@
 - **Failed:** The first version raised an error for a page without a tested glyph, in 12 public files. An existing test also showed it.
 - **Measured:** Of 1,934 public PDFs, 550 word-processor files and 330 web pages, one changed: a logo of overlapping letters loses 18 of them instead of 15, with a report.
   The public PDFs took 161 CPU seconds instead of 135, in one run each under unequal load.
-- **Test:** `test_large_transparent_text_behind_other_text_is_skipped`.
+- **Cost:** A generated page with 2,300 invisible words, a tenth of them large, needed 206 MiB instead of 113. One with 5,000 overlapping labels needed 356 instead of 143, and fewer labels were read.
+- **Regression:** An independent model that checked this fix found that separate rendering ignores a large glyph that is a cover or a background.
+  Translucent text under white `█` became readable, and white text on a translucent `■` or `●` was lost. With opaque colors, both errors are older.
+  A text object of these three characters now counts as a shape if it overlaps other text.
+- **Limits:** White text on any other character is omitted. An outlined white heading of 96 pixels or more, in a translucent element, lost one of two overlapping italic `f`.
+- **Tests:** `test_large_transparent_text_behind_other_text_is_skipped`, `test_text_under_block_characters_is_skipped` and `test_white_text_on_a_large_character_is_read`, whose last case is expected to fail.

@@ -494,11 +494,7 @@ PAGE_BREAK_SHEET = f"body::before{{{WATERMARK_STYLE};text-shadow:2px 2px gray}} 
     [
         (f"body::after{{{WATERMARK_STYLE}}} p{{height:900px}}", 60),
         (PAGE_BREAK_SHEET, 10),
-        pytest.param(
-            PAGE_BREAK_SHEET,
-            60,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason='"Clause 11" is read as "Clause 1 1"'),
-        ),
+        (PAGE_BREAK_SHEET, 60),
         pytest.param(
             f"body::after{{{WATERMARK_STYLE};content:'*** DRAFT ***'}} p{{height:900px}}",
             60,
@@ -525,11 +521,27 @@ def test_large_watermark_behind_translucent_or_clipped_text_is_not_repeated(styl
     assert extract_html_text(markup).text.count("DRAFT") <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the banner covers the top of each printed page")
-def test_text_that_scrolls_under_a_fixed_generated_banner_is_read():
+REPEATED_BANNER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each printed page repeats the banner")
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "",
+        pytest.param("body::before{top:auto;bottom:0}", marks=REPEATED_BANNER),
+        pytest.param("body{position:relative}", marks=REPEATED_BANNER),
+    ],
+)
+def test_text_that_scrolls_under_a_fixed_generated_banner_is_read(rule):
     sheet = f"body::before{{{WATERMARK_STYLE};left:0;height:40px;background:red}} body{{margin-top:50px}}"
-    markup = f"<!doctype html><style>{sheet}</style>" + "<p>Rent" * 100
+    markup = f"<!doctype html><style>{sheet} {rule}</style>" + "<p>Rent" * 100
     assert extract_html_text(markup).text.count("Rent") == 100
+
+
+def test_text_under_the_initial_position_of_a_fixed_generated_banner_is_skipped():
+    sheet = f"body::before{{{WATERMARK_STYLE};left:0;height:40px;background:red}}"
+    markup = f"<!doctype html><style>{sheet}</style><p>secret" + "<p>Rent" * 100
+    assert extract_html_text(markup).text.split() == ["Rent"] * 100
 
 
 def test_fixed_generated_text_of_a_single_printed_page_is_read():

@@ -127,6 +127,31 @@ def test_other_overprinted_characters_are_read(operators, expected):
     assert expected in extract_pdf_text(create_pdf(operators)).text
 
 
+def print_overlapping_text(lower_text, lower_style, upper_text, upper_style):
+    sheet = "body{display:grid;place-items:center;print-color-adjust:exact} p{grid-area:1/1;font-family:DejaVu Sans}"
+    markup = f"<style>{sheet}</style><p style='{lower_style}'>{lower_text}<p style='{upper_style}'>{upper_text}"
+    return print_with_chromium(f"<!doctype html>{markup}")
+
+
+@pytest.mark.parametrize(("text_color", "block_color"), [("rgba(0,0,0,.87)", "white"), ("black", "black")])
+def test_text_under_block_characters_is_skipped(text_color, block_color):
+    content = print_overlapping_text("secret price", f"color:{text_color}", "██", f"font-size:96px;color:{block_color}")
+    assert not extract_pdf_text(content).text
+
+
+@pytest.mark.parametrize(
+    "character",
+    [
+        "■",
+        "●",
+        pytest.param("◆", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="not in SHAPE_CODES")),
+    ],
+)
+def test_white_text_on_a_large_character_is_read(character):
+    content = print_overlapping_text(character, "font-size:140px;color:rgba(0,0,0,.87)", "25%", "color:white")
+    assert "25%" in extract_pdf_text(content).text
+
+
 def test_small_text_under_a_thick_wave_is_skipped():
     markup = '<body style="font:10px Arial">Rent <span style="text-decoration:line-through wavy 3px">secret</span> due'
     assert extract_pdf_text(print_with_chromium(markup)).text == "Rent due"

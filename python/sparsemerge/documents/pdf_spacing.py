@@ -60,7 +60,7 @@ class SpacedWord(NamedTuple):
 
 def measure_character_spacing(text: PageText) -> CharacterSpacing:
     """Decides for equally spaced glyphs whether they are a word. They can also be a list, a formula or a table row."""
-    result = CharacterSpacing(numpy.zeros(len(text.text)), set(), set())
+    result = CharacterSpacing(numpy.zeros(len(text.text)), _find_inner_line_breaks(text), set())
     if not (runs := [gaps for indices in _list_spaced_runs(text) if (gaps := _measure_gaps(text, indices))]):
         return result
     page_widths = numpy.sort([gap.width for gaps in runs for gap in gaps])
@@ -94,6 +94,19 @@ def measure_character_spacing(text: PageText) -> CharacterSpacing:
         if word.spacing > MINIMUM_REPORTED_SPACING if is_confirmed else word.alphanumeric_gap_count >= minimum_count:
             result.ambiguous_spaces.update(word.space_indices)
     return result
+
+
+def _find_inner_line_breaks(text: PageText) -> set[int]:
+    """Returns the indices of each CR and LF between adjacent glyphs of one word.
+
+    PDFium can assume vertical writing on a sparse page, and then starts a line at each text object with one glyph.
+    """
+    first, second = (rotate_boxes(boxes, text.direction) for boxes in (text.end_boxes[:-1], text.start_boxes[1:]))
+    indices, gaps = text.ends[:-1] + 1, second[:, 0] - first[:, 2]
+    is_inner = (text.codes[indices] == ord("\r")) & (text.starts[1:] == indices + 2)
+    is_inner &= (first[:, 1::2] == second[:, 1::2]).all(axis=1)
+    is_inner &= (-MAXIMUM_KERNING * (first[:, 3] - first[:, 1]) < gaps) & (gaps < MINIMUM_SPACING_POINTS)
+    return {index + offset for index in indices[is_inner].tolist() for offset in (0, 1)}
 
 
 def _has_equal_outer_gaps(text: PageText, word: SpacedWord) -> bool:

@@ -25,6 +25,7 @@ from sparsemerge.documents.pdf_objects import (
 # In points. Lower shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 3
 MAXIMUM_BORDER_SEGMENTS = 8
+SHAPE_CODES = [ord(character) for character in "\N{FULL BLOCK}\N{BLACK SQUARE}\N{BLACK CIRCLE}"]
 RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
 SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
@@ -79,7 +80,8 @@ def select_invisible_glyphs(
 ) -> ndarray:
     """Reports which of `text.glyph_indices` are covered, clipped, not drawn, or have the color of their background."""
     is_invisible = numpy.zeros(len(text.glyph_indices), bool)
-    is_cover = _select_covers(objects)
+    is_shape = _select_overlapping_shapes(objects, text)
+    is_cover, is_background = _select_covers(objects) | is_shape, ~objects.is_text | is_shape
     if not len(is_invisible) or not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
         return is_invisible
     owners = objects.find_owners(text)
@@ -100,12 +102,12 @@ def select_invisible_glyphs(
         words = text.is_boundary[:-1].cumsum()
         return numpy.bincount(words, values)[words] / numpy.bincount(words)[words]
 
-    background = sample_pixels(page, pixels := render_objects(~objects.is_text), text.glyph_boxes[is_tested])
+    background = sample_pixels(page, pixels := render_objects(is_background), text.glyph_boxes[is_tested])
     groups = _separate_overlapping_objects(text.glyph_boxes[is_tested], owners[is_tested], len(is_candidate))
     extents = numpy.where(is_tested, 0.0, 1.0)
     for group in numpy.unique(groups[owners[is_tested & ~is_undrawn]])[:MAXIMUM_GROUP_COUNT]:
         is_member = is_tested & (groups[owners] == group)
-        is_drawn = ~objects.is_text
+        is_drawn = is_background.copy()
         is_drawn[owners[is_member]] = True
         foreground = sample_pixels(page, render_objects(is_drawn), text.glyph_boxes[is_member])
         changes = abs(foreground - background[:, is_member[is_tested]])
@@ -177,6 +179,17 @@ def _select_covers(objects: PageObjects) -> ndarray:
     is_painted = is_filled | (is_stroked & is_thick) | (objects.kinds[is_cover] != raw.FPDF_PAGEOBJ_PATH)
     is_cover[~objects.is_text] = is_painted & (boxes[:, 3] - boxes[:, 1] >= MINIMUM_COVER_SIZE)
     return is_cover
+
+
+def _select_overlapping_shapes(objects: PageObjects, text: PageText) -> ndarray:
+    """Reports which text objects consist of SHAPE_CODES, and are the cover or the background of other text."""
+    is_selected = numpy.zeros_like(objects.is_text)
+    if (is_shape := numpy.isin(text.codes[text.glyph_indices], SHAPE_CODES)).any():
+        owners, boxes = objects.find_owners(text), text.glyph_boxes
+        centers = (boxes[~is_shape, :2] + boxes[~is_shape, 2:]) / 2
+        for index in (~numpy.isin(owners, [-1, *owners[~is_shape]])).nonzero()[0]:
+            is_selected[owners[index]] |= has_overlap(centers, boxes[index]).any()
+    return is_selected
 
 
 def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes: ndarray) -> ndarray:

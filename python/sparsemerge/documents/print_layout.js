@@ -27,8 +27,19 @@ function hasFixedContainingBlock(element) {
   );
 }
 
+function hasPositionedAncestor(element) {
+  return !!element && (getComputedStyle(element).position !== "static" || hasPositionedAncestor(element.parentElement));
+}
+
+// Scrolling reveals all text except that under the initial position of a banner in the upper half of the window.
+function isTopBanner(style) {
+  const hasBackground = style.backgroundColor !== "rgba(0, 0, 0, 0)" || style.backgroundImage !== "none";
+  const effects = [style.boxShadow, style.outlineStyle, style.transform, style.translate, style.scale, style.rotate];
+  return hasBackground && parseFloat(style.bottom) > innerHeight / 2 && effects.every((value) => value === "none");
+}
+
 // Each printed page repeats a fixed pseudo-element, so its text is omitted like a running header.
-// Its box keeps its position and background, which can cover other text.
+// Its box keeps its position and background, which can cover other text. A top banner is printed once.
 function omitFixedGeneratedText(elements) {
   const sheet = new CSSStyleSheet();
   for (const name of ["before", "after"]) {
@@ -37,10 +48,14 @@ function omitFixedGeneratedText(elements) {
       const style = getComputedStyle(element, `::${name}`);
       return style.position === "fixed" && WATERMARK_PATTERN.test(style.content) && !hasFixedContainingBlock(element);
     });
-    for (const owner of owners) owner.setAttribute(attribute, "");
+    for (const owner of owners) {
+      const isBanner = isTopBanner(getComputedStyle(owner, `::${name}`)) && !hasPositionedAncestor(owner);
+      owner.setAttribute(attribute, isBanner ? "banner" : "");
+    }
     // An important declaration in a layer overrides those outside layers, regardless of specificity.
     sheet.insertRule(`@layer { [${attribute}]::${name} { -webkit-text-fill-color: transparent !important;
       -webkit-text-stroke-color: transparent !important; text-shadow: none !important } }`);
+    sheet.insertRule(`@layer { [${attribute}=banner]::${name} { position: absolute !important } }`);
   }
   document.adoptedStyleSheets = [sheet];
 }
