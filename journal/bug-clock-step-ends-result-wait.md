@@ -11,3 +11,4 @@
 **Cost.** If the votes are undecided, the agents are down and the waiting coordinator has just restarted, a result waits up to `deadline_seconds`, even long after the run's end.
 
 **Test.** `TestFinishAgeIsALowerBound`, rewritten because it tested the removed computation.
+An independent tester found that it had lost the cases in which the end of the run is unknown. `TestFinishAgeStartsAgainWithEachSnapshot` covers them.

@@ -8,4 +8,6 @@
 
 **Fix.** Earlier pending keys are kept until a command completes, and it adopts the one that the cluster accepts. None is offered for enrolment again.
 
+**Cost.** Each refused command leaves one key file, which later attempts probe. After 30 refusals and with a paused coordinator, `join` took 12.5 s instead of 2.2 s.
+
 **Test.** `TestRotationCompletesIfAnEarlierAttemptTakesEffectAfterALaterOne`.

@@ -112,6 +112,22 @@ func TestFinishAgeIsALowerBound(t *testing.T) {
 	})
 }
 
+// A snapshot does not show when its run finished, or whether it was extended since this replica saw it finished.
+func TestFinishAgeStartsAgainWithEachSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := round.NewState()
+		state.Runs = []*round.Run{{ID: protocol.RunID{1}, Manifests: make([]digest.Digest, 1), Ending: protocol.RunFinished}}
+		snapshot, err := state.EncodeSnapshot()
+		require.NoError(t, err)
+		replica := newMachine(func(protocol.Revocations) {})
+		for range 2 {
+			require.NoError(t, replica.RestoreSnapshot(snapshot))
+			time.Sleep(time.Hour)
+			require.Equal(t, time.Hour, replica.estimateFinishAge())
+		}
+	})
+}
+
 func TestResultThatIsFirstRequestedLateInAnOutageAwaitsARunningMember(t *testing.T) {
 	checkOutage := func(outage time.Duration) error {
 		wait, awaited := newEvaluationWait(1, 10*time.Minute), map[uint32]bool{1: true}
