@@ -7,7 +7,7 @@ Its retry then suspended the member again and exited with 0. With 5 other comman
 
 **Cause.** The state retains 256 idempotency keys. The client took `outdated_count` as proof that no attempt had taken effect, which holds only while its key would be retained.
 
-**Fix.** The client adopts no count that is more than 256 above its first one. It exits with 3 and says that the outcome is unknown.
+**Fix.** The client adopts no count that is more than 256 above [its previous one](bug-concurrent-commands-end-retries.md). It exits with 3 and says that the outcome is unknown.
 The counts now belong to the command, so this also holds if `run create` or `cluster restore` changes its replica.
 
 **Cost.** A command that never took effect also ends that way. Commands are not counted until every coordinator has 0.5.0, so an attempt before that has no such protection.

@@ -12,13 +12,13 @@ import (
 )
 
 // errKeyExpired ends the retries of a command whose idempotency key the cluster may no longer retain.
-var errKeyExpired = fmt.Errorf("%w: more than %d commands have taken effect since the first attempt, so a retry could apply it twice",
+var errKeyExpired = fmt.Errorf("%w: more than %d commands have taken effect since an earlier attempt, so a retry could apply it twice",
 	ErrUnreachable, protocol.RecentKeyLimit)
 
 // commandCounts are the counts that the attempts of one command have named.
 type commandCounts struct {
-	// first is the first count above 0.
-	first uint64
+	// latest is the latest count above 0. No attempt with an earlier count has taken effect.
+	latest uint64
 	// current is nil until the next attempt reads it. 0 is kept too, because the upgrade can complete between two attempts.
 	current *uint64
 }
@@ -49,10 +49,10 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any, ha
 			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; upgrade the one at %s", address)
 		}
 		if counts.current == nil {
-			if counts.first = cmp.Or(counts.first, count); count > counts.first+protocol.RecentKeyLimit {
+			if counts.latest > 0 && count > counts.latest+protocol.RecentKeyLimit {
 				return errKeyExpired
 			}
-			counts.current = &count
+			counts.latest, counts.current = cmp.Or(count, counts.latest), &count
 		}
 		attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, *counts.current)
 		if *counts.current > 0 {

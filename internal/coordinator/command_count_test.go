@@ -90,3 +90,34 @@ func TestARetriedCommandDoesNotUndoLaterOnes(t *testing.T) {
 		require.Equal(t, protocol.MemberActive, status.Members[0].State)
 	}
 }
+
+// interleavingTransport calls beforePost before it sends each POST request.
+type interleavingTransport struct {
+	http.RoundTripper
+	beforePost func()
+}
+
+func (i interleavingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost {
+		i.beforePost()
+	}
+	return i.RoundTripper.RoundTrip(request)
+}
+
+func TestACommandSucceedsAfterManyConcurrentOnesOutdatedItsAttempts(t *testing.T) {
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	operator, attemptCount := f.cluster.Operator, 0
+	transport := interleavingTransport{RoundTripper: operator.CoordinatorHTTP.Transport, beforePost: func() {
+		if attemptCount++; attemptCount > 2 {
+			return
+		}
+		for range protocol.RecentKeyLimit {
+			require.NoError(t, operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionReinstate}))
+		}
+	}}
+	retrying := client.NewClient(client.Config{HTTP: &http.Client{Transport: transport}, Coordinators: operator.Client.GetCoordinators()})
+	require.NoError(t, retrying.ChangeMember(t.Context(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionSuspend}))
+	status, err := operator.Client.GetStatus(f.getContext())
+	require.NoError(t, err)
+	require.Equal(t, protocol.MemberSuspended, status.Members[0].State)
+}
