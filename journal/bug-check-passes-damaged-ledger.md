@@ -6,7 +6,7 @@
 
 **Cause.** Only the trainer verified the checksum.
 
-**Fix.** The check verifies it too. The checksum covers Python's JSON formatting, so Go sorts the keys and keeps the text of each number. The agent is unchanged.
+**Fix.** The check verifies it too. The checksum covers Python's JSON formatting, so Go sorts the keys and formats each value as Python does. The agent is unchanged.
 
 **Test.** `test_check_verifies_the_checksum_of_the_privacy_ledger`.
 The fixture `writePrivacyLedger` wrote no checksum, which the check now refuses as the trainer does. It writes one now.

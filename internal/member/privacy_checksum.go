@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -41,7 +43,6 @@ func formatLedgerObject(fields map[string]json.RawMessage) string {
 	return "{" + strings.Join(items, ", ") + "}"
 }
 
-// formatLedgerValue keeps the text of scalars, because Go and Python format numbers differently.
 func formatLedgerValue(value json.RawMessage) string {
 	var fields map[string]json.RawMessage
 	if json.Unmarshal(value, &fields) == nil && fields != nil {
@@ -49,11 +50,25 @@ func formatLedgerValue(value json.RawMessage) string {
 	}
 	var elements []json.RawMessage
 	if json.Unmarshal(value, &elements) != nil || elements == nil {
-		return string(value)
+		return formatLedgerScalar(string(value))
 	}
 	items := make([]string, len(elements))
 	for index, element := range elements {
 		items[index] = formatLedgerValue(element)
 	}
 	return "[" + strings.Join(items, ", ") + "]"
+}
+
+// formatLedgerScalar returns Python's repr of a float in any notation, and the text of any other scalar.
+func formatLedgerScalar(text string) string {
+	number, err := strconv.ParseFloat(text, 64)
+	switch magnitude := math.Abs(number); {
+	case err != nil || !strings.ContainsAny(text, ".eE"):
+		return text
+	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e16):
+		return strconv.FormatFloat(number, 'e', -1, 64)
+	case number == math.Trunc(number):
+		return strconv.FormatFloat(number, 'f', 1, 64)
+	}
+	return strconv.FormatFloat(number, 'f', -1, 64)
 }
