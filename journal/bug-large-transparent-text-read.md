@@ -10,6 +10,6 @@
 - **Cost:** A generated page with 2,300 invisible words, a tenth of them large, needed 206 MiB instead of 113. One with 5,000 overlapping labels needed 356 instead of 143, and fewer labels were read.
 - **Regression:** An independent model that checked this fix found that separate rendering ignores a large glyph that is a cover or a background.
   Translucent text under white `█` became readable, and white text on a translucent `■` or `●` was lost. With opaque colors, both errors are older.
-  A text object of these three characters now counts as a shape if it overlaps other text.
+  A text object of these three characters now counts as a shape if it overlaps other text, [except a check box](bug-pdf-check-box-mark-omitted.md).
 - **Limits:** White text on any other character is omitted. An outlined white heading of 96 pixels or more, in a translucent element, lost one of two overlapping italic `f`.
 - **Tests:** `test_large_transparent_text_behind_other_text_is_skipped`, `test_text_under_block_characters_is_skipped` and `test_white_text_on_a_large_character_is_read`, whose last case is expected to fail.

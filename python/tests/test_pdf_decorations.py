@@ -152,6 +152,18 @@ def test_white_text_on_a_large_character_is_read(character):
     assert "25%" in extract_pdf_text(content).text
 
 
+@pytest.mark.parametrize(("check_box", "mark"), [("☐", "■"), ("□", "●"), ("○", "●")])
+def test_mark_in_a_check_box_is_read(check_box, mark):
+    extraction = extract_pdf_text(print_overlapping_text(check_box, "font-size:20px", mark, "font-size:11px"))
+    assert mark in extraction.text
+    assert not extraction.omissions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bullet counts as a cover of the watermark")
+def test_bullet_at_the_center_of_a_watermark_letter_is_read():
+    assert "●" in extract_pdf_text(print_overlapping_text("D", "font-size:96px;color:silver", "●", "")).text
+
+
 def test_small_text_under_a_thick_wave_is_skipped():
     markup = '<body style="font:10px Arial">Rent <span style="text-decoration:line-through wavy 3px">secret</span> due'
     assert extract_pdf_text(print_with_chromium(markup)).text == "Rent due"

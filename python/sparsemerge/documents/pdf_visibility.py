@@ -26,6 +26,8 @@ from sparsemerge.documents.pdf_objects import (
 MINIMUM_COVER_SIZE = 3
 MAXIMUM_BORDER_SEGMENTS = 8
 SHAPE_CODES = [ord(character) for character in "\N{FULL BLOCK}\N{BLACK SQUARE}\N{BLACK CIRCLE}"]
+# A shape on a check box or a radio button selects it, and is read as text.
+CHECK_BOX_CODES = [ord(character) for character in "☐□◻❏❐❑❒○◯❍"]
 RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
 SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
@@ -186,7 +188,8 @@ def _select_overlapping_shapes(objects: PageObjects, text: PageText) -> ndarray:
     is_selected = numpy.zeros_like(objects.is_text)
     if (is_shape := numpy.isin(text.codes[text.glyph_indices], SHAPE_CODES)).any():
         owners, boxes = objects.find_owners(text), text.glyph_boxes
-        centers = (boxes[~is_shape, :2] + boxes[~is_shape, 2:]) / 2
+        is_other = ~is_shape & ~numpy.isin(text.codes[text.glyph_indices], CHECK_BOX_CODES)
+        centers = (boxes[is_other, :2] + boxes[is_other, 2:]) / 2
         for index in (~numpy.isin(owners, [-1, *owners[~is_shape]])).nonzero()[0]:
             is_selected[owners[index]] |= has_overlap(centers, boxes[index]).any()
     return is_selected
