@@ -10,4 +10,6 @@ the old model through `needs_version`. It therefore survived the one `gc.collect
 
 **Fix.** A closed `Pipeline` and a stopped `Prefetcher` drop that callback. The same case now rises from 1,481 to 1,511 MiB.
 
+**Regression.** An independent model that checked the fix got a bare `AssertionError` from a round whose iterator was closed. That is now a clear error, as `test_round_of_a_closed_iterator_is_refused` shows.
+
 **Test.** `test_previous_model_is_freed_before_the_next_is_loaded`.

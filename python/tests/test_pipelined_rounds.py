@@ -144,3 +144,13 @@ def test_evaluation_takes_a_small_share_of_a_long_run():
     assert 0.01 < len(versions) / (15 * 2000) < 0.02
     assert choose_stride(1999, 0.1, 15) == 1
     assert choose_stride(1, 60, 15) == 64
+
+
+def test_round_of_a_closed_iterator_is_refused(consortium, base_directory):
+    model = create_model(base_directory)
+    with sparsemerge.Member(start_run(consortium, model, base_directory, **SETTINGS)) as member:
+        rounds = member.iterate_rounds(model)
+        current_round = next(rounds)
+        rounds.close()
+        with pytest.raises(sparsemerge.SparsemergeError, match="iterate_rounds is closed"):
+            list(current_round.iterate_steps())

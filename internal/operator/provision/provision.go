@@ -132,14 +132,14 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 	if !reflect.DeepEqual(current, cluster) {
 		return fmt.Errorf("another command has changed %s; repeat the command", ClusterFile)
 	}
-	if err := writeNodes(directory, cluster); err != nil {
-		return err
-	}
-	revocations, err := ReadRevocations(directory, cluster) // A directory that was created again has none.
+	revocations, err := ReadRevocations(directory, cluster)
 	if err != nil {
 		return err
 	}
-	return StoreRevocations(directory, cluster, revocations)
+	if err := writeNodes(directory, cluster); err != nil {
+		return err
+	}
+	return StoreRevocations(directory, cluster, revocations) // A directory that was created again has none.
 }
 
 func writeNodes(directory string, cluster config.Cluster) error {

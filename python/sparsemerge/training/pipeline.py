@@ -12,7 +12,7 @@ import torch
 from sparsemerge.agent.client import ObsoleteTaskError, Task
 from sparsemerge.agent.prefetch import Prefetcher, run_in_background
 from sparsemerge.agent.progress import format_counters, show_downloads
-from sparsemerge.errors import RunReplacedError
+from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.processes import broadcast_tensor, get_rank, run_on_main
 from sparsemerge.training.shared_agent import SharedAgent
 
@@ -133,6 +133,8 @@ class Pipeline:
 
     def take_vectors(self) -> dict[str, tuple[int, torch.Tensor]]:
         """Returns the version and the values of each new vector, under prefetch.START or prefetch.VERSION."""
+        if self._is_closed:
+            raise SparsemergeError("the iterator of iterate_rounds is closed; train each round inside its for loop")
         vectors = {}
 
         def describe_vectors() -> dict[str, tuple[int, int]]:
