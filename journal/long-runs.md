@@ -2,6 +2,30 @@
 
 ## Release 0.5.0
 
+Both runs used the command in `docs/guarantees.md` at `d57483a`, on 8 and 6 AMD EPYC cores, beside other jobs on the other cores.
+Later commits changed only `member check`, `cluster renew` and Python code.
+
+| `FLAGS` | `--rounds 1000 --faults --fault-count 300 --seed 2027` | `--rounds 1000 --seed 14` |
+| --- | --- | --- |
+| Violations | 0 | 0 |
+| Rounds; faults | 1,079; 301 | 1,000; none |
+| Merged updates; refusals; residual checks | 258,956; 16,299; 2,373 | 240,000; 15,086; 1,541 |
+| Longest pause after the loss of one server; after any fault | 2.5 s; 6.4 s | |
+| Most consecutive rounds that a member missed | 5 | 3 |
+| Largest server's memory in the first and last tenth | 133 and 137 MiB | 100 and 108 MiB |
+| Largest data directory in the first and last tenth | 24 and 55 MiB | 22 and 48 MiB |
+
+**What the fixes cost at the reference size.** `bench --server-cores 4 --links 5-50 --step-seconds 1 --rounds 5` ran alternately on an idle machine with 32 cores.
+The members are simulated, so this does not measure the agent or the trainer.
+
+| | 0.4.0 (`62ecff2`) | `d57483a` |
+| --- | --- | --- |
+| Seconds between versions | 14.11, 14.15, 14.21 | 14.38, 14.21, 14.33 |
+| Servers' CPU seconds per update | 0.071, 0.058, 0.062 | 0.059, 0.063, 0.060 |
+| Largest server's memory, MiB | 794, 801, 852 | 796, 839, 824 |
+
+## Earlier commits of 0.5.0
+
 Each run used the command in `docs/guarantees.md` on 8 or 9 AMD EPYC cores, beside other jobs on the other cores.
 
 | `FLAGS` | `--rounds 1000 --faults --fault-count 300 --seed 2027` | `--coordinators 5 --rounds 300 --faults --fault-count 150 --seed 2027` | `--rounds 1000 --seed 14` |
