@@ -115,7 +115,8 @@ func TestACommandSucceedsAfterManyConcurrentOnesOutdatedItsAttempts(t *testing.T
 			require.NoError(t, operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionReinstate}))
 		}
 	}}
-	retrying := client.NewClient(client.Config{HTTP: &http.Client{Transport: transport}, Coordinators: operator.Client.GetCoordinators()})
+	// beforePost must not stall an attempt, because the outcome of a stalled one is unknown instead of a refusal.
+	retrying := client.NewClient(client.Config{HTTP: &http.Client{Transport: transport}, Coordinators: operator.Client.GetCoordinators(), ExtraStallTime: time.Hour})
 	require.NoError(t, retrying.ChangeMember(t.Context(), protocol.MemberChange{Name: "firm 0", Action: protocol.ActionSuspend}))
 	status, err := operator.Client.GetStatus(f.getContext())
 	require.NoError(t, err)
