@@ -10,3 +10,4 @@ After the restore, the removed aggregator was in use, and the revoked key read t
 **Fix.** `cluster restore` commits the cluster directory's revocations before it uploads the backup. `cluster renew` also writes them to the coordinators' directories.
 
 **Test.** `TestRestoreRepeatsTheRevocationsThatOnlyTheOperatorHas`.
+`TestRenewalWithDamagedRevocationsReplacesNoCertificate` covers a regression that a review found: `renew` read the revocations only after it had replaced the certificates.

@@ -13,3 +13,6 @@ The counts now belong to the command, so this also holds if `run create` or `clu
 **Cost.** A command that never took effect also ends that way. Commands are not counted until every coordinator has 0.5.0, so an attempt before that has no such protection.
 
 **Test.** `TestARetriedCommandDoesNotUndoLaterOnes`, with 255 and 256 later commands.
+
+The test of concurrent commands first failed under the race detector, because they outlasted the stall timeout of the attempt that they delay.
+Its client now has a longer one. An independent model confirmed that the test was wrong, and that it still fails without the fix.

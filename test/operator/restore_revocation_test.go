@@ -12,6 +12,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
 )
 
@@ -42,4 +43,18 @@ func TestRestoreRepeatsTheRevocationsThatOnlyTheOperatorHas(t *testing.T) {
 	revocations := runJSON[protocol.Revocations](c.shell, "cluster", "revocations")
 	require.Equal(t, []string{"aggregator-1", "coordinator-9", "monitor"}, slices.Sorted(maps.Keys(revocations)))
 	c.waitUntilRefused(revoked, c.cluster.Coordinators)
+}
+
+func TestRenewalWithDamagedRevocationsReplacesNoCertificate(t *testing.T) {
+	t.Parallel()
+	definition, directory := config.NewCluster(), t.TempDir()
+	definition.Coordinators = []config.Server{{ID: 1, Address: "c1.example:7400"}}
+	require.NoError(t, provision.CreateCluster(directory, definition))
+	definition, err := provision.LoadCluster(directory)
+	require.NoError(t, err)
+	node := shell{t: t, directory: filepath.Join(directory, "coordinator-1")}
+	expected := node.readFile(identity.IdentityFile)
+	require.NoError(t, os.WriteFile(node.getPath(identity.RevocationFile), []byte("{"), 0o600))
+	require.ErrorContains(t, provision.WriteNodes(directory, definition), identity.RevocationFile)
+	require.Equal(t, expected, node.readFile(identity.IdentityFile))
 }
