@@ -11,12 +11,13 @@ from pathlib import Path
 from typing import Any
 
 from sparsemerge.documents.decoding import detect_encoding, extract_decoded_text
-from sparsemerge.documents.extraction import Extraction, Problem
+from sparsemerge.documents.extraction import Doubt, Extraction, Problem
 from sparsemerge.documents.html import extract_html_file
 from sparsemerge.documents.listing import list_files
 from sparsemerge.documents.markdown import extract_markdown_text
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
+from sparsemerge.documents.quarantine import check_quarantine, compute_approval_key
 
 # Limits one document file or one JSON line, each of which is held in memory.
 MAXIMUM_CONTRACT_BYTES = 256 << 20
@@ -54,6 +55,14 @@ class Contract:
     objective: str = "text"
     group: str | None = None
     linked_paths: tuple[Path, ...] = ()
+    # A contract with doubts must pass check_quarantine before it is used.
+    doubts: tuple[Doubt, ...] = ()
+    approval_key: str = ""
+
+    @property
+    def reasons(self) -> tuple[str, ...]:
+        """The distinct reasons of `doubts`."""
+        return tuple(sorted({doubt.reason for doubt in self.doubts}))
 
     @property
     def training_record(self) -> dict[str, Any]:
@@ -85,11 +94,13 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
         elif size > MAXIMUM_CONTRACT_BYTES:
             yield Problem(str(path), "unreadable", f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; split it")
         else:
-            extraction = EXTRACTORS[path.suffix.lower()](path.read_bytes(), path)
+            extraction = EXTRACTORS[path.suffix.lower()](content := path.read_bytes(), path)
             yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
             if extraction.text or not extraction.omissions:
                 text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", "").replace(SYMBOL_BULLET, "•"))
                 contract = Contract(text, str(path), path.parent.name, linked_paths=extraction.linked_paths)
+                key = compute_approval_key(content, extraction)
+                contract = dataclasses.replace(contract, doubts=extraction.doubts, approval_key=key)
                 yield _check_contract(str(path), contract)
     except UnicodeDecodeError as error:
         yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")
@@ -98,9 +109,10 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
 
 
 def read_contracts(root: Path) -> Iterator[Contract | Problem]:
-    """Yields the result of read_file for every file of list_files."""
+    """Yields the result of read_file for every file of list_files. Each file with doubts is quarantined."""
     for path in list_files(root):
-        yield from [path] if isinstance(path, Problem) else read_file(path)
+        for item in [path] if isinstance(path, Problem) else read_file(path):
+            yield item if isinstance(item, Problem) else check_quarantine(item, frozenset()) or item
 
 
 def _normalize_text(text: str) -> str:

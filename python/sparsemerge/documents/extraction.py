@@ -2,6 +2,7 @@
 
 import dataclasses
 from pathlib import Path
+from typing import NamedTuple
 
 from tinycss2.color3 import RGBA, parse_color
 
@@ -24,6 +25,14 @@ class Problem:
         return f"{self.location!r} is {self.kind}: {self.detail}"
 
 
+class Doubt(NamedTuple):
+    """A `passage` of a document's text that may be hidden or struck. It is "" if `reason` concerns the whole text."""
+
+    reason: str
+    passage: str = ""
+    location: str = ""
+
+
 @dataclasses.dataclass(frozen=True)
 class Extraction:
     """A document's text. `omissions` maps a kind of Problem to a detail that never quotes the omitted text."""
@@ -32,6 +41,8 @@ class Extraction:
     omissions: dict[str, str] = dataclasses.field(default_factory=dict)
     # The local files on which the text depends, including missing ones.
     linked_paths: tuple[Path, ...] = ()
+    linked_digest: bytes = b""
+    doubts: tuple[Doubt, ...] = ()
 
 
 def describe_hidden_text(character_count: int) -> dict[str, str]:
