@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
@@ -69,7 +70,8 @@ func JoinWithOptions(ctx context.Context, directory string, invitation protocol.
 	if err != nil {
 		return Identity{}, err
 	}
-	cluster, err := joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit})
+	var hasUnansweredAttempt atomic.Bool
+	cluster, err := joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit, onFailure: func(string, error) { hasUnansweredAttempt.Store(true) }})
 	if err != nil {
 		return Identity{}, err
 	}
@@ -83,6 +85,9 @@ func JoinWithOptions(ctx context.Context, directory string, invitation protocol.
 		}
 	}
 	if err != nil {
+		if isPending {
+			discardRefusedKey(ctx, directory, joined, err, hasUnansweredAttempt.Load())
+		}
 		return Identity{}, explainError(err)
 	}
 	joined.Member, joined.Name = enrolment.Member, enrolment.Name
@@ -144,7 +149,8 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	cluster, err := joined.newClient(oldKey, clientOptions{attemptLimit: commandAttemptLimit})
+	var hasUnansweredAttempt atomic.Bool
+	cluster, err := joined.newClient(oldKey, clientOptions{attemptLimit: commandAttemptLimit, onFailure: func(string, error) { hasUnansweredAttempt.Store(true) }})
 	if err != nil {
 		return Identity{}, err
 	}
@@ -163,6 +169,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 		newKey, err = selectAcceptedPendingKey(ctx, directory, joined)
 	}
 	if err != nil {
+		discardRefusedKey(ctx, directory, joined, err, hasUnansweredAttempt.Load())
 		return Identity{}, explainError(err)
 	}
 	if err := retainKey(directory, oldKey); err != nil {

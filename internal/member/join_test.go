@@ -54,6 +54,10 @@ func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 		for _, name := range removedNames {
 			require.NoError(t, os.Remove(filepath.Join(directory, name)))
 		}
+		unknown := invitation
+		unknown.Token = protocol.NewInvitationToken()
+		_, err = member.JoinCluster(t.Context(), directory, unknown, "")
+		require.ErrorContains(t, err, "is unknown", "the refusal must not delete the accepted key")
 		checkRepeat()
 	}
 

@@ -69,6 +69,18 @@ func selectAcceptedPendingKey(ctx context.Context, directory string, joined Conf
 	return nil, err
 }
 
+// discardRefusedKey deletes the pending key if refusal shows that the cluster will never accept it. A conflict ends with the next
+// version, after which the cluster may still commit an attempt of the command that got no answer.
+func discardRefusedKey(ctx context.Context, directory string, joined Config, refusal error, hasUnansweredAttempt bool) {
+	if !protocol.IsConclusive(refusal) || (hasUnansweredAttempt && protocol.GetCode(refusal) == protocol.CodeConflict) {
+		return
+	}
+	path := filepath.Join(directory, pendingKeyFileName)
+	if key, err := readKey(path); err == nil && isKeyUnusable(probeKey(ctx, joined, key)) {
+		removeFile(path)
+	}
+}
+
 // isKeyUnusable reports whether err says that a key's file is absent, or that the cluster refuses the key.
 func isKeyUnusable(err error) bool {
 	code := protocol.GetCode(err)
