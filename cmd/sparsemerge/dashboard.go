@@ -11,14 +11,14 @@ func newDashboardCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Print a private URL of the status page, and serve it until Ctrl-C",
-		Long: "Serve the status page on 127.0.0.1, with the status that the operator's certificate reads from the coordinators.\n" +
+		Long: "Serve the status page on 127.0.0.1, with the status that it reads from the coordinators. --cluster may also be a copy of monitor/.\n" +
 			"The URL has a random token and gives read-only access.",
 		Args: cobra.NoArgs,
 	}
 	directory := addClusterFlag(command)
 	port := command.Flags().Uint16("port", 0, "loopback port, for an SSH tunnel (default: a free port)")
 	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := operator.OpenDirectory(*directory)
+		cluster, err := operator.OpenForStatus(*directory)
 		if err != nil {
 			return err
 		}

@@ -30,10 +30,14 @@ func addClusterFlag(command *cobra.Command) *string {
 
 // setOperatorAction makes command run action, and adds the --cluster and --timeout flags.
 func setOperatorAction(command *cobra.Command, defaultTimeout time.Duration, action operatorAction) {
+	setClusterAction(command, operator.OpenDirectory, defaultTimeout, action)
+}
+
+func setClusterAction(command *cobra.Command, openDirectory func(string) (*operator.Operator, error), defaultTimeout time.Duration, action operatorAction) {
 	directory := addClusterFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait for the cluster")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := operator.OpenDirectory(*directory)
+		cluster, err := openDirectory(*directory)
 		if err != nil {
 			return err
 		}

@@ -22,11 +22,12 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the run, the members, the nodes and any warnings",
 		Long: "Show the newest run, the members, the nodes and any warnings, each with its remedy.\n" +
-			"Without a quorum, it shows what each coordinator knows by itself and exits with code 3.",
+			"Without a quorum, it shows what each coordinator knows by itself and exits with code 3.\n" +
+			"--cluster may also be a copy of monitor/.",
 		Args: cobra.NoArgs,
 	}
 	strict := command.Flags().Bool("strict", false, "exit with code 5 if there is a warning")
-	setOperatorAction(command, 10*time.Second, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+	setClusterAction(command, operator.OpenForStatus, 10*time.Second, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		report, err := cluster.NewReporter().GetReport(ctx)
 		if report == nil {
 			return err

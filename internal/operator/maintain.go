@@ -91,7 +91,7 @@ func (o *Operator) OverrideRecovery(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	certificate, err := provision.IssueOverrideCertificate(o.Directory)
+	certificate, err := provision.IssueOverrideCertificate(o.Directory, o.Cluster)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package operator
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 
 	"sparsemerge/internal/client"
@@ -27,17 +28,37 @@ type Operator struct {
 
 // OpenDirectory reads the cluster file and the operator's credentials from a cluster directory. It makes no request.
 func OpenDirectory(directory string) (*Operator, error) {
+	return openWithRole(directory, filepath.Join(directory, provision.OperatorDirectory), identity.RoleOperator)
+}
+
+// OpenForStatus is OpenDirectory for a command that only reads the status. Without the operator's credentials it uses the
+// monitor's, and directory may be a copy of provision.MonitorDirectory.
+func OpenForStatus(directory string) (*Operator, error) {
+	hasIdentity := func(path string) bool {
+		_, err := os.Stat(filepath.Join(path, identity.IdentityFile))
+		return err == nil
+	}
+	if !hasIdentity(filepath.Join(directory, provision.OperatorDirectory)) {
+		for _, path := range []string{filepath.Join(directory, provision.MonitorDirectory), directory} {
+			if hasIdentity(path) {
+				return openWithRole(directory, path, identity.RoleMonitor)
+			}
+		}
+	}
+	return OpenDirectory(directory)
+}
+
+func openWithRole(directory, credentialsDirectory string, role identity.Role) (*Operator, error) {
 	cluster, err := provision.LoadCluster(directory)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := identity.LoadCredentials(filepath.Join(directory, provision.OperatorDirectory))
+	credentials, err := identity.LoadCredentials(credentialsDirectory)
 	if err != nil {
 		return nil, err
 	}
-	if credentials.Role != identity.RoleOperator {
-		return nil, fmt.Errorf("the certificate in %q has role %q, expected %q",
-			filepath.Join(directory, provision.OperatorDirectory), credentials.Role, identity.RoleOperator)
+	if credentials.Role != role {
+		return nil, fmt.Errorf("the certificate in %q has role %q, expected %q", credentialsDirectory, credentials.Role, role)
 	}
 	revocations, err := provision.ReadRevocations(directory, cluster)
 	if err != nil {

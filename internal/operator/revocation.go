@@ -14,7 +14,7 @@ import (
 
 // signRevocations makes the later requests carry committed revocations with the authority's signature.
 func (o *Operator) signRevocations(revocations protocol.Revocations) error {
-	signed, err := provision.SignRevocations(o.Directory, revocations)
+	signed, err := provision.SignRevocations(o.Directory, o.Cluster, revocations)
 	if err != nil {
 		return err
 	}

@@ -147,7 +147,10 @@ func (s shell) startStoredCoordinator() {
 	s.provisionBehindProxy(definition)
 	if _, err := os.Stat(s.getPath(testAuthority)); err == nil { // From 0.5.0 on, the log and the backup name their authority.
 		require.NoError(s.t, os.RemoveAll(s.getPath(authorityPath)))
-		require.NoError(s.t, os.RemoveAll(s.getPath("cluster", provision.OperatorDirectory))) // It is from the replaced authority.
+		s.removeAuthorityDigest()
+		for _, name := range []string{provision.OperatorDirectory, provision.MonitorDirectory, "coordinator-1"} { // They are from the replaced authority.
+			require.NoError(s.t, os.Remove(s.getPath("cluster", name, identity.AuthorityFile)))
+		}
 		require.NoError(s.t, os.Rename(s.getPath(testAuthority), s.getPath(authorityPath)))
 	} else {
 		s.writeFile(signingKeyPath, s.readFile(testSigningKey))

@@ -34,8 +34,8 @@ func ReissueCertificate(directory string, cluster config.Cluster, name string) (
 }
 
 // IssueOverrideCertificate returns a certificate for identity.OverrideName that exists only in memory.
-func IssueOverrideCertificate(directory string) (tls.Certificate, error) {
-	authority, err := loadAuthority(directory)
+func IssueOverrideCertificate(directory string, cluster config.Cluster) (tls.Certificate, error) {
+	authority, err := loadAuthority(directory, cluster)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -47,8 +47,8 @@ func IssueOverrideCertificate(directory string) (tls.Certificate, error) {
 }
 
 // SignRevocations signs the committed revocations of coordinators with the authority's key.
-func SignRevocations(directory string, revocations protocol.Revocations) (identity.SignedRevocations, error) {
-	authority, err := loadAuthority(directory)
+func SignRevocations(directory string, cluster config.Cluster, revocations protocol.Revocations) (identity.SignedRevocations, error) {
+	authority, err := loadAuthority(directory, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {
 }
 
 func issueCertificates(directory string, cluster config.Cluster, subjects ...identity.Subject) (validityStart time.Time, err error) {
-	authority, err := loadAuthority(directory)
+	authority, err := loadAuthority(directory, cluster)
 	if err != nil {
 		return validityStart, err
 	}
@@ -82,15 +82,25 @@ func issueCertificates(directory string, cluster config.Cluster, subjects ...ide
 	return validityStart, nil
 }
 
-func loadAuthority(directory string) (*identity.Authority, error) {
-	authority, err := identity.LoadAuthority(filepath.Join(directory, authorityDirectory))
+// loadAuthority refuses an authority other than that of the cluster file or, if the file names none, of the credentials in directory.
+func loadAuthority(directory string, cluster config.Cluster) (*identity.Authority, error) {
+	authorityPath := filepath.Join(directory, authorityDirectory)
+	authority, err := identity.LoadAuthority(authorityPath)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w; if it is kept offline, copy it back for this command", err)
 	}
-	if operatorPath := filepath.Join(directory, OperatorDirectory); authority.IsForeignDirectory(operatorPath) {
-		return nil, fmt.Errorf("%q and %q are from different clusters; copy this cluster's own authority back, "+
-			"or, if it is already there, delete %q and run `sparsemerge cluster renew`",
-			filepath.Join(directory, authorityDirectory), operatorPath, filepath.Join(operatorPath, identity.AuthorityFile))
+	if cluster.Authority == authority.GetDigest().String() {
+		return authority, nil
+	}
+	if cluster.Authority != "" {
+		return nil, fmt.Errorf("%q and %q are from different clusters; copy the authority with digest %s back",
+			authorityPath, filepath.Join(directory, ClusterFile), cluster.Authority)
+	}
+	for _, subject := range listSubjects(cluster) {
+		if path := filepath.Join(directory, subject.Name); authority.IsForeignDirectory(path) {
+			return nil, fmt.Errorf("%q and %q are from different clusters; copy this cluster's own authority back, "+
+				"or, if it is already there, delete %q and run `sparsemerge cluster renew`", authorityPath, path, filepath.Join(path, identity.AuthorityFile))
+		}
 	}
 	return authority, nil
 }

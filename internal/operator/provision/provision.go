@@ -3,7 +3,7 @@
 //	cluster.toml      the cluster file
 //	authority/        root secrets, needed only to add nodes and renew certificates
 //	operator/         the operator's credentials
-//	monitor/          read-only credentials for Prometheus and health checks
+//	monitor/          read-only credentials and the nodes' addresses, for the status, Prometheus and health checks
 //	coordinator-ID/   configuration and credentials of each node
 //	aggregator-ID/
 package provision
@@ -26,6 +26,7 @@ import (
 const (
 	ClusterFile       = "cluster.toml"
 	OperatorDirectory = string(identity.RoleOperator)
+	MonitorDirectory  = string(identity.RoleMonitor)
 
 	authorityDirectory = "authority"
 )
@@ -92,8 +93,9 @@ func CreateCluster(directory string, cluster config.Cluster) error {
 	if err := os.Mkdir(authorityPath, 0o700); err != nil { // Only a directory that this call has created is deleted below.
 		return err
 	}
-	_, err := identity.CreateAuthority(authorityPath)
+	authority, err := identity.CreateAuthority(authorityPath)
 	if err == nil {
+		cluster.Authority = authority.GetDigest().String()
 		err = saveCluster(directory, cluster)
 	}
 	if err != nil { // Nobody has the new keys yet, and they would prevent a repetition.
@@ -111,14 +113,33 @@ func saveCluster(directory string, cluster config.Cluster) error {
 }
 
 func writeClusterFile(directory string, cluster config.Cluster) error {
+	if err := writeMonitorClusterFile(directory, cluster); err != nil {
+		return err
+	}
 	return config.WriteTOML(filepath.Join(directory, ClusterFile), cluster)
+}
+
+// writeMonitorClusterFile gives MonitorDirectory the nodes' addresses. It omits their settings, because a proxy's URL may have a password.
+func writeMonitorClusterFile(directory string, cluster config.Cluster) error {
+	listAddresses := func(servers []config.Server) (listed []config.Server) {
+		for _, server := range servers {
+			listed = append(listed, config.Server{ID: server.ID, Address: server.Address, PreviousAddress: server.PreviousAddress})
+		}
+		return listed
+	}
+	cluster.Coordinators, cluster.Aggregators = listAddresses(cluster.Coordinators), listAddresses(cluster.Aggregators)
+	if err := durable.MakeDirectory(filepath.Join(directory, MonitorDirectory)); err != nil {
+		return err
+	}
+	return config.WriteTOML(filepath.Join(directory, MonitorDirectory, ClusterFile), cluster)
 }
 
 // WriteNodes writes the configuration and a new certificate of every node, the operator and the monitor.
 // Earlier certificates stay valid until they expire or are revoked, and data directories are not touched.
 // cluster must still be the content of the cluster file.
 func WriteNodes(directory string, cluster config.Cluster) error {
-	if _, err := loadAuthority(directory); err != nil {
+	authority, err := loadAuthority(directory, cluster)
+	if err != nil {
 		return err
 	}
 	if err := durable.MakeDirectory(filepath.Join(directory, OperatorDirectory)); err != nil { // It holds the lock, and may be lost.
@@ -129,14 +150,20 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 		return err
 	}
 	defer unlock()
-	if !reflect.DeepEqual(current, cluster) {
+	if cluster.Authority = current.Authority; !reflect.DeepEqual(current, cluster) {
 		return fmt.Errorf("another command has changed %s; repeat the command", ClusterFile)
 	}
 	revocations, err := ReadRevocations(directory, cluster)
 	if err != nil {
 		return err
 	}
-	if err := writeNodes(directory, cluster); err != nil {
+	if cluster.Authority == "" {
+		cluster.Authority = authority.GetDigest().String()
+		err = saveCluster(directory, cluster)
+	} else if err = writeNodes(directory, cluster); err == nil { // The cluster file keeps the user's comments.
+		err = writeMonitorClusterFile(directory, cluster)
+	}
+	if err != nil {
 		return err
 	}
 	return StoreRevocations(directory, cluster, revocations) // A directory that was created again has none.

@@ -33,9 +33,9 @@ func StoreRevocations(directory string, cluster config.Cluster, revocations prot
 	return nil
 }
 
-// listRevocationDirectories returns the operator's directory and those from which coordinators are installed again.
+// listRevocationDirectories returns the directories of the operator and the monitor, and those from which coordinators are installed again.
 func listRevocationDirectories(directory string, cluster config.Cluster) []string {
-	directories := []string{filepath.Join(directory, OperatorDirectory)}
+	directories := []string{filepath.Join(directory, OperatorDirectory), filepath.Join(directory, MonitorDirectory)}
 	for _, node := range ListNodes(directory, cluster)[:len(cluster.Coordinators)] {
 		directories = append(directories, node.Directory)
 	}

@@ -21,7 +21,9 @@ var dnsNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]*(\.[A-Za-z0-
 
 // Cluster is the one file that describes every node of a cluster.
 type Cluster struct {
-	FormatVersion   int      `toml:"format_version"`
+	FormatVersion int `toml:"format_version"`
+	// Authority is the digest of the authority's certificate. The input of `cluster init` and files up to 0.5.0 have none.
+	Authority       string   `toml:"authority,omitempty"`
 	CertificateDays int      `toml:"certificate_days"`
 	Coordinators    []Server `toml:"coordinator"`
 	Aggregators     []Server `toml:"aggregator,omitempty"`

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/durable"
 )
 
@@ -95,6 +96,11 @@ func LoadAuthority(directory string) (*Authority, error) {
 		return nil, err
 	}
 	return &Authority{certificate: certificate, key: key, signingKey: signingKey}, nil
+}
+
+// GetDigest returns the digest of the certificate's DER form, which invitations pin.
+func (a *Authority) GetDigest() digest.Digest {
+	return digest.ComputeSHA256(a.certificate.Raw)
 }
 
 // IsForeignDirectory reports whether directory has the AuthorityFile of another authority. It is false for a missing or
