@@ -65,7 +65,7 @@ func newMemberEvidenceCommand() *cobra.Command {
 		if view.Run.IsZero() {
 			return protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run yet")
 		}
-		options := evidence.ExportOptions{Run: view.Run, Version: view.Version, RoundCount: *roundCount, Receipts: receipts}
+		options := evidence.ExportOptions{Run: view.Run, Version: view.Version, RoundCount: *roundCount, Member: view.Member.ID, Receipts: receipts}
 		return exportEvidence(command, cluster, arguments[0], options)
 	}
 	return command
@@ -144,12 +144,12 @@ func printVerification(output io.Writer, summary evidence.Summary) {
 		fmt.Fprintf(output, "Sums\trounds %d to %d are the exact sums of %d signed updates\n",
 			summary.Version-summary.SummedRoundCount+1, summary.Version, summary.SummedUpdateCount)
 	}
-	fmt.Fprintf(output, "Scales\t%d versions have the scale that their quorum and delta give\n", summary.ScaledRoundCount)
+	fmt.Fprintf(output, "Scales\t%d versions have a scale that agrees with their quorum and delta\n", summary.ScaledRoundCount)
 	if summary.ComparedRoundCount == 0 {
 		fmt.Fprintln(output, "Steps\tnot checked: that needs the --directory of a member with a saved update")
 	} else {
 		fmt.Fprintf(output, "Steps\t%d versions have the step, bound and quorum that this member was given\n", summary.ComparedRoundCount)
 	}
-	fmt.Fprintf(output, "Receipts\t%d saved and merged once, %d stale and never merged, %d outside these versions\n",
+	fmt.Fprintf(output, "Receipts\t%d saved and merged once, %d stale and never merged, %d outside this evidence\n",
 		summary.SavedReceiptCount, summary.StaleReceiptCount, summary.UncoveredReceiptCount)
 }

@@ -275,7 +275,7 @@ func TestMemberLeavesACoordinatorThatDelaysItsManifests(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(signed)
 	})
 	for range 7 {
-		_, _, err := member.GetMemberManifest(createHangContext(t), manifest.Run, manifest.Version, 1, client.MaximumListedUpdates)
+		_, _, err := member.GetManifest(createHangContext(t), manifest.Run, manifest.Version)
 		require.NoError(t, err)
 	}
 	require.NotEqual(t, initialAddress, getServingAddress(t, member))

@@ -11,34 +11,32 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// MaximumListedUpdates bounds the manifest that a member downloads in each round, at about 55 kB. Without a bound the
-// cost of serving manifests would grow with the square of the member count.
-const MaximumListedUpdates = 512
+// GetSignedManifest returns the verified manifest of version and the signed bytes. A member gets only its excerpt.
+func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, []byte, error) {
+	manifest, _, encoded, err := c.requestManifest(ctx, run, version, 512)
+	return manifest, encoded, err
+}
 
-// GetSignedManifest returns the verified manifest of version and the signed bytes, whose digest links the chain.
-func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, version uint32) (manifest protocol.Manifest, encoded []byte, err error) {
-	err = c.callRoute(ctx, newRequest(protocol.RouteManifest, run, version), func(content []byte) (err error) {
-		if manifest, err = protocol.ParseManifest(c.config.ClusterKey, content); err != nil {
+func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, version uint32, maximumUpdates int) (manifest protocol.Manifest, name digest.Digest, encoded []byte, err error) {
+	message := newRequest(protocol.RouteManifest, run, version)
+	message.isManifest = true
+	message.path += fmt.Sprintf("?%s=%d", protocol.QueryMaximumUpdates, maximumUpdates)
+	err = c.callRoute(ctx, message, func(content []byte) (err error) {
+		if manifest, name, err = protocol.ParseMemberManifest(c.config.ClusterKey, content); err != nil {
 			return err
 		}
 		encoded = content
 		return checkManifestVersion(manifest, run, version)
 	})
-	return manifest, encoded, err
+	return manifest, name, encoded, err
 }
 
-// GetMemberManifest is GetManifest for the client of member, except that other members' Updates are omitted
-// if the round saved more than maximumUpdates.
-func (c *Client) GetMemberManifest(ctx context.Context, run protocol.RunID, version, member uint32, maximumUpdates int) (manifest protocol.Manifest, name digest.Digest, err error) {
-	message := newRequest(protocol.RouteManifest, run, version)
-	message.isManifest = true
-	message.path += fmt.Sprintf("?%s=%d", protocol.QueryMaximumUpdates, maximumUpdates)
-	err = c.callRoute(ctx, message, func(content []byte) (err error) {
-		if manifest, name, err = protocol.ParseMemberManifest(c.config.ClusterKey, content, member); err != nil {
-			return err
-		}
-		return checkManifestVersion(manifest, run, version)
-	})
+// GetMemberManifest is GetManifest with a limit on the listed updates.
+func (c *Client) GetMemberManifest(ctx context.Context, run protocol.RunID, version, member uint32, maximumUpdates int) (protocol.Manifest, digest.Digest, error) {
+	manifest, name, _, err := c.requestManifest(ctx, run, version, maximumUpdates)
+	if err == nil {
+		err = manifest.CheckCoverage(member)
+	}
 	return manifest, name, err
 }
 
@@ -49,10 +47,10 @@ func checkManifestVersion(manifest protocol.Manifest, run protocol.RunID, versio
 	return nil
 }
 
-// GetManifest returns the verified manifest of version and its digest.
+// GetManifest returns the verified manifest of version and its digest. A member gets only its excerpt.
 func (c *Client) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
-	manifest, encoded, err := c.GetSignedManifest(ctx, run, version)
-	return manifest, digest.ComputeSHA256(encoded), err
+	manifest, name, _, err := c.requestManifest(ctx, run, version, 512)
+	return manifest, name, err
 }
 
 // GetSpecification returns the specification of run, verified against the manifest of version 0, and its encoded form.

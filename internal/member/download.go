@@ -25,7 +25,6 @@ func (a *agent) setVersionProgress(version uint32, receivedBytes, totalBytes int
 // versionSource is a model.CatchUpSource that remembers its last manifest, which three steps of an ordinary round need.
 type versionSource struct {
 	*client.Client
-	member uint32
 	// checkLink, if set, can end a download at each new manifest.
 	checkLink func(protocol.Manifest) error
 	// localTime, if set, is stopped while the source waits for the cluster.
@@ -69,7 +68,7 @@ func (s *versionSource) OpenWeights(ctx context.Context, run protocol.RunID, sta
 func (s *versionSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
 	if s.manifest.Run != run || s.manifest.Version != version {
 		resumeCounting := s.localTime.suspendCounting()
-		manifest, manifestDigest, err := s.GetMemberManifest(ctx, run, version, s.member, client.MaximumListedUpdates)
+		manifest, manifestDigest, err := s.Client.GetManifest(ctx, run, version)
 		if resumeCounting(); err == nil && s.checkLink != nil {
 			err = s.checkLink(manifest)
 		}

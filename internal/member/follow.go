@@ -136,7 +136,7 @@ func (a *agent) applyView(ctx context.Context, view *timedView) error {
 	if latest := a.view.Load(); latest.Run == view.Run && latest.Version > view.Version { // The upload outlasted its round.
 		view = latest
 	}
-	if err := a.resolveOutbox(ctx, &versionSource{Client: a.cluster, member: view.Member.ID}, view); err != nil {
+	if err := a.resolveOutbox(ctx, view); err != nil {
 		return err
 	}
 	if err := a.detectLoss(view); err != nil {
@@ -168,7 +168,7 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 		defer cancel()
 		a.waitUntil(ctx, func() bool { return a.view.Load().Run != view.Run })
 	}()
-	source := &versionSource{Client: a.cluster, member: view.Member.ID, checkLink: a.checkLink, localTime: &a.localTime}
+	source := &versionSource{Client: a.cluster, checkLink: a.checkLink, localTime: &a.localTime}
 	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
 	if cause, isLinkSlow := errors.AsType[*slowLinkError](err); isLinkSlow {
 		a.pauseDownloads(ctx, cause)

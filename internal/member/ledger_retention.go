@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -52,7 +53,7 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 	}
 	for _, record := range expired {
 		if isDisputed, err := a.isRecordDisputed(ctx, record, view); protocol.GetCode(err) == protocol.CodeNotFound {
-			unverified = append(unverified, record) // A restored cluster shows members no earlier run.
+			unverified = append(unverified, record) // A restored cluster shows members no earlier run, and none shows an earlier member id.
 		} else if err != nil {
 			return err
 		} else if isDisputed {
@@ -86,15 +87,11 @@ func (a *agent) isRecordDisputed(ctx context.Context, record LedgerRecord, view 
 	} else if !hasTerms {
 		return false, nil
 	}
-	maximumUpdates := 0
-	if receipt.Member != view.Member.ID { // An excerpt lists only the update of the caller.
-		maximumUpdates = protocol.MaximumMemberCount
-	}
-	manifest, _, err := a.cluster.GetMemberManifest(ctx, receipt.Run, receipt.Round, receipt.Member, maximumUpdates)
+	manifest, _, err := a.cluster.GetManifest(ctx, receipt.Run, receipt.Round)
 	if protocol.GetCode(err) == protocol.CodeNotFound && receipt.Run == view.Run {
 		return true, nil
 	}
 	saved, isListed := manifest.FindUpdate(receipt.Member)
 	isReceiptDisputed := record.Receipt != nil && (isListed && saved.Update == receipt.Update) != (receipt.Outcome == protocol.OutcomeSaved)
-	return isReceiptDisputed || (hasTerms && record.Terms.CheckManifest(manifest) != nil), err
+	return isReceiptDisputed || (hasTerms && record.Terms.CheckManifest(manifest) != nil), cmp.Or(err, manifest.CheckCoverage(receipt.Member))
 }

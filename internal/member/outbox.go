@@ -2,13 +2,13 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
 
-	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -161,17 +161,17 @@ func (a *agent) waitForPublication(ctx context.Context, run protocol.RunID, roun
 }
 
 // resolveOutbox resolves an outbox without a receipt once its round is published.
-func (a *agent) resolveOutbox(ctx context.Context, source model.Source, view *timedView) error {
+func (a *agent) resolveOutbox(ctx context.Context, view *timedView) error {
 	if outbox := a.state.Load().Run.getOutbox(); outbox != nil && view.Version >= outbox.Round {
-		return a.resolveByManifest(ctx, source, outbox)
+		return a.resolveByManifest(ctx, outbox)
 	}
 	return nil
 }
 
-func (a *agent) resolveByManifest(ctx context.Context, source model.Source, outbox *createdUpdate) error {
+func (a *agent) resolveByManifest(ctx context.Context, outbox *createdUpdate) error {
 	run := &a.state.Load().Run
-	manifest, _, err := source.GetManifest(ctx, run.ID, outbox.Round)
-	if err != nil {
+	manifest, _, err := a.cluster.GetManifest(ctx, run.ID, outbox.Round)
+	if err = cmp.Or(err, manifest.CheckCoverage(run.Member)); err != nil {
 		return fmt.Errorf("resolve the update of round %d: %w", outbox.Round, err)
 	}
 	saved, isListed := manifest.FindUpdate(run.Member)

@@ -62,7 +62,7 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	}
 	if outbox := current.Run.getOutbox(); outbox != nil {
 		// A conclusive refusal means that the cluster no longer has that round.
-		if err := a.resolveByManifest(ctx, a.cluster, outbox); err != nil && protocol.GetCode(err) == "" {
+		if err := a.resolveByManifest(ctx, outbox); err != nil && protocol.GetCode(err) == "" {
 			return err
 		}
 	}

@@ -148,7 +148,7 @@ func (a *agent) hasLinkRecovered(ctx context.Context, roundSeconds float64) bool
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.ConvertSeconds(roundSeconds))
 	defer cancel()
-	manifest, _, err := a.cluster.GetMemberManifest(ctx, view.Run, view.Version, view.Member.ID, 0)
+	manifest, _, err := a.cluster.GetManifest(ctx, view.Run, view.Version)
 	if err != nil || !manifest.HasDelta() {
 		return err == nil
 	}

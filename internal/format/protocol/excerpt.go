@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"math"
 
 	"sparsemerge/internal/format/digest"
 )
@@ -12,14 +13,19 @@ import (
 // manifest that lists more updates.
 const QueryMaximumUpdates = "maximum_updates"
 
-// ManifestExcerpt is what one member needs of a manifest, in a size that does not depend on the member count.
+// maximumExcerptWeight is the largest integer that every JSON decoder reads exactly.
+const maximumExcerptWeight = 1 << 53
+
+// ManifestExcerpt is all that a member gets of a manifest with updates. Whoever knows which members each round saved
+// can find the owner of a text; see journal/manifest-excerpts.md.
 type ManifestExcerpt struct {
-	// Digest is that of the complete signed manifest.
+	// Digest is that of the complete signed manifest. The other members' update digests make it unguessable.
 	Digest digest.Digest `json:"digest"`
 	Member uint32        `json:"member"`
 	// Manifest lists only the update of Member, if the round saved one.
-	Manifest    Manifest `json:"manifest"`
-	SavedWeight uint64   `json:"saved_weight"`
+	Manifest Manifest `json:"manifest"`
+	// SavedWeight and Manifest.Scale give the manifest's factor, and are computed from that factor and the step alone.
+	SavedWeight uint64 `json:"saved_weight"`
 }
 
 func (ManifestExcerpt) getSigningContext() string { return "sparsemerge manifest excerpt\n" }
@@ -29,19 +35,21 @@ type ExcerptResponse struct {
 	Excerpt *Signed[ManifestExcerpt] `json:"excerpt"`
 }
 
-// NewManifestExcerpt returns member's excerpt of the manifest with the given digest.
+// NewManifestExcerpt returns member's excerpt of the manifest with the given digest, which must have a delta.
 func NewManifestExcerpt(manifest Manifest, manifestDigest digest.Digest, member uint32) ManifestExcerpt {
-	excerpt := ManifestExcerpt{Digest: manifestDigest, Member: member, Manifest: manifest, SavedWeight: manifest.GetSavedWeight()}
-	excerpt.Manifest.Updates = []SavedUpdate{}
+	factor := float64(manifest.GetFactor())
+	weight := min(max(1, math.Floor(manifest.Plan.Step/factor)), maximumExcerptWeight)
+	excerpt := ManifestExcerpt{Digest: manifestDigest, Member: member, Manifest: manifest, SavedWeight: uint64(weight)}
+	excerpt.Manifest.Scale, excerpt.Manifest.Updates = min(1, factor*weight/manifest.Plan.Step), []SavedUpdate{}
 	if update, isSaved := manifest.FindUpdate(member); isSaved {
 		excerpt.Manifest.Updates = []SavedUpdate{update}
 	}
 	return excerpt
 }
 
-// ParseMemberManifest verifies an encoded signed manifest, or an ExcerptResponse for member, and also returns the digest
-// of the complete manifest. The result may omit other members' Updates, but its saved weight includes them.
-func ParseMemberManifest(key ed25519.PublicKey, content []byte, member uint32) (Manifest, digest.Digest, error) {
+// ParseMemberManifest verifies an encoded signed manifest or an ExcerptResponse, and also returns the digest of the
+// complete manifest.
+func ParseMemberManifest(key ed25519.PublicKey, content []byte) (Manifest, digest.Digest, error) {
 	var response ExcerptResponse
 	if err := json.Unmarshal(content, &response); err != nil {
 		return Manifest{}, digest.Digest{}, fmt.Errorf("decode manifest response: %w", err)
@@ -54,9 +62,17 @@ func ParseMemberManifest(key ed25519.PublicKey, content []byte, member uint32) (
 	if err != nil {
 		return Manifest{}, digest.Digest{}, err
 	}
-	if excerpt.Member != member {
-		return Manifest{}, digest.Digest{}, fmt.Errorf("manifest excerpt is for member %d, expected %d", excerpt.Member, member)
-	}
-	excerpt.Manifest.omittedWeight = excerpt.SavedWeight - excerpt.Manifest.GetSavedWeight()
+	excerpt.Manifest.excerptMember, excerpt.Manifest.excerptWeight = excerpt.Member, excerpt.SavedWeight
 	return excerpt.Manifest, excerpt.Digest, excerpt.Manifest.checkFormatVersion()
+}
+
+// IsExcerpt reports whether m is from a ManifestExcerpt.
+func (m Manifest) IsExcerpt() bool { return m.excerptMember != 0 }
+
+// CheckCoverage refuses another member's excerpt, in which FindUpdate would miss a saved update of member.
+func (m Manifest) CheckCoverage(member uint32) error {
+	if m.IsExcerpt() && m.excerptMember != member {
+		return NewRefusal(CodeNotFound, "version %d: the excerpt is for member %d, expected %d", m.Version, m.excerptMember, member)
+	}
+	return nil
 }

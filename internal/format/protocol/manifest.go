@@ -47,8 +47,9 @@ type Manifest struct {
 	Updates []SavedUpdate `json:"updates"`
 	Delta   BlobReference `json:"delta,omitzero"`
 
-	// omittedWeight is the weight of the updates that a ManifestExcerpt does not list.
-	omittedWeight uint64
+	// excerptMember and excerptWeight are the Member and the SavedWeight of a ManifestExcerpt, or 0.
+	excerptMember uint32
+	excerptWeight uint64
 }
 
 func (Manifest) getSigningContext() string { return "sparsemerge manifest\n" }
@@ -74,11 +75,13 @@ func (m Manifest) checkFormatVersion() error {
 }
 
 // HasDelta reports whether the round saved an update.
-func (m Manifest) HasDelta() bool { return len(m.Updates) > 0 || m.omittedWeight > 0 }
+func (m Manifest) HasDelta() bool { return len(m.Updates) > 0 || m.IsExcerpt() }
 
-// GetSavedWeight returns the sum of the weights of the saved updates.
-func (m Manifest) GetSavedWeight() uint64 {
-	total := m.omittedWeight
+// GetSavedWeight returns the sum of the weights of the saved updates, or the substitute that an excerpt states.
+func (m Manifest) GetSavedWeight() (total uint64) {
+	if m.IsExcerpt() {
+		return m.excerptWeight
+	}
 	for _, update := range m.Updates {
 		total += uint64(update.Weight)
 	}

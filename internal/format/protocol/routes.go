@@ -22,7 +22,7 @@ const (
 	RouteWithdraw      Route = "POST /v1/runs/{run}/withdrawals"                  // Withdrawal
 	RouteSpecification Route = "GET /v1/runs/{run}/specification"                 // Specification
 	RouteCoordinateMap Route = "GET /v1/runs/{run}/coordinate-map"                // bytes; supports Range
-	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]
+	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]; for a member, ExcerptResponse if it has updates
 	RoutePlan          Route = "GET /v1/runs/{run}/versions/{version}/plan"       // ?from=&lease= -> DownloadPlan
 	RouteDelta         Route = "GET /v1/runs/{run}/versions/{version}/delta"      // bytes; supports Range
 	RouteCheckpoint    Route = "GET /v1/runs/{run}/versions/{version}/checkpoint" // bytes; supports Range

@@ -10,7 +10,7 @@
 //	deltas/VERSION.bin          the deltas of the later versions
 //	updates/DIGEST.bin          the signed updates of the rounds after Index.LastUnsummedRound
 //
-// Only the operator can download updates, so a member's export has none.
+// Only the operator can download updates, so a member's export has none. It has the member's excerpts as manifests.
 package evidence
 
 import (

@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,7 +27,9 @@ type ExportOptions struct {
 	RoundCount uint32
 	// IncludesUpdates needs a client with the operator's certificate.
 	IncludesUpdates bool
-	Receipts        []protocol.Signed[protocol.Receipt]
+	// Member is the member whose client exports, or 0.
+	Member   uint32
+	Receipts []protocol.Signed[protocol.Receipt]
 }
 
 type exporter struct {
@@ -101,11 +105,11 @@ func (e *exporter) exportSpecification(ctx context.Context) error {
 func (e *exporter) exportManifests(ctx context.Context, start, end uint32) error {
 	return runDownloads(ctx, int(end-start), func(ctx context.Context, index int) error {
 		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, start+uint32(index))
-		if err != nil {
+		if err = cmp.Or(err, manifest.CheckCoverage(e.Member)); err != nil {
 			return err
 		}
 		e.manifests[int(start)+index] = manifest
-		return durable.WriteFile(e.getManifestPath(manifest.Version), encoded)
+		return durable.WriteFile(e.getManifestPath(manifest.Version), bytes.TrimSpace(encoded))
 	})
 }
 
@@ -145,7 +149,7 @@ func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, er
 		switch manifest := manifests[index]; {
 		case index == 0:
 			return saveDownload(e.getPath(checkpointFile), func() (io.ReadCloser, error) { return e.client.OpenCheckpoint(ctx, e.Run, plan) })
-		case len(manifest.Updates) > 0:
+		case manifest.HasDelta():
 			return saveDownload(e.getDeltaPath(manifest.Version), func() (io.ReadCloser, error) { return e.client.OpenDelta(ctx, manifest) })
 		default:
 			return nil

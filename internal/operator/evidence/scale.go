@@ -18,7 +18,7 @@ const scaleTolerance = 1e-6
 // checkQuorum refuses a manifest that omits its quorum after an earlier one has stated it. It must be called in the order of the versions.
 func (v *verifier) checkQuorum(manifest protocol.Manifest) error {
 	quorum := manifest.Quorum
-	if v.hasQuorums = v.hasQuorums || quorum != (protocol.Quorum{}); !v.hasQuorums || len(manifest.Updates) == 0 {
+	if v.hasQuorums = v.hasQuorums || quorum != (protocol.Quorum{}); !v.hasQuorums || !manifest.HasDelta() {
 		return nil
 	}
 	if quorum.RosterCount < 1 {
@@ -42,7 +42,7 @@ func (v *verifier) compareTerms() (int, error) {
 	return len(rounds), nil
 }
 
-// verifyScales recomputes the scale of each version that has a quorum and a delta in the evidence, and returns their number.
+// verifyScales checks the scale of each version that has a quorum and a delta in the evidence, and returns their number.
 func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
 	partitioning, err := codec.NewPartitioning(v.parameterCount)
 	if err != nil {
@@ -50,23 +50,54 @@ func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
 	}
 	for _, manifest := range v.manifests[v.BaseVersion+1:] {
 		quorum := manifest.Quorum
-		if len(manifest.Updates) == 0 || quorum == (protocol.Quorum{}) {
+		if !manifest.HasDelta() || quorum == (protocol.Quorum{}) {
 			continue
 		}
 		norm, err := v.computeDeltaNorm(ctx, partitioning, manifest)
 		if err != nil {
 			return 0, fmt.Errorf("round %d: %w", manifest.Version, err)
 		}
-		expected := recipe.ComputeRoundScale(recipe.MergeOutcome{
-			Plan: manifest.Plan, SavedCount: len(manifest.Updates), SavedWeight: manifest.GetSavedWeight(), SumNorm: norm,
-			QuorumCount: quorum.QuorumCount, RosterCount: quorum.RosterCount, RosterWeight: quorum.RosterWeight,
-		})
-		if isEqual := math.Abs(manifest.Scale-expected) <= scaleTolerance*expected; !isEqual {
-			return 0, fmt.Errorf("version %d has scale %g, but its quorum, delta and delta_bound give %g", manifest.Version, manifest.Scale, expected)
+		checkScale := checkManifestScale
+		if manifest.IsExcerpt() {
+			checkScale = checkExcerptScale
+		}
+		if err := checkScale(manifest, norm); err != nil {
+			return 0, err
 		}
 		roundCount++
 	}
 	return roundCount, nil
+}
+
+func checkManifestScale(manifest protocol.Manifest, sumNorm float64) error {
+	quorum := manifest.Quorum
+	expected := recipe.ComputeRoundScale(recipe.MergeOutcome{
+		Plan: manifest.Plan, SavedCount: len(manifest.Updates), SavedWeight: manifest.GetSavedWeight(), SumNorm: sumNorm,
+		QuorumCount: quorum.QuorumCount, RosterCount: quorum.RosterCount, RosterWeight: quorum.RosterWeight,
+	})
+	if isEqual := math.Abs(manifest.Scale-expected) <= scaleTolerance*expected; !isEqual {
+		return fmt.Errorf("version %d has scale %g, but its quorum, delta and delta_bound give %g", manifest.Version, manifest.Scale, expected)
+	}
+	return nil
+}
+
+// checkExcerptScale refuses a factor that no set of saved updates gives. It is lowest if the whole roster is saved, and
+// highest if only the member is.
+func checkExcerptScale(manifest protocol.Manifest, sumNorm float64) error {
+	computeFactor := func(savedWeight uint64) float64 {
+		scale := recipe.ComputeRoundScale(recipe.MergeOutcome{Plan: manifest.Plan, SavedWeight: savedWeight, SumNorm: sumNorm})
+		return scale * manifest.Plan.Step / float64(savedWeight)
+	}
+	ownWeight := uint64(1)
+	for _, update := range manifest.Updates {
+		ownWeight = uint64(update.Weight)
+	}
+	factor, lowest, highest := float64(manifest.GetFactor()), computeFactor(manifest.Quorum.RosterWeight), computeFactor(ownWeight)
+	if isInRange := factor >= lowest*(1-scaleTolerance) && factor <= highest*(1+scaleTolerance); !isInRange {
+		return fmt.Errorf("version %d has a scale that gives the factor %.6g, but its roster, delta and delta_bound give %.6g to %.6g",
+			manifest.Version, factor, lowest, highest)
+	}
+	return nil
 }
 
 func (v *verifier) computeDeltaNorm(ctx context.Context, partitioning *codec.Partitioning, manifest protocol.Manifest) (float64, error) {

@@ -26,14 +26,14 @@ type Summary struct {
 	// SummedRoundCount is how many of the newest rounds had their delta recomputed from SummedUpdateCount updates.
 	SummedRoundCount  uint32 `json:"summed_round_count"`
 	SummedUpdateCount int    `json:"summed_update_count"`
-	// ScaledRoundCount is how many versions had their scale recomputed. ComparedRoundCount is how many had their step,
+	// ScaledRoundCount is how many versions had their scale checked. ComparedRoundCount is how many had their step,
 	// delta bound and quorum compared with a member's RoundTerms.
 	ScaledRoundCount   int `json:"scaled_round_count"`
 	ComparedRoundCount int `json:"compared_round_count"`
 
 	SavedReceiptCount int `json:"saved_receipt_count"`
 	StaleReceiptCount int `json:"stale_receipt_count"`
-	// UncoveredReceiptCount counts the receipts for another run, or for a round after Version.
+	// UncoveredReceiptCount counts the receipts for another run, for a round after Version, or of another member than an excerpt's.
 	UncoveredReceiptCount int `json:"uncovered_receipt_count"`
 }
 
@@ -96,23 +96,25 @@ func (v *verifier) appendManifest(version uint32) error {
 	if err != nil {
 		return err
 	}
-	manifest, err := protocol.ParseManifest(v.key, content)
+	manifest, name, err := protocol.ParseMemberManifest(v.key, content)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w; the file was changed, or the cluster key is another cluster's", err)
-	case !isCanonical(content):
+	case !isCanonical[protocol.Signed[protocol.Manifest]](content) && !isCanonical[protocol.ExcerptResponse](content):
 		return errors.New("the file is not in the form that coordinators publish, so its digest would differ")
+	case manifest.IsExcerpt() && version > v.LastUnsummedRound:
+		return errors.New("it is an excerpt, so the round's sum cannot be checked")
 	case manifest.Run != v.Run || manifest.Version != version:
 		return fmt.Errorf("it is for run %s version %d, expected run %s", manifest.Run, manifest.Version, v.Run)
 	case version > 0 && manifest.Previous != v.digests[version-1]:
 		return fmt.Errorf("it follows manifest %s, but the previous manifest is %s", manifest.Previous, v.digests[version-1])
 	case version > 0 && manifest.Specification != v.manifests[0].Specification:
 		return fmt.Errorf("it names specification %s, but version 0 names %s", manifest.Specification, v.manifests[0].Specification)
-	case version > 0 && len(manifest.Updates) == 0 && manifest.Weights != v.manifests[version-1].Weights:
+	case version > 0 && !manifest.HasDelta() && manifest.Weights != v.manifests[version-1].Weights:
 		return fmt.Errorf("it changes the weights to %s without any update", manifest.Weights)
-	case len(manifest.Updates) > 0 && (manifest.Scale <= 0 || manifest.Scale > 1):
+	case manifest.HasDelta() && (manifest.Scale <= 0 || manifest.Scale > 1):
 		return fmt.Errorf("its scale is %g, expected more than 0 and at most 1", manifest.Scale)
-	case len(manifest.Updates) > 0 && manifest.Plan.Step <= 0:
+	case manifest.HasDelta() && manifest.Plan.Step <= 0:
 		return fmt.Errorf("its step is %g, expected more than 0", manifest.Plan.Step)
 	}
 	if err := v.checkQuorum(manifest); err != nil {
@@ -127,17 +129,17 @@ func (v *verifier) appendManifest(version uint32) error {
 		}
 		v.mergedRounds[update.Update] = version
 	}
-	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, digest.ComputeSHA256(content))
+	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, name)
 	return nil
 }
 
-// isCanonical reports whether content is exactly the encoding of a signed manifest. Signatures ignore white space.
-func isCanonical(content []byte) bool {
-	var signed protocol.Signed[protocol.Manifest]
-	if json.Unmarshal(content, &signed) != nil {
+// isCanonical reports whether content is exactly the encoding of a Response. Signatures ignore white space.
+func isCanonical[Response any](content []byte) bool {
+	var response Response
+	if json.Unmarshal(content, &response) != nil {
 		return false
 	}
-	encoded, _, err := signed.EncodeJSON()
+	encoded, err := json.Marshal(response)
 	return err == nil && bytes.Equal(encoded, content)
 }
 
@@ -177,7 +179,7 @@ func (v *verifier) verifyReceipts(summary *Summary) error {
 		case isMerged && (!isSaved || mergedRound != receipt.Round):
 			return fmt.Errorf("update %s of member %d has a %s receipt for round %d, but version %d merges it",
 				receipt.Update, receipt.Member, receipt.Outcome, receipt.Round, mergedRound)
-		case receipt.Run != v.Run || receipt.Round > v.Version:
+		case receipt.Run != v.Run || receipt.Round > v.Version || v.manifests[receipt.Round].CheckCoverage(receipt.Member) != nil:
 			summary.UncoveredReceiptCount++
 		case !isSaved:
 			summary.StaleReceiptCount++

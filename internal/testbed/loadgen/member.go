@@ -180,7 +180,7 @@ func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 	startTime := time.Now()
 	err := m.workload.retryDownload(ctx, version, func() error {
 		if m.model != nil {
-			return m.model.SynchronizeVersion(ctx, recordingSource{m.client, m.id, m.workload.Checker}, version)
+			return m.model.SynchronizeVersion(ctx, recordingSource{m.client, m.workload.Checker}, version)
 		}
 		return m.discardVersions(ctx, version)
 	})
@@ -225,7 +225,7 @@ func (m *member) discardVersions(ctx context.Context, version uint32) error {
 		}
 	}
 	for ; m.version < version; m.version++ {
-		manifest, _, err := recordingSource{m.client, m.id, m.workload.Checker}.GetManifest(ctx, run, m.version+1)
+		manifest, _, err := recordingSource{m.client, m.workload.Checker}.GetManifest(ctx, run, m.version+1)
 		if err == nil && manifest.HasDelta() {
 			err = discardDownload(m.client.OpenDelta(ctx, manifest))
 		}
@@ -247,13 +247,12 @@ func discardDownload(reader io.ReadCloser, err error) error {
 // recordingSource records the manifests that a client receives.
 type recordingSource struct {
 	*client.Client
-	member  uint32
 	checker *history.Checker
 }
 
 // GetManifest implements model.Source.
 func (s recordingSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
-	manifest, manifestDigest, err := s.GetMemberManifest(ctx, run, version, s.member, client.MaximumListedUpdates)
+	manifest, manifestDigest, err := s.Client.GetManifest(ctx, run, version)
 	if err == nil {
 		s.checker.RecordManifest(version, manifestDigest)
 	}
