@@ -80,11 +80,8 @@ func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, 
 	receiveTime := time.Now()
 	save := &round.Save{
 		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
-		Update: round.SavedUpdate{Digest: digest.ComputeSHA256(a.content), Size: len(a.content)},
-		Statistics: round.Statistics{
-			Magnitude: a.header.Magnitude, Norm: a.header.Norm, CycleSeconds: a.header.CycleSeconds,
-			StepSeconds: a.header.StepSeconds,
-		},
+		Update:     round.SavedUpdate{Digest: digest.ComputeSHA256(a.content), Size: len(a.content)},
+		Statistics: round.Statistics{Magnitude: a.header.Magnitude, Norm: a.header.Norm, StepSeconds: a.header.StepSeconds},
 	}
 	receipt = protocol.Receipt{Run: a.run, Member: save.Member, Round: save.Round, Update: save.Update.Digest}
 	receipt.Outcome, err = a.decideUpdate(ctx, save, plan, parameterCount)

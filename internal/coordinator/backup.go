@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -21,7 +22,7 @@ const decidedResultTimeout = 2 * time.Second
 func (c *coordinator) recordDecidedResult(ctx context.Context) error {
 	var decidedRun *protocol.RunID
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && state.IsResultPending(run) && run.Losses.Votes != nil {
+		if run := state.GetLastRun(); run != nil && state.IsResultPending(run) {
 			if awaited, _ := run.ListAwaitedVoters(); len(awaited) == 0 {
 				decidedRun = new(run.ID)
 			}
@@ -51,7 +52,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	if err := call.readJSON(&backup); err != nil {
 		return nil, err
 	}
-	state, err := round.ParseState(backup.State)
+	state, err := legacy.ParseBackup(backup.State)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
@@ -72,6 +73,9 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		if _, err := protocol.ParseManifest(c.Credentials.ClusterKey, content); err != nil {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
+	}
+	if backup.State, err = state.EncodeSnapshot(); err != nil {
+		return nil, err
 	}
 	restore := &round.Restore{
 		State: backup.State, MemberChanges: backup.MemberChanges, KeyRecords: backup.KeyRecords, RunSettings: backup.RunSettings, CommandCount: backup.CommandCount,

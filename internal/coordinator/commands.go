@@ -47,14 +47,14 @@ func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duratio
 // executeCommand returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
 // the local state shows that it changes nothing. Any other error leaves the outcome unknown.
 func (c *coordinator) executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
-	if err := c.upgradeState(ctx, command.GetRequiredFormat()); err != nil {
+	if err := c.upgradeState(ctx); err != nil {
 		return result, err
 	}
 	var changesState bool
 	c.machine.readState(func(state *round.State) {
-		command.FormatVersion, command.Time = state.FormatVersion, identity.GetWallTime().UTC()
+		command.FormatVersion, command.Time = round.FormatVersion, identity.GetWallTime().UTC()
 		// A refusal is logged whatever has become of the key.
-		if state.HasFormat(round.ResultFormatVersion) && command.LogRefusal == nil {
+		if command.LogRefusal == nil {
 			command.MemberKey, _ = ctx.Value(memberKeyContextKey{}).(ed25519.PublicKey)
 		}
 		result, changesState = state.PreviewCommand(command)

@@ -153,7 +153,7 @@ func (c *coordinator) recordContact(ctx context.Context, member uint32, isReady 
 		if run := state.GetLastRun(); isReady && run != nil && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
 			commands = append(commands, &round.Command{RecordContacts: &round.RecordContacts{Run: run.ID, Present: []uint32{member}}})
 		}
-		if state.HasFormat(round.PolicyFormatVersion) && !state.GetMember(member).HasConnected {
+		if !state.GetMember(member).HasConnected {
 			commands = append(commands, &round.Command{RecordConnection: &round.RecordConnection{Member: member}})
 		}
 	})
@@ -175,7 +175,7 @@ type contactRecorder struct {
 func (r *contactRecorder) recordContacts(ctx context.Context) error {
 	var command round.RecordContacts
 	r.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Ending == "" && state.HasFormat(round.ReservationFormatVersion) {
+		if run := state.GetLastRun(); run != nil && run.Ending == "" {
 			command.Run = run.ID
 		}
 	})

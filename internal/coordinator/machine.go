@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
@@ -17,7 +18,9 @@ import (
 type machine struct {
 	mutex sync.RWMutex
 	state *round.State
-	clock roundClock
+	// earlierState holds the state until the log has a command of round.FormatVersion. state is empty meanwhile.
+	earlierState *legacy.State
+	clock        roundClock
 	// finishTime is when this process first saw the last run finished, or zero. Audit timestamps follow another clock.
 	finishTime time.Time
 	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
@@ -37,7 +40,10 @@ type progressKey struct {
 }
 
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
-	return &machine{state: round.NewState(), admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), addRevocations: addRevocations}
+	return &machine{
+		state: round.NewState(), earlierState: legacy.NewState(),
+		admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), addRevocations: addRevocations,
+	}
 }
 
 // ApplyCommand implements replica.StateMachine. It panics on a command from a later release, because skipping a committed
@@ -45,9 +51,13 @@ func newMachine(addRevocations func(protocol.Revocations)) *machine {
 func (m *machine) ApplyCommand(content []byte) []byte {
 	var command round.Command
 	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
+		if result, isApplied := m.applyEarlierCommand(content); isApplied {
+			return result
+		}
 		panic(fmt.Sprintf("log entry %.200q is not a command of format version %d; upgrade this replica: %v", content, round.FormatVersion, err))
 	}
 	m.mutex.Lock()
+	m.convertEarlierState()
 	result := m.state.ApplyCommand(&command)
 	if command.Restore != nil {
 		m.unlistedBlobs = m.state.ListBlobs()
@@ -63,6 +73,10 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 	} else if command.Enrol != nil {
 		sendSignal(m.enrolments)
 	}
+	return encodeResult(result)
+}
+
+func encodeResult(result any) []byte {
 	encoded, err := json.Marshal(result)
 	if err != nil {
 		panic(fmt.Sprintf("encode command result: %v", err))
@@ -87,19 +101,26 @@ func (m *machine) TakeUnlistedBlobs() (names []digest.Digest) {
 func (m *machine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
+	if m.earlierState != nil {
+		content, err := m.earlierState.EncodeSnapshot()
+		return content, m.earlierState.ListBlobs(), err
+	}
 	content, err := m.state.EncodeSnapshot()
 	return content, m.state.ListBlobs(), err
 }
 
 // RestoreSnapshot implements replica.StateMachine.
 func (m *machine) RestoreSnapshot(content []byte) error {
+	if legacy.IsEarlierFormat(content) {
+		return m.restoreEarlierSnapshot(content)
+	}
 	state, err := round.ParseState(content)
 	if err != nil {
 		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.finishTime = state, time.Time{}
+	m.state, m.earlierState, m.finishTime = state, nil, time.Time{}
 	m.addRevocations(state.Revocations)
 	m.observeChange(true)
 	return nil
@@ -115,7 +136,7 @@ func (m *machine) observeChange(membersChanged bool) {
 	}
 	key := progressKey{viewTag: m.state.ComputeViewTag()}
 	if run != nil && run.Round != nil {
-		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, policy.GetNextEvent(m.state, run)
+		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, policy.GetNextEvent(run)
 	}
 	if membersChanged || key != m.progressKey {
 		m.progressKey = key

@@ -23,32 +23,23 @@ type roundOpener struct {
 	quorumReadyTime time.Time
 }
 
-// planOpening opens no round below round.PolicyFormatVersion. Replicas of those releases would drop fields of the plan, and
-// give it to trainers that misread it.
 func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) round.Opening {
-	if !state.HasFormat(round.PolicyFormatVersion) {
-		return round.Opening{}
-	}
 	return round.NewOpening(state, run, policy.PlanRound(state, run, sinceClose, recipe.PlanRound))
 }
 
-// addNextRound makes command open the round that follows its version.
-func (c *coordinator) addNextRound(command *round.Publish) {
-	c.machine.readWithClock(func(state *round.State, sinceClose time.Duration) {
+// addNextRound makes command open the round that follows its version. It returns the time since the close.
+func (c *coordinator) addNextRound(command *round.Publish) (sinceClose time.Duration) {
+	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
+		sinceClose = elapsed
 		run := state.GetLastRun()
 		if run.ID != command.Run || run.GetVersion() >= command.Round {
 			return // Another leader has published the version.
 		}
-		if state.HasFormat(round.PolicyFormatVersion) {
-			command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
-		} else {
-			command.LegacyRecipe = run.Recipe
-		}
-		if state.HasFormat(round.ResultFormatVersion) {
-			command.CoarseRoundCount, command.ExemptMembers = policy.PlanCorrection(run)
-		}
-		command.Opening, command.SinceClose = planOpening(state, run.PreviewVersion(command), sinceClose), sinceClose
+		command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
+		command.CoarseRoundCount, command.ExemptMembers = policy.PlanCorrection(run)
+		command.Opening = planOpening(state, run.PreviewVersion(command), sinceClose)
 	})
+	return sinceClose
 }
 
 func (o *roundOpener) getInterval() time.Duration {

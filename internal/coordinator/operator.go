@@ -42,9 +42,6 @@ func (c *coordinator) handleUpdateRun(call *apiCall) (_ any, err error) {
 	if err := command.Update.Settings.ValidateFields(); err != nil {
 		return nil, err
 	}
-	if c.machine.readState(func(state *round.State) { err = state.CheckReachableMinimum(command.Run, command.Update.Settings) }); err != nil {
-		return nil, err
-	}
 	return c.executeOperatorCommand(call, &round.Command{UpdateRun: &command})
 }
 

@@ -76,7 +76,7 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
 			current.job.ChecksumKey = p.getChecksumKey(run.Round)
-			if outcome := current.outcome; outcome.SavedCount > 0 && state.HasFormat(round.ResultFormatVersion) {
+			if outcome := current.outcome; outcome.SavedCount > 0 {
 				current.manifest.Quorum = protocol.Quorum{RosterCount: outcome.RosterCount, QuorumCount: outcome.QuorumCount, RosterWeight: outcome.RosterWeight}
 			}
 		}
@@ -101,7 +101,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 		}
 	}
 	command := p.prepared.command
-	p.addNextRound(&command)
+	prepareTime := p.addNextRound(&command)
 	start := time.Now()
 	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command}, p.prepared.blobs...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
@@ -109,7 +109,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 	p.prepared = nil
 	p.Logger.Info("published version", "run", command.Run, "version", command.Round, "saved_count", command.Publication.SavedCount,
 		"delta_bytes", command.Delta.Size, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
-		"prepare_seconds", command.SinceClose.Seconds(), "commit_seconds", time.Since(start).Seconds())
+		"prepare_seconds", prepareTime.Seconds(), "commit_seconds", time.Since(start).Seconds())
 	return nil
 }
 

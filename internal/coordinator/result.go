@@ -49,11 +49,9 @@ func (c *coordinator) newResultHandler() handler {
 	}
 }
 
-// recordAbstention does nothing for the operator, whose member is 0, or during a rolling upgrade.
+// recordAbstention does nothing for the operator, whose member is 0.
 func (c *coordinator) recordAbstention(ctx context.Context, id protocol.RunID, member uint32) (err error) {
-	var isSupported bool
-	c.machine.readState(func(state *round.State) { isSupported = state.HasFormat(round.ResultFormatVersion) })
-	if isSupported && member != 0 {
+	if member != 0 {
 		_, err = c.executeCommand(ctx, &round.Command{RecordAbstention: &round.RecordAbstention{Run: id, Member: member}})
 	}
 	return err

@@ -46,7 +46,7 @@ func (c *coordinator) handleAddRevocations(call *apiCall) (any, error) {
 func (c *coordinator) listUnrevokedIDs(retiredIDs []uint64) (ids []uint64) {
 	c.machine.readState(func(state *round.State) {
 		for _, id := range retiredIDs {
-			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.HasFormat(round.ReservationFormatVersion) && state.Revocations[name].Before(identity.PermanentCutoff) {
+			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.Revocations[name].Before(identity.PermanentCutoff) {
 				ids = append(ids, id)
 			}
 		}
@@ -60,7 +60,7 @@ func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 	due := protocol.Revocations{}
 	c.machine.readState(func(state *round.State) {
 		for name, cutoff := range c.Credentials.GetCommittedRevocations() {
-			if state.HasFormat(round.ReservationFormatVersion) && state.Revocations[name].Before(cutoff) {
+			if state.Revocations[name].Before(cutoff) {
 				due[name] = cutoff
 			}
 		}

@@ -27,6 +27,8 @@ type access struct {
 	allowsUnenrolled bool
 	// skipsBarrier serves the route without a quorum. By default every request starts with a linearizable read barrier.
 	skipsBarrier bool
+	// ignoresState serves the route also before the state is upgraded.
+	ignoresState bool
 }
 
 func (c *coordinator) newHandler() http.Handler {
@@ -83,7 +85,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 
 	handle(protocol.RouteStatus, monitor, c.handleStatus)
-	handle(protocol.RouteReadiness, monitor, func(*apiCall) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteReadiness, access{roles: monitor.roles, ignoresState: true}, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteHealth, probe, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteReplicaStatus, probe, func(*apiCall) (any, error) { return c.getReport(), nil })
 	handle(routePeerState, access{roles: []identity.Role{identity.RoleCoordinator}, skipsBarrier: true},
@@ -144,6 +146,11 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 		}
 		if c.Credentials.IdentifyPeer(call.request.TLS).Role == identity.RoleNone { // The barrier has applied a revocation.
 			return nil, errInvalidCertificate
+		}
+		if !rule.ignoresState {
+			if err := c.upgradeState(ctx); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if needsRoster {

@@ -99,9 +99,6 @@ func (c *coordinator) findSourceManifest(ctx context.Context, initial protocol.M
 
 // recordLastResult makes the result of the newest run final, because the creation of next ends its evaluations.
 func (c *coordinator) recordLastResult(ctx context.Context, next protocol.RunID) error {
-	if err := c.upgradeState(ctx, round.FormatVersion); err != nil {
-		return err
-	}
 	var pending protocol.RunID
 	c.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.ID != next && state.IsResultPending(run) {

@@ -26,7 +26,7 @@ func (s *screener) screenMembers(ctx context.Context) error {
 	var updates []screening.Update
 	s.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
-		if run == nil || !state.HasFormat(round.PolicyFormatVersion) || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
+		if run == nil || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
 			return
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1

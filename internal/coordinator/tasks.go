@@ -46,7 +46,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "record contacts", isLeaderOnly: true, step: contacts.recordContacts},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
 		{name: "screen members", isLeaderOnly: true, step: (&screener{coordinator: c}).screenMembers, followsProgress: true},
-		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeWhenPossible, followsProgress: true},
+		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeState, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
 	} {
@@ -117,7 +117,7 @@ func (c *coordinator) planTick() (tick *round.Tick, delay time.Duration) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil && !run.Round.Closed {
 			tick = policy.PlanTick(run, elapsed)
 			tick.IsIdle = tick.IsIdle || isOutage(run.Round, elapsed)
-			delay = min(run.Round.Elapsed+tickInterval, policy.GetNextEvent(state, run)) - elapsed
+			delay = min(run.Round.Elapsed+tickInterval, policy.GetNextEvent(run)) - elapsed
 		}
 	})
 	if !c.node.IsLeader() {

@@ -2,33 +2,80 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 
+	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
 
-// upgradeState raises a state below requiredVersion to round.FormatVersion, or refuses with CodeConflict while a replica
-// may be of an earlier release.
-func (c *coordinator) upgradeState(ctx context.Context, requiredVersion int) error {
-	var isUpgraded, isEmpty bool
-	readState := func(state *round.State) {
-		isUpgraded, isEmpty = state.FormatVersion >= requiredVersion, state.Audit.LastSequence == 0
+// applyEarlierCommand applies content if it is a command of an earlier release.
+func (m *machine) applyEarlierCommand(content []byte) (result []byte, isApplied bool) {
+	var command legacy.Command
+	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
+		return nil, false
 	}
-	if c.machine.readState(readState); isUpgraded {
-		return nil
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.earlierState == nil {
+		return encodeResult(round.Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable, "the cluster was upgraded during the request")}), true
 	}
-	if err := c.waitForBarrier(ctx); err != nil {
+	result = encodeResult(m.earlierState.ApplyCommand(&command))
+	if command.Restore != nil {
+		m.unlistedBlobs = m.earlierState.ListBlobs()
+	}
+	if command.RevokeCertificates != nil || command.Restore != nil {
+		m.addRevocations(m.earlierState.Revocations)
+	}
+	return result, true
+}
+
+func (m *machine) restoreEarlierSnapshot(content []byte) error {
+	state, err := legacy.ParseState(content)
+	if err != nil {
 		return err
 	}
-	if c.machine.readState(readState); isUpgraded {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state, m.earlierState = round.NewState(), state
+	m.addRevocations(state.Revocations)
+	return nil
+}
+
+// convertEarlierState requires m.mutex.
+func (m *machine) convertEarlierState() {
+	if m.earlierState == nil {
+		return
+	}
+	state, err := m.earlierState.ConvertState()
+	if err != nil {
+		panic(fmt.Sprintf("convert the state to format version %d: %v", round.FormatVersion, err))
+	}
+	m.state, m.earlierState = state, nil
+	m.observeChange(true)
+}
+
+func (m *machine) isUpgraded() bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.earlierState == nil
+}
+
+// upgradeState returns once the state has round.FormatVersion. It fails while a replica runs an earlier release.
+func (c *coordinator) upgradeState(ctx context.Context) error {
+	if c.machine.isUpgraded() {
 		return nil
 	}
-	if err := checkPeerReleases(c.queryPeers(ctx), isEmpty); err != nil {
+	if err := c.waitForBarrier(ctx); err != nil || c.machine.isUpgraded() {
 		return err
 	}
-	// A cluster that is erased and used again must not repeat the numbers that the operator's directory has recorded.
+	if err := checkPeerReleases(c.queryPeers(ctx)); err != nil {
+		return err
+	}
+	// A cluster that is erased and used again must not repeat the numbers of its earlier commands.
 	upgrade := &round.Upgrade{CommandCount: uint64(identity.GetWallTime().UnixMicro())}
 	if _, err := c.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: upgrade}, nil); err != nil {
 		return err
@@ -36,21 +83,16 @@ func (c *coordinator) upgradeState(ctx context.Context, requiredVersion int) err
 	return c.waitForBarrier(ctx)
 }
 
-// upgradeWhenPossible is the leader's task that completes a rolling upgrade.
-func (c *coordinator) upgradeWhenPossible(ctx context.Context) error {
-	if err := c.upgradeState(ctx, round.FormatVersion); protocol.GetCode(err) != protocol.CodeConflict {
-		return err
-	}
-	return nil
-}
-
-func checkPeerReleases(peers []peerResponse, isEmpty bool) error {
+// checkPeerReleases does not wait for a minority that is down. If it returns with an earlier release, it stops at the upgrade's entry.
+func checkPeerReleases(peers []peerResponse) error {
+	var failures []error
 	for _, peer := range peers {
-		// A cluster without data does not wait for a replica that is down.
-		if errors.Is(peer.err, errEarlierRelease) || (peer.err != nil && !isEmpty) {
-			return protocol.NewRefusal(protocol.CodeConflict, "this request needs every coordinator to run the new release; "+
-				"upgrade, start or replace coordinator %d: %v", peer.id, peer.err)
+		if peer.err != nil {
+			failures = append(failures, fmt.Errorf("coordinator %d: %w", peer.id, peer.err))
 		}
+	}
+	if err := errors.Join(failures...); errors.Is(err, errEarlierRelease) || 2*len(failures) >= len(peers) {
+		return fmt.Errorf("this coordinator serves once the others run its release; upgrade or start %w", err)
 	}
 	return nil
 }

@@ -11,13 +11,13 @@ import (
 	"sparsemerge/internal/coordinator/round"
 )
 
-func TestTheUpgradeWaitsForEveryReplicaThatMayRunAnEarlierRelease(t *testing.T) {
+func TestTheUpgradeWaitsForAMajorityAndForEveryRunningReplica(t *testing.T) {
 	for name, peer := range map[string]struct {
-		status, formatVersion             int
-		allowsWithData, allowsWithoutData bool
+		status, formatVersion          int
+		allowsWithTwo, allowsWithThree bool
 	}{
 		"this release":  {http.StatusOK, round.FormatVersion, true, true},
-		"release 0.2.0": {http.StatusOK, 2, false, false},
+		"release 0.5.0": {http.StatusOK, 5, false, false},
 		"release 0.1.0": {http.StatusNotFound, 0, false, false},
 		"unavailable":   {http.StatusServiceUnavailable, 0, false, true},
 	} {
@@ -29,8 +29,8 @@ func TestTheUpgradeWaitsForEveryReplicaThatMayRunAnEarlierRelease(t *testing.T) 
 			defer server.Close()
 			_, err := (&coordinator{peerClient: server.Client()}).queryPeer(t.Context(), server.Listener.Addr().String())
 			responses := []peerResponse{{id: 1}, {id: 2, err: err}}
-			require.Equal(t, peer.allowsWithData, checkPeerReleases(responses, false) == nil)
-			require.Equal(t, peer.allowsWithoutData, checkPeerReleases(responses, true) == nil)
+			require.Equal(t, peer.allowsWithTwo, checkPeerReleases(responses) == nil)
+			require.Equal(t, peer.allowsWithThree, checkPeerReleases(append(responses, peerResponse{id: 3})) == nil)
 		})
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
@@ -143,7 +143,7 @@ func (s shell) forceSnapshotAndAuditArchive(proxyURL string) {
 	s.waitUntil(func(t *assert.CollectT) {
 		backup, err := cluster.GetBackup(s.t.Context())
 		require.NoError(t, err)
-		state, err := round.ParseState(backup.State)
+		state, err := legacy.ParseBackup(backup.State)
 		require.NoError(t, err)
 		require.NotEmpty(t, state.Audit.Archives)
 	})

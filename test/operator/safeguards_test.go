@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
 )
@@ -62,9 +63,9 @@ func (c *consortium) completeScreenedRound(firms []*firm, submit func(index int,
 	c.waitUntil(func(t *assert.CollectT) {
 		backup, err := c.cluster.Operator.Client.GetBackup(c.t.Context())
 		require.NoError(t, err)
-		state, err := round.ParseState(backup.State)
-		require.NoError(t, err)
-		if run := state.GetLastRun(); state.HasFormat(round.PolicyFormatVersion) && run.Ending == "" {
+		var state legacy.State // The cluster may run any release.
+		require.NoError(t, json.Unmarshal(backup.State, &state))
+		if run := state.GetLastRun(); state.HasFormat(legacy.PolicyFormatVersion) && run.Ending == "" {
 			require.Equal(t, published.Version, run.Screening.Version)
 		}
 	})

@@ -36,8 +36,8 @@ func buildRelease(t *testing.T, commit string) (binaryPath string) {
 
 func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2"} {
-		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release == "0.4.0") })
+	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2", "0.5.0": "1cffccd"} {
+		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release >= "0.4.0") })
 	}
 }
 
@@ -69,11 +69,8 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		node.Binary = clustertest.GetBinary(t)
 		require.NoError(t, node.StartProcess())
 		c.runCommand("cluster", "wait")
-		if !acceptsMembers {
-			continue
-		}
-		// A leader of the earlier release ignores longMergeTimeout. It leads only while all aggregators have its release.
-		if trainRound(); !slices.ContainsFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node.Binary == previousBinary }) {
+		if acceptsMembers && !slices.ContainsFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node.Binary == previousBinary }) {
+			trainRound()
 			require.ElementsMatch(t, addresses, slices.Collect(maps.Keys(run.LastPublication.EntryCounts)), "aggregators of both releases merge")
 		}
 	}

@@ -108,7 +108,7 @@ func (s *simulatedRun) drawFalseReport() round.Statistics {
 	draw := func() float32 {
 		return []float32{0, 1e-30, 1e30, float32(s.drawLogUniform(1e-5, 10))}[s.random.IntN(4)]
 	}
-	return round.Statistics{Magnitude: draw(), Norm: draw(), CycleSeconds: 1}
+	return round.Statistics{Magnitude: draw(), Norm: draw()}
 }
 
 func (s *simulatedRun) drawSettings() {

@@ -28,9 +28,6 @@ func listRoster(state *round.State, run *round.Run) (members []*round.Member) {
 	if missingCount > len(suspended) {
 		return nil
 	}
-	if !state.HasFormat(round.ResultFormatVersion) { // A replica of an earlier release would not open the round.
-		return members
-	}
 	slices.SortStableFunc(suspended, func(a, b *round.Member) int { return cmp.Compare(a.SuspensionEnd, b.SuspensionEnd) })
 	return append(members, suspended[:missingCount]...)
 }

@@ -29,7 +29,7 @@ func scheduleRound(run *round.Run, next *round.Round) {
 		next.Target = next.Elapsed + length
 	}
 	next.Reservations = round.Reservations{
-		Awaited: map[uint32]bool{}, Until: next.Elapsed + length*reservationPercent/100, IsEnforced: true,
+		Awaited: map[uint32]bool{}, Until: next.Elapsed + length*reservationPercent/100,
 		UploadTime: protocol.ConvertSeconds(getTransferSeconds(run, int64(next.Descriptor.Plan.ByteLimit))),
 	}
 	var candidates, absentCandidates []uint32
@@ -88,8 +88,8 @@ func computeExpiry(run *round.Run, elapsed time.Duration) time.Duration {
 }
 
 // GetNextEvent returns the elapsed time from which a tick does more than advance the time of the open round.
-func GetNextEvent(state *round.State, run *round.Run) time.Duration {
-	if run.Round.CountReservedSlots() == 0 || !state.HasFormat(round.PolicyFormatVersion) {
+func GetNextEvent(run *round.Run) time.Duration {
+	if run.Round.CountReservedSlots() == 0 {
 		return run.Round.GetDeadline()
 	}
 	if run.Round.HasQuorumArrived() && run.Round.Reservations.QuorumTime == 0 {

@@ -21,22 +21,13 @@ type Activity struct {
 
 // observeRunCreation starts the history of a new run, and ends the automatic suspensions of the previous one.
 func (s *State) observeRunCreation(log auditor) {
-	if s.HasFormat(ReservationFormatVersion) {
-		s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
-		s.endSuspensions(log, math.MaxUint32)
-	}
+	s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
+	s.endSuspensions(log, math.MaxUint32)
 }
 
 // observePublication records the published round, and ends the automatic suspensions that are due before the next roster forms.
 func (s *State) observePublication(run *Run, round *Round, log auditor) {
-	if run.Losses.Votes != nil {
-		s.advanceVotes(run, round, log)
-	} else {
-		s.advanceLosses(run, s.countTrainers(run, round), log)
-	}
-	if !s.HasFormat(ReservationFormatVersion) {
-		return
-	}
+	s.advanceVotes(run, round, log)
 	if len(round.Saved) > 0 {
 		s.Audit.Activity.LastMerge = run.LastPublication
 	}
@@ -58,9 +49,6 @@ func (s *State) observePublication(run *Run, round *Round, log auditor) {
 }
 
 func (s *State) updateActivity(member uint32, update func(*protocol.MemberActivity)) {
-	if !s.HasFormat(ReservationFormatVersion) {
-		return
-	}
 	if s.Audit.Activity.Members == nil {
 		s.Audit.Activity.Members = map[uint32]protocol.MemberActivity{}
 	}

@@ -91,7 +91,7 @@ func (c *LogRefusal) computeDecision(s *State, command *Command) (decision, erro
 type CountRefusals struct {
 	Counts     map[protocol.Code]uint64 `json:"counts,omitempty"`
 	StaleCount uint64                   `json:"stale_count,omitempty"`
-	// Members holds the part of the counts that belongs to members' updates. It is ignored until the state is upgraded.
+	// Members holds the part of the counts that belongs to members' updates.
 	Members map[uint32]protocol.RefusalCounts `json:"members,omitempty"`
 }
 
@@ -104,9 +104,7 @@ func (c *CountRefusals) computeDecision(s *State, _ *Command) (decision, error) 
 		s.Audit.StaleCount += c.StaleCount
 		for _, member := range slices.Sorted(maps.Keys(c.Members)) {
 			s.observeCountedRefusals(member, c.Members[member])
-			if s.HasFormat(PolicyFormatVersion) {
-				s.attributeRefusals(s.GetMember(member), c.Members[member].Refusals, log)
-			}
+			s.attributeRefusals(s.GetMember(member), c.Members[member].Refusals, log)
 		}
 	}), nil
 }
@@ -145,9 +143,7 @@ func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
 	member, participant := s.GetMember(c.Member), run.Participants[c.Member]
 	loss := c.Loss
 	detail := fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", loss.LocalSavedRound, loss.ClusterSavedRound)
-	if !s.HasFormat(StateMarkFormatVersion) {
-		loss.Generation = 0
-	} else if loss.Generation > 0 {
+	if loss.Generation > 0 {
 		detail += fmt.Sprintf("; its unsent deltas before generation %d are lost", loss.Generation)
 	}
 	if (participant.StateLossCount > 0 && participant.LastStateLoss == loss) || member.Logged.StateLosses >= recordLimit {

@@ -127,7 +127,7 @@ func (c *Command) getOperation() operation {
 
 // IsSupported reports whether this release understands the command. A replica must stop rather than skip one.
 func (c *Command) IsSupported() bool {
-	return c.FormatVersion >= BaseFormatVersion && c.FormatVersion <= FormatVersion && c.getOperation() != nil
+	return c.FormatVersion == FormatVersion && c.getOperation() != nil
 }
 
 func (s *State) decideCommand(command *Command) decision {
@@ -142,7 +142,7 @@ func (s *State) decideCommand(command *Command) decision {
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
 	}
-	if outcome.effect == nil && command.Number != 0 && s.HasFormat(ResultFormatVersion) {
+	if outcome.effect == nil && command.Number != 0 {
 		outcome.effect = func(auditor) {} // It raises CommandCount, or a delayed command could undo what this one confirms.
 	}
 	if outcome.effect != nil && command.MemberKey != nil {
@@ -171,9 +171,7 @@ func (s *State) ApplyCommand(command *Command) Result {
 		s.removeInactiveVoters()
 	}
 	if command.IdempotencyKey != "" {
-		if s.HasFormat(ResultFormatVersion) {
-			s.CommandCount++
-		}
+		s.CommandCount++
 		s.RecentKeys = append(s.RecentKeys, command.IdempotencyKey)
 		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-protocol.RecentKeyLimit):]
 	}

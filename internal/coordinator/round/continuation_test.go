@@ -34,7 +34,7 @@ func TestBaselinesOfThePreviousResultReplaceMissingReportsOfVersion0(t *testing.
 		"unevaluated former result": {100, 0, 2.9, 3, 5},
 		"no evaluation":             {20, 0, 0, 3, 5},
 	} {
-		f := newLossFixture(FormatVersion, 3)
+		f := newLossFixture(3)
 		f.trainVersions(20, computeHealthyLoss)
 		f.trainVersions(test.previousVersion, func(_, _ uint32) float64 { return 0 })
 		f.continueRun(t)

@@ -77,7 +77,7 @@ func (s *simulation) submitAt(elapsed time.Duration, members []uint32, entryCoun
 	for _, member := range members {
 		command := &round.Command{Save: &round.Save{
 			Round: number, Member: member, Weight: s.run.Round.Roster[member], PreviousRound: s.run.Participants[member].LastSavedRound,
-			Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member], Statistics: round.Statistics{CycleSeconds: 1e9},
+			Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member],
 		}}
 		recordDeferral(s.state, command, s.state.ApplyCommand(command))
 	}
@@ -154,8 +154,8 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 				if position >= len(order)/4 {
 					arrivalTime = 2*simulatedCycle + 2*simulatedCycle*time.Duration(position)/time.Duration(len(order))
 				}
-				for !current.Closed && policy.GetNextEvent(s.state, s.run) < arrivalTime {
-					s.submitAt(max(policy.GetNextEvent(s.state, s.run), current.Elapsed+1), arrived, entryCounts)
+				for !current.Closed && policy.GetNextEvent(s.run) < arrivalTime {
+					s.submitAt(max(policy.GetNextEvent(s.run), current.Elapsed+1), arrived, entryCounts)
 				}
 				arrived, entryCounts[uint32(index+1)] = append(arrived, uint32(index+1)), testPlan.EntryLimit
 				s.submitAt(arrivalTime, arrived, entryCounts)
@@ -181,7 +181,7 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 	for range 40 {
 		current := s.run.Round
 		s.submitAt(time.Millisecond, members[1:], entryCounts)
-		s.submitAt(min(policy.GetNextEvent(s.state, s.run), latency), members[1:], entryCounts)
+		s.submitAt(min(policy.GetNextEvent(s.run), latency), members[1:], entryCounts)
 		s.submitAt(latency, members, entryCounts)
 		require.True(t, current.Closed)
 		s.publishRound()
@@ -206,8 +206,8 @@ func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
 		for number := 2; number < 40; number++ {
 			s.publishRound()
 			current, uploading := s.run.Round, members[min(3, 1+number/3):]
-			s.submitAt(min(policy.GetNextEvent(s.state, s.run), test.quorumTime), nil, nil)
-			for elapsed := test.quorumTime; !current.Closed; elapsed = max(policy.GetNextEvent(s.state, s.run), current.Elapsed+1) {
+			s.submitAt(min(policy.GetNextEvent(s.run), test.quorumTime), nil, nil)
+			for elapsed := test.quorumTime; !current.Closed; elapsed = max(policy.GetNextEvent(s.run), current.Elapsed+1) {
 				s.submitAt(elapsed, uploading, entryCounts)
 			}
 			expected := test.ordinary

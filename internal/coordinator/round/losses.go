@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/regression"
 )
 
 const (
@@ -21,12 +20,7 @@ const (
 type Losses struct {
 	Final   []protocol.LossPoint `json:"final"`
 	Reports map[uint32]reports   `json:"reports"`
-	// Votes takes the place of RosterCount and Trend, except in the earlier runs of a state that was upgraded.
-	Votes *Votes `json:"votes,omitempty"`
-	// RosterCount is the number of members that train, of which a majority decides. Before the first version it counts all.
-	RosterCount int `json:"roster_count"`
-	// Trend covers the versions in Final.
-	Trend regression.Trend `json:"trend,omitzero"`
+	Votes   *Votes               `json:"votes"`
 	// LastPause is the regression at which the run last paused itself.
 	LastPause protocol.LossRegression `json:"last_pause,omitzero"`
 	// Result is the version that a finished run delivers, once that is final. No later report changes it.
@@ -44,7 +38,7 @@ type reports map[uint32]protocol.Evaluation
 func (l *Losses) aggregateReports(version uint32) []protocol.LossPoint {
 	var baseLosses, changes []float64
 	for _, evaluation := range l.Reports[version] {
-		if l.Votes == nil || !evaluation.IsPublic || l.Votes.Tally.IsPrivate {
+		if !evaluation.IsPublic || l.Votes.Tally.IsPrivate {
 			baseLosses = append(baseLosses, evaluation.BaseLoss)
 			changes = append(changes, evaluation.Loss-evaluation.BaseLoss)
 		}
@@ -52,23 +46,17 @@ func (l *Losses) aggregateReports(version uint32) []protocol.LossPoint {
 	if len(changes) == 0 {
 		return nil
 	}
-	change, voterCount := l.computeCenter(changes), l.RosterCount
-	if l.Votes != nil {
-		voterCount = l.Votes.Voters.CountVoters(version)
-	}
+	change, voterCount := l.computeCenter(changes), l.Votes.Voters.CountVoters(version)
 	return []protocol.LossPoint{{
 		Version: version, Loss: l.computeCenter(baseLosses) + change, Change: change,
 		ReportCount: len(changes), Representative: 2*len(changes) >= voterCount,
 	}}
 }
 
-// computeCenter returns the median of values, or their interquartile mean under revision 0.
+// computeCenter returns the median of values.
 func (l *Losses) computeCenter(values []float64) float64 {
 	slices.Sort(values)
 	trimmed := (len(values) - 1) / 2
-	if l.Votes == nil && l.Trend.Revision == 0 {
-		trimmed = (len(values) + 1) / 4
-	}
 	var sum float64
 	for _, value := range values[trimmed : len(values)-trimmed] {
 		sum += value
@@ -97,19 +85,13 @@ func (l *Losses) finalizeVersions(limit uint32) {
 
 // getOldestOpenVersion returns the start of the report window. Its versions are retained, because one may become the best.
 func (s *State) getOldestOpenVersion(run *Run) uint32 {
-	window := uint32(2)
-	if s.HasFormat(PolicyFormatVersion) {
-		window = min(reportWindow, run.Settings.VersionRetention)
-	}
+	window := min(reportWindow, run.Settings.VersionRetention)
 	return max(run.GetVersion()+1, window) - window
 }
 
 // downsamplePoints removes the points whose neighbors are closest, except that of the best version.
 func (l *Losses) downsamplePoints() {
-	bestVersion := l.Trend.BestVersion
-	if l.Votes != nil {
-		bestVersion = l.Votes.Tally.BestVersion
-	}
+	bestVersion := l.Votes.Tally.BestVersion
 	for len(l.Final) > maximumPointCount {
 		removedIndex, smallestGap := 0, math.MaxInt
 		for index := 1; index < len(l.Final)-1; index++ {
@@ -128,15 +110,9 @@ func (l *Losses) downsamplePoints() {
 
 // getRegression returns nil unless the newest evaluated version has regressed.
 func (l *Losses) getRegression() *protocol.LossRegression {
-	var current protocol.LossRegression
-	if l.Votes != nil {
-		tally := l.getRecentTally()
-		current = tally.Regression
-		current.CausedPause = tally.ContinuesRegression(l.LastPause)
-	} else {
-		current = l.getRecentTrend().Regression
-		current.CausedPause = regression.IsSameRegression(current, l.LastPause)
-	}
+	tally := l.getRecentTally()
+	current := tally.Regression
+	current.CausedPause = tally.ContinuesRegression(l.LastPause)
 	if current.Version == 0 {
 		return nil
 	}
@@ -145,10 +121,7 @@ func (l *Losses) getRegression() *protocol.LossRegression {
 
 // findBestVersion returns nil if most members have evaluated no version.
 func (l *Losses) findBestVersion() *uint32 {
-	if l.Votes != nil {
-		return l.getRecentTally().BestVersion
-	}
-	return getBestVersion(l.getRecentTrend(), l.ListPoints())
+	return l.getRecentTally().BestVersion
 }
 
 func (r *Run) pauseRun(cause protocol.LossRegression, log auditor) {
@@ -185,27 +158,8 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	if err := run.CheckPublished(version); err != nil {
 		return decision{}, err
 	}
-	if run == s.GetLastRun() && run.Losses.Votes != nil {
-		return c.decideVote(s, run), nil
-	}
-	if run != s.GetLastRun() || !s.acceptsReports(run, version) || s.GetMember(c.Member).State != protocol.MemberActive {
+	if run != s.GetLastRun() {
 		return decision{}, nil
 	}
-	existing := run.Losses.Reports[version]
-	if existing == nil {
-		existing = reports{}
-	}
-	if _, isReported := existing[c.Member]; isReported {
-		return decision{}, nil
-	}
-	return newEffect(func(log auditor) {
-		existing[c.Member] = protocol.Evaluation{Version: version, Loss: c.Evaluation.Loss, BaseLoss: c.Evaluation.BaseLoss}
-		run.Losses.Reports[version] = existing
-		if s.HasFormat(StateMarkFormatVersion) && run.GetVersion() == 0 {
-			run.Losses.RosterCount = len(s.Members)
-		}
-		if s.HasFormat(ReservationFormatVersion) && !s.HasFormat(PolicyFormatVersion) {
-			run.pauseOnRegression(log)
-		}
-	}), nil
+	return c.decideVote(s, run), nil
 }

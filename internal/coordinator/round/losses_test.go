@@ -19,9 +19,8 @@ type lossFixture struct {
 	run   *Run
 }
 
-func newLossFixture(formatVersion, memberCount int) *lossFixture {
+func newLossFixture(memberCount int) *lossFixture {
 	f := &lossFixture{state: NewState()}
-	f.state.FormatVersion = formatVersion
 	for range memberCount {
 		f.addMember()
 	}
@@ -76,7 +75,7 @@ func (f *lossFixture) finishRun(t *testing.T) protocol.RunResult {
 // reportLosses publishes versions until the run pauses. Members report each version 5 rounds late, unless getLoss returns 0.
 func reportLosses(versionCount uint32, getLoss func(member, version uint32) float64) *Run {
 	const delay = 5
-	f := newLossFixture(FormatVersion, evaluatorCount)
+	f := newLossFixture(evaluatorCount)
 	for range delay {
 		f.publishVersion(false)
 	}

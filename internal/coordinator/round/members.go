@@ -125,7 +125,7 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 			s.setKey(member, nil)
 			member.RotatedKeys = nil
 			s.excludeMember(member.ID)
-			isSuspended := s.HasFormat(ResultFormatVersion) && (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
+			isSuspended := (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
 			if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
 				member.StateReason, member.SuspensionEnd = "", 0
 			}
@@ -211,10 +211,8 @@ func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
 	}
 	return newEffect(func(log auditor) {
-		if s.HasFormat(ResultFormatVersion) {
-			member.addRotatedKey()
-			member.RotatedAt = slices.MaxFunc([]time.Time{command.Time, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
-		}
+		member.addRotatedKey()
+		member.RotatedAt = slices.MaxFunc([]time.Time{command.Time, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
 		s.setKey(member, c.NewKey)
 		member.Logged.Rotations++
 		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
@@ -251,13 +249,13 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 	switch c.Action {
 	case protocol.ActionRevoke:
 		changed.State = protocol.MemberRevoked
-		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 && s.HasFormat(ResultFormatVersion) {
+		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
 			changed.EnrolsSuspended = true
 		} else if member.SuspensionEnd != 0 { // Without its end, an automatic suspension would become permanent.
 			changed.EnrolsSuspended = false
 		}
 	case protocol.ActionSuspend, protocol.ActionReinstate:
-		if member.State == protocol.MemberRevoked || (member.State == protocol.MemberInvited && !s.HasFormat(ResultFormatVersion)) {
+		if member.State == protocol.MemberRevoked {
 			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
 		}
 		if changed.setSuspended(c.Action == protocol.ActionSuspend); c.Action == protocol.ActionReinstate {

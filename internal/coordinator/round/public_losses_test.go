@@ -11,7 +11,7 @@ import (
 
 // trainWithPublicLosses publishes 30 versions. The last publicCount of 5 members report losses on public text.
 func trainWithPublicLosses(publicCount uint32, getPublicLoss, getHeldOutLoss func(member, version uint32) float64) *lossFixture {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	for version := range uint32(31) {
 		if version > 0 {
 			f.publishVersion(false)
@@ -103,9 +103,9 @@ func TestMinorityCannotHoldTheBestVersionWhilePublicLossesDrift(t *testing.T) {
 }
 
 func TestPrivateRunDoesNotDeliverAVersionBelowTheBaseModel(t *testing.T) {
-	f := newLossFixture(FormatVersion, 3)
+	f := newLossFixture(3)
 	f.run.Settings.Privacy.Epsilon = 8
-	f.state.startVotes(f.run)
+	f.run.Losses.Votes.Tally.IsPrivate = true
 	f.trainVersions(2, computeLossWithDamage(1, 3.03))
 	require.Zero(t, f.finishRun(t).Version)
 }

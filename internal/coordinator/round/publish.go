@@ -8,7 +8,6 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // recentRoundTimeCount is the length of Run.RecentRoundTimes.
@@ -23,15 +22,10 @@ type Publish struct {
 	Publication protocol.Publication   `json:"publication"`
 	// TrainedTime is what the round adds to Run.TrainedTime if it has saved an update.
 	TrainedTime time.Duration `json:"trained_time,omitzero"`
-	SinceClose  time.Duration `json:"since_close"`
 	// CoarseRoundCount and ExemptMembers replace those fields of the Run.
 	CoarseRoundCount int      `json:"coarse_round_count,omitzero"`
 	ExemptMembers    []uint32 `json:"exempt_members,omitzero"`
 	Opening
-	// LegacyPlan takes the place of Next below PolicyFormatVersion.
-	LegacyPlan *protocol.Plan `json:"next_plan,omitempty"`
-	// LegacyRecipe repeats Run.Recipe there, because a replica of BaseFormatVersion overwrites that with it.
-	LegacyRecipe recipe.State `json:"recipe,omitzero"`
 }
 
 func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
@@ -42,7 +36,7 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		run.addVersion(c)
 		s.observePublication(run, round, log)
-		run.retainRound(round, !s.HasFormat(ResultFormatVersion))
+		run.retainRound(round)
 		s.resetAuditLimits(run, log)
 		log(protocol.AuditRecord{
 			Event: protocol.EventPublished, Run: run.ID, Round: c.Round, TrainedSeconds: run.TrainedTime.Seconds(),
@@ -51,11 +45,7 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 		if run.Ending == protocol.RunStopping || run.IsComplete() {
 			run.markFinished(log)
 		}
-		if s.HasFormat(PolicyFormatVersion) {
-			s.openRound(run, c.Opening, log)
-		} else if c.LegacyPlan != nil && c.matchesRun(run) {
-			s.openLegacyRound(run, *c.LegacyPlan, min(c.SinceClose, run.GetDeadline()/10), false)
-		}
+		s.openRound(run, c.Opening, log)
 	}), nil
 }
 

@@ -11,15 +11,12 @@ import (
 type Reservations struct {
 	Awaited map[uint32]bool `json:"awaited"`
 	Until   time.Duration   `json:"until"`
-	// IsEnforced is false in a round of BaseFormatVersion, where the order is only advice.
-	IsEnforced bool `json:"is_enforced,omitzero"`
 	// UploadTime is the duration of one upload on the slowest supported link.
 	UploadTime time.Duration `json:"upload_time,omitzero"`
 	// Held has the members whose valid update waits for a slot.
 	Held map[uint32]bool `json:"held,omitempty"`
 	// QuorumTime is the elapsed time of the first Tick after a quorum of updates had arrived, or 0.
 	QuorumTime time.Duration `json:"quorum_time,omitzero"`
-	legacyExpiry
 }
 
 // expireReservations frees every reserved slot, and records which members were too late.
@@ -35,16 +32,13 @@ func (r *Run) expireReservations() {
 
 // releaseReservation frees the slot of a member that will not use it.
 func (r *Run) releaseReservation(member uint32) {
-	if r.Round != nil && r.Round.Reservations.IsEnforced {
+	if r.Round != nil {
 		delete(r.Round.Reservations.Awaited, member)
 	}
 }
 
 // CountReservedSlots returns the number of slots that only awaited members may take.
 func (r *Round) CountReservedSlots() int {
-	if !r.Reservations.IsEnforced {
-		return 0
-	}
 	return len(r.Reservations.Awaited)
 }
 
@@ -124,7 +118,7 @@ func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error)
 		}
 		for _, member := range c.Absent {
 			run.changeParticipant(member, func(participant *Participant) {
-				if participant.IsAbsent = true; s.HasFormat(ResultFormatVersion) && run.Round != nil && run.Round.Reservations.Awaited[member] {
+				if participant.IsAbsent = true; run.Round != nil && run.Round.Reservations.Awaited[member] {
 					participant.LastReservedRound = run.Round.Descriptor.Round
 				}
 			})

@@ -32,31 +32,27 @@ func (c *Restore) computeDecision(s *State, command *Command) (decision, error) 
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
 	return newEffect(func(log auditor) {
-		if s.HasFormat(ReservationFormatVersion) {
-			restored.upgradeFormat(s.FormatVersion)
-		}
 		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
 		emptyCount := s.CommandCount // It started at the clock, so it exceeds the count of every earlier cluster.
-		if *s = *restored; s.HasFormat(ResultFormatVersion) {
-			s.CommandCount = max(s.CommandCount, c.CommandCount, emptyCount)
-		}
+		*s = *restored
+		s.CommandCount = max(s.CommandCount, c.CommandCount, emptyCount)
 		lastRun := s.GetLastRun()
-		isResultPending := lastRun != nil && s.IsResultPending(lastRun) && lastRun.Losses.Votes != nil
+		isResultPending := lastRun != nil && s.IsResultPending(lastRun)
 		for _, run := range s.Runs {
-			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
+			if run.Round != nil {
 				run.uncountSavedUpdates()
 			}
 			run.Ending, run.Round = protocol.RunRestored, nil
-			if settings, isUpdated := c.RunSettings[run.ID]; isUpdated && s.HasFormat(ResultFormatVersion) {
+			if settings, isUpdated := c.RunSettings[run.ID]; isUpdated {
 				run.Settings = settings
 			}
 		}
 		log(protocol.AuditRecord{Event: protocol.EventRestored})
 		for _, member := range s.Members {
-			if record := c.KeyRecords[member.Name]; record.RotatedAt.After(member.RotatedAt) && s.HasFormat(ResultFormatVersion) {
+			if record := c.KeyRecords[member.Name]; record.RotatedAt.After(member.RotatedAt) {
 				s.repeatKeyRotation(member, record, log)
 			}
-			if member.State == protocol.MemberInvited && s.HasFormat(ResultFormatVersion) { // The invitation may have been used since.
+			if member.State == protocol.MemberInvited { // The invitation may have been used since.
 				s.repeatMemberChange(protocol.MemberChange{Name: member.Name, Action: protocol.ActionInvalidateKey}, command, log)
 			}
 		}

@@ -13,8 +13,6 @@ func (r *Run) GetResult() protocol.RunResult {
 	switch {
 	case r.Losses.Result != nil:
 		result.Version, result.IsLastUnconfirmed = *r.Losses.Result, r.Losses.IsLastUnconfirmed
-	case r.Losses.Votes == nil:
-		result.Version = r.selectTrendResult()
 	default:
 		if tally := r.Losses.getRecentTally(); tally.Damage != nil {
 			result.Version = r.selectFallbackVersion(tally)
@@ -85,7 +83,7 @@ func (r *Run) countTrainedVersions(version uint32) uint32 {
 
 // collectResultBaselines returns the members' baselines if manifest is that of the result, and they have accepted it.
 func (r *Run) collectResultBaselines(manifest digest.Digest) map[uint32]regression.Baseline {
-	if r.Losses.Votes == nil || manifest.IsZero() {
+	if manifest.IsZero() {
 		return nil
 	}
 	tally, version := r.Losses.getRecentTally(), r.GetResult().Version
@@ -104,9 +102,6 @@ func (r *Run) collectResultBaselines(manifest digest.Digest) map[uint32]regressi
 func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
 	awaited, lastVersion := map[uint32]bool{}, r.GetVersion()
 	votes, lastReports := r.Losses.Votes, r.Losses.Reports[lastVersion]
-	if votes == nil {
-		return r.listTrendEvaluators()
-	}
 	tally := r.Losses.getRecentTally()
 	if r.TrainedRoundCount == 0 || (tally.Damage != nil && tally.Damage.Version == lastVersion) ||
 		(tally.Damage == nil && tally.AcceptedVersion != nil && !tally.IsAcceptedByMinority && r.skipEmptyRounds(*tally.AcceptedVersion) == lastVersion) {
@@ -136,7 +131,7 @@ type RecordAbstention struct {
 
 func (c *RecordAbstention) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || !s.IsResultPending(run) || run.Losses.Votes == nil {
+	if err != nil || !s.IsResultPending(run) {
 		return decision{}, err
 	}
 	votes := run.Losses.Votes
@@ -157,16 +152,12 @@ func (l *Losses) isEvaluator(member uint32) (hasReported bool) {
 			return true
 		}
 	}
-	if l.Votes != nil {
-		_, hasReported = l.Votes.Tally.Baselines[member]
-	} else {
-		_, hasReported = l.Trend.ReferenceChanges[member]
-	}
+	_, hasReported = l.Votes.Tally.Baselines[member]
 	return hasReported
 }
 
-// RecordResult makes the result of a finished run final, so that everyone gets the same version. From
-// ResultFormatVersion on, the reports that precede the command select the version, and its own Version is ignored.
+// RecordResult makes the result of a finished run final, so that everyone gets the same version.
+// The reports that precede the command select the version, and its own Version is ignored.
 type RecordResult struct {
 	Run protocol.RunID `json:"run"`
 	protocol.RunResult
@@ -178,11 +169,7 @@ func (c *RecordResult) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	return newEffect(func(auditor) {
-		if run.Losses.Votes != nil {
-			run.recordFinalResult()
-		} else {
-			run.Losses.Result = new(c.Version)
-		}
+		run.recordFinalResult()
 	}), nil
 }
 
@@ -193,5 +180,5 @@ func (r *Run) recordFinalResult() {
 
 // IsResultPending reports whether run has finished and needs RecordResult.
 func (s *State) IsResultPending(run *Run) bool {
-	return s.HasFormat(PolicyFormatVersion) && run == s.GetLastRun() && run.Ending == protocol.RunFinished && run.Losses.Result == nil
+	return run == s.GetLastRun() && run.Ending == protocol.RunFinished && run.Losses.Result == nil
 }

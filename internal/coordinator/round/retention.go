@@ -48,14 +48,14 @@ func (r *Run) listBlobs() []digest.Digest {
 }
 
 // retainRound stores the updates of the newest version, and drops what the retention settings no longer keep.
-func (r *Run) retainRound(round *Round, countsEmptyRounds bool) {
+func (r *Run) retainRound(round *Round) {
 	version := r.GetVersion()
 	r.Retained.Payloads[version] = round.ListUpdates()
-	// findBase returns the version that precedes the newest by count rounds. Without countsEmptyRounds, it skips empty ones.
+	// findBase returns the version that precedes the newest by count rounds. It skips empty ones.
 	findBase := func(count uint32) uint32 {
 		base := version
 		for ; count > 0 && base > 0; base-- {
-			if delta, isRetained := r.Retained.Deltas[base]; countsEmptyRounds || !isRetained || !delta.Digest.IsZero() {
+			if delta, isRetained := r.Retained.Deltas[base]; !isRetained || !delta.Digest.IsZero() {
 				count--
 			}
 		}
@@ -69,25 +69,18 @@ func (r *Run) retainRound(round *Round, countsEmptyRounds bool) {
 
 // listPinnedVersions returns the closed versions that may still become the result.
 func (r *Run) listPinnedVersions() []*uint32 {
-	if votes := r.Losses.Votes; votes != nil {
-		return []*uint32{new(r.selectFallbackVersion(votes.Tally)), votes.Tally.AcceptedVersion}
-	}
-	return []*uint32{r.findFallbackVersion(r.Losses.Trend)}
+	tally := r.Losses.Votes.Tally
+	return []*uint32{new(r.selectFallbackVersion(tally)), tally.AcceptedVersion}
 }
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
 func (r *Run) archiveRun() {
-	if r.Losses.Votes != nil || r.Losses.Trend.Revision > 1 {
-		r.Losses.Result = new(r.GetResult().Version)
-	}
-	if votes := r.Losses.Votes; votes != nil {
-		r.Losses.closeVersions(r.GetVersion() + 1)
-		r.Losses.Votes = &Votes{}
-		if !votes.Tally.IsMostlyPublic() {
-			r.Losses.Votes.Tally.BestVersion = votes.Tally.BestVersion
-		}
-	} else if r.Losses.Trend.Revision > 0 {
-		r.Losses.Trend = r.Losses.getRecentTrend()
+	r.Losses.Result = new(r.GetResult().Version)
+	votes := r.Losses.Votes
+	r.Losses.closeVersions(r.GetVersion() + 1)
+	r.Losses.Votes = &Votes{}
+	if !votes.Tally.IsMostlyPublic() {
+		r.Losses.Votes.Tally.BestVersion = votes.Tally.BestVersion
 	}
 	r.Losses.finalizeVersions(r.GetVersion() + 1)
 	clear(r.Retained.Payloads)

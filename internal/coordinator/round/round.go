@@ -107,11 +107,7 @@ func (r *Run) CanRecallMember(member *Member) bool {
 }
 
 // computeMemberDigest covers each decision about a member that determines the next roster of run and its weights.
-// It is zero below ResultFormatVersion.
 func (s *State) computeMemberDigest(run *Run) digest.Digest {
-	if !s.HasFormat(ResultFormatVersion) {
-		return digest.Digest{}
-	}
 	var content []byte
 	for _, member := range s.Members {
 		if isAdmitted := run.AdmitsMember(member); isAdmitted || run.CanRecallMember(member) {
@@ -128,7 +124,7 @@ func (s *State) openRound(run *Run, opening Opening, log auditor) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(next.Roster)) {
-		if member := s.GetMember(id); s.HasFormat(ResultFormatVersion) && run.CanRecallMember(member) {
+		if member := s.GetMember(id); run.CanRecallMember(member) {
 			member.endSuspension(log)
 		} else if !run.AdmitsMember(member) {
 			return
@@ -137,7 +133,7 @@ func (s *State) openRound(run *Run, opening Opening, log auditor) {
 			delete(next.Reservations.Awaited, id)
 		}
 	}
-	next.Saved, next.HasKeyedChecksums = map[uint32]SavedUpdate{}, s.HasFormat(ResultFormatVersion)
+	next.Saved, next.HasKeyedChecksums = map[uint32]SavedUpdate{}, true
 	run.Round, run.PlannedRoundCount = next, run.TrainedRoundCount+next.Descriptor.RemainingRounds
 }
 
@@ -146,9 +142,6 @@ type OpenRound struct {
 	Run   protocol.RunID `json:"run"`
 	Round uint32         `json:"round"`
 	Opening
-	// Below PolicyFormatVersion, these fields take the place of Next.
-	LegacyPlan           protocol.Plan `json:"plan,omitzero"`
-	LegacyAwaitsTrainers bool          `json:"awaits_trainers,omitzero"`
 }
 
 func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
@@ -157,11 +150,7 @@ func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	return newEffect(func(log auditor) {
-		if s.HasFormat(PolicyFormatVersion) {
-			s.openRound(run, c.Opening, log)
-		} else {
-			s.openLegacyRound(run, c.LegacyPlan, 0, c.LegacyAwaitsTrainers)
-		}
+		s.openRound(run, c.Opening, log)
 	}), nil
 }
 

@@ -40,8 +40,6 @@ type Run struct {
 	Recipe       recipe.State           `json:"recipe"`
 	Screening    Screening              `json:"screening"`
 	Losses       Losses                 `json:"losses"`
-	// LastGain is written only by the logs of formats 2 and 3, and nothing reads it.
-	LastGain float64 `json:"last_gain,omitzero"`
 
 	// TrainedTime is the total time of the trained rounds, and RecentRoundTimes has the times of the last ones.
 	TrainedTime      time.Duration   `json:"trained_time,omitzero"`
@@ -83,11 +81,9 @@ type Participant struct {
 
 // Statistics are the self-reported values of an update header.
 type Statistics struct {
-	Magnitude         float32 `json:"magnitude"`
-	Norm              float32 `json:"norm"`
-	CycleSeconds      float32 `json:"cycle_seconds"`
-	VersionDivergence float32 `json:"version_divergence,omitzero"`
-	StepSeconds       float32 `json:"step_seconds,omitzero"`
+	Magnitude   float32 `json:"magnitude"`
+	Norm        float32 `json:"norm"`
+	StepSeconds float32 `json:"step_seconds,omitzero"`
 }
 
 // GetVersion returns the newest published version.
@@ -168,7 +164,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
 	}
-	if previous != nil && s.HasFormat(ResultFormatVersion) && s.IsResultPending(previous) {
+	if previous != nil && s.IsResultPending(previous) {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q has just finished, and its result is not final yet; repeat the command", previous.Name)
 	}
 	return newEffect(func(log auditor) {
@@ -178,6 +174,9 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			previous.archiveRun()
 		}
 		s.observeRunCreation(log)
+		votes := &Votes{Voters: regression.Voters{}, Tally: regression.Tally{
+			IsPrivate: c.Request.Settings.Privacy.IsRequired(), Baselines: map[uint32]regression.Baseline{}, InitialBaselines: baselines,
+		}}
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
@@ -185,16 +184,10 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
 			Participants: map[uint32]Participant{},
-			Losses:       Losses{Reports: map[uint32]reports{}},
+			Losses:       Losses{Reports: map[uint32]reports{}, Votes: votes},
 		})
-		if s.HasFormat(ResultFormatVersion) {
-			s.startVotes(s.GetLastRun())
-			votes := s.GetLastRun().Losses.Votes
-			votes.Tally.InitialBaselines = baselines
-			votes.Tally = votes.Tally.RemoveMembers(votes.Voters)
-		} else {
-			s.upgradeTrend(&s.GetLastRun().Losses)
-		}
+		s.addVoters(s.GetLastRun(), 0)
+		votes.Tally = votes.Tally.RemoveMembers(votes.Voters)
 		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
 	}), nil
 }
@@ -212,14 +205,14 @@ func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	case c.Action != protocol.ActionPause && c.Action != protocol.ActionResume && c.Action != protocol.ActionStop:
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown run action %q", c.Action)
-	case run.Ending != "" && c.Action == protocol.ActionStop && (run.IsStopped || !s.HasFormat(ResultFormatVersion)):
+	case run.Ending != "" && c.Action == protocol.ActionStop && run.IsStopped:
 		return decision{}, nil
 	case run.Ending != "" && c.Action != protocol.ActionStop:
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
 	}
 	return newEffect(func(log auditor) {
 		log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})
-		run.IsStopped = c.Action == protocol.ActionStop && s.HasFormat(ResultFormatVersion)
+		run.IsStopped = c.Action == protocol.ActionStop
 		switch {
 		case c.Action != protocol.ActionStop:
 			run.Paused = c.Action == protocol.ActionPause

@@ -82,15 +82,8 @@ func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
 	}
 	return decision{result: result, effect: func(auditor) {
 		round.AwaitsTrainers = false
-		statistics := c.Statistics
-		if !s.HasFormat(ReservationFormatVersion) {
-			statistics.VersionDivergence = 0
-		}
-		if !s.HasFormat(PolicyFormatVersion) {
-			statistics.StepSeconds = 0
-		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
-		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
+		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
 		hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
 		delete(round.Reservations.Awaited, c.Member)
 		delete(round.Reservations.Held, c.Member)

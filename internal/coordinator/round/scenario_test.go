@@ -27,9 +27,6 @@ import (
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		runner := &scenario{state: round.NewState(), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
-		if !strings.Contains(path, "base_format") {
-			runner.state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
-		}
 		datadriven.RunTest(t, path, func(t *testing.T, step *datadriven.TestData) string {
 			runner.t, runner.step = t, step
 			return runner.runStep()
@@ -155,8 +152,6 @@ func (s *scenario) runStep() string {
 		return s.applyCommand(round.Command{ChangeMember: &round.ChangeMember{Name: name, Action: action, ContractCount: s.getNumber("contracts", 0)}})
 	case "create-run":
 		return s.createRun()
-	case "upgrade":
-		return s.applyCommand(round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
 	case "update-run":
 		update := protocol.RunUpdate{Previous: run.Settings, Settings: s.parseSettings(run.Settings)}
 		update.Previous.Rounds = int(s.getNumber("previous-rounds", uint32(run.Settings.Rounds)))
@@ -230,14 +225,13 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 		if opening.Next == nil {
 			return "no round is planned"
 		}
-		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number, Opening: opening, LegacyPlan: testPlan}})
+		return s.applyCommand(round.Command{OpenRound: &round.OpenRound{Run: run.ID, Round: number, Opening: opening}})
 	case "save":
 		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{Save: &round.Save{
 				Run: run.ID, Round: number, Member: member, Weight: s.getNumber("weight", 100),
 				PreviousRound: s.getNumber("previous", run.Participants[member].LastSavedRound),
 				Update:        round.SavedUpdate{Digest: computeDigest(number, member, s.getText("content", ""))},
-				Statistics:    round.Statistics{CycleSeconds: float32(s.getFloat("cycle", 10)), VersionDivergence: float32(s.getFloat("divergence", 0))},
 				EntryCount:    int(s.getNumber("entries", 1000)),
 			}}
 		})
@@ -248,14 +242,13 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 	case "publish":
 		command := &round.Publish{
 			Run: run.ID, Round: number, Manifest: computeDigest("manifest", number),
-			LegacyPlan: &testPlan, SinceClose: s.getSeconds("since-close"),
 		}
 		if run.Round != nil && len(run.Round.Saved) > 0 {
 			command.Delta = protocol.BlobReference{Digest: computeDigest("delta", number), Size: 10}
 		}
 		if run.Round != nil {
 			preview := run.PreviewVersion(command)
-			command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, command.SinceClose))
+			command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, s.getSeconds("since-close")))
 			command.SettingsRevision = revision
 		}
 		return s.applyCommand(round.Command{Publish: command})
@@ -269,7 +262,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 		})
 	case "screen":
 		suspensions := []screening.Suspension{{Member: s.getNumber("suspend", 0), Reason: "opposes the others"}}
-		return s.applyCommand(round.Command{Screen: &round.Screen{Run: run.ID, Revision: uint64(s.getNumber("revision", 0)), Suspensions: suspensions}})
+		return s.applyCommand(round.Command{Screen: &round.Screen{Run: run.ID, Revision: uint64(s.getNumber("revision", 0)), Suspensions: suspensions, SuspensionEnd: screening.SuspensionLength}})
 	case "log-refusal":
 		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{LogRefusal: &round.LogRefusal{Run: run.ID, Round: number, Member: member, Refusal: protocol.Refusal{Code: protocol.CodeNormBound}}}

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"math"
 
 	"sparsemerge/internal/format/protocol"
@@ -44,11 +43,9 @@ func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
 		for _, suspension := range c.Suspensions {
 			if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {
 				member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
-				s.limitSuspension(member, cmp.Or(c.SuspensionEnd, c.Version+legacySuspensionLength))
+				s.limitSuspension(member, c.SuspensionEnd)
 				s.removeFromOpenRound(run, member.ID)
-				if s.HasFormat(ResultFormatVersion) {
-					run.changeParticipant(member.ID, func(participant *Participant) { participant.LastSuspensionRound = c.Version })
-				}
+				run.changeParticipant(member.ID, func(participant *Participant) { participant.LastSuspensionRound = c.Version })
 				log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
 			}
 		}
@@ -72,7 +69,7 @@ func (c *Screen) logWeightLimits(s *State, run *Run, log auditor) {
 // if that round has already stored an update of member, or if the other members in contact cannot reach its quorum.
 func (s *State) removeFromOpenRound(run *Run, member uint32) {
 	round := run.Round
-	if !s.HasFormat(StateMarkFormatVersion) || round == nil || round.Closed {
+	if round == nil || round.Closed {
 		return
 	}
 	presentCount := 0
@@ -85,18 +82,13 @@ func (s *State) removeFromOpenRound(run *Run, member uint32) {
 	if _, isPending := round.Pending[member]; !isSaved && !isPending && presentCount >= round.Descriptor.QuorumCount {
 		run.releaseReservation(member)
 		delete(round.Reservations.Held, member)
-		if s.HasFormat(PolicyFormatVersion) {
-			round.RemovedWeight += uint64(round.Roster[member])
-		}
+		round.RemovedWeight += uint64(round.Roster[member])
 		delete(round.Roster, member)
 	}
 }
 
 // limitSuspension makes the suspension of member end with the publication of version.
 func (s *State) limitSuspension(member *Member, version uint32) {
-	if !s.HasFormat(ReservationFormatVersion) {
-		return
-	}
 	member.SuspensionEnd = version
 	s.updateActivity(member.ID, func(activity *protocol.MemberActivity) {
 		activity.SuspensionCount++

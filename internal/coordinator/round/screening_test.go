@@ -22,11 +22,10 @@ func TestSuspensionAppliesToTheOpenRound(t *testing.T) {
 		"needed for quorum": {func(_ *round.State, run *round.Run) {
 			run.Participants = map[uint32]round.Participant{2: {IsAbsent: true}}
 		}, false},
-		"format of 0.2.0": {func(state *round.State, _ *round.Run) { state.FormatVersion = round.ReservationFormatVersion }, false},
 	} {
-		state, run := round.NewState(), &round.Run{Participants: map[uint32]round.Participant{}, Round: &round.Round{
+		state, run := round.NewState(), &round.Run{Participants: map[uint32]round.Participant{}, Losses: round.Losses{Votes: &round.Votes{}}, Round: &round.Round{
 			Descriptor: protocol.Descriptor{QuorumCount: 2}, Roster: map[uint32]uint32{1: 10, 2: 10, 3: 10},
-			Reservations: round.Reservations{Awaited: map[uint32]bool{1: true}, IsEnforced: true},
+			Reservations: round.Reservations{Awaited: map[uint32]bool{1: true}},
 		}}
 		state.FormatVersion, state.Runs, state.Members = round.FormatVersion, []*round.Run{run}, []*round.Member{{ID: 1, State: protocol.MemberActive}}
 		test.prepare(state, run)

@@ -14,7 +14,6 @@ import (
 
 // State is the whole replicated state. Callers read its fields, and change them only through Apply.
 type State struct {
-	// FormatVersion is BaseFormatVersion until Upgrade is applied.
 	FormatVersion int       `json:"format_version"`
 	Members       []*Member `json:"members"` // a member's id is its index plus 1
 	Runs          []*Run    `json:"runs"`
@@ -22,7 +21,7 @@ type State struct {
 	// RecentKeys are the idempotency keys of the latest commands that had one.
 	RecentKeys  []string             `json:"recent_keys"`
 	Revocations protocol.Revocations `json:"revocations,omitempty"`
-	// CommandCount counts the commands with an idempotency key that had an effect or a Number, from ResultFormatVersion on.
+	// CommandCount counts the commands with an idempotency key that had an effect or a Number.
 	CommandCount uint64 `json:"command_count,omitzero"`
 
 	membersByKey  map[string]*Member
@@ -32,7 +31,7 @@ type State struct {
 // NewState returns the state of a new cluster.
 func NewState() *State {
 	return &State{
-		FormatVersion: BaseFormatVersion,
+		FormatVersion: FormatVersion,
 		Audit:         AuditLog{RefusalCounts: map[protocol.Code]uint64{}, UnloggedCounts: map[protocol.Code]uint64{}},
 		membersByKey:  map[string]*Member{},
 		membersByName: map[string]*Member{},
@@ -46,8 +45,8 @@ func ParseState(content []byte) (*State, error) {
 	if err := json.Unmarshal(content, state); err != nil {
 		return nil, fmt.Errorf("decode round state: %w", err)
 	}
-	if state.FormatVersion < BaseFormatVersion || state.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("round state has format version %d, expected %d to %d", state.FormatVersion, BaseFormatVersion, FormatVersion)
+	if state.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("round state has format version %d, expected %d or less", state.FormatVersion, FormatVersion)
 	}
 	for _, member := range state.Members {
 		state.membersByName[member.Name] = member

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -21,16 +20,11 @@ type RecordStateMark struct {
 }
 
 func (c *RecordStateMark) computeDecision(s *State, _ *Command) (decision, error) {
-	member, mark, limit := s.GetMember(c.Member), c.Mark, uint64(generationLimit)
-	if s.HasFormat(ResultFormatVersion) {
-		limit = max(limit, member.StateMark.Generation+generationStepLimit)
-	} else {
-		mark.RestrictionTag = digest.Digest{}
-	}
+	member, mark := s.GetMember(c.Member), c.Mark
 	switch {
-	case mark.Generation > limit:
+	case mark.Generation > max(generationLimit, member.StateMark.Generation+generationStepLimit):
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "generation is %d, above the limit of 2^53", mark.Generation)
-	case mark.PrivacySequence > max(generationLimit, member.StateMark.PrivacySequence+generationStepLimit, member.StateMark.PrivacySequence) && s.HasFormat(ResultFormatVersion):
+	case mark.PrivacySequence > max(generationLimit, member.StateMark.PrivacySequence+generationStepLimit, member.StateMark.PrivacySequence):
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "privacy_sequence is %d, above the limit of 2^53", mark.PrivacySequence)
 	case mark == member.StateMark || !mark.IncludesMark(member.StateMark):
 		return decision{}, nil

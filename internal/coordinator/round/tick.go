@@ -25,12 +25,8 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(auditor) {
 		interval := c.Elapsed - round.Elapsed
 		// This uses the state before the tick, so held updates have one tick interval after the expiry to become pending.
-		closesEmpty := s.HasFormat(StateMarkFormatVersion) && run.isMinimumUnreachable() && (!s.HasFormat(ResultFormatVersion) || !run.hasOutstandingUpdate())
+		closesEmpty := run.isMinimumUnreachable() && !run.hasOutstandingUpdate()
 		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || closesEmpty
-		if !s.HasFormat(PolicyFormatVersion) {
-			run.expireLegacyReservations()
-			return
-		}
 		if c.IsIdle {
 			round.IdleTime += interval
 		}

@@ -40,11 +40,8 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		for _, change := range listChanges("", reflect.ValueOf(run.Settings), reflect.ValueOf(c.Update.Settings)) {
 			log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
 		}
-		if !c.Update.Settings.Screening && s.HasFormat(ResultFormatVersion) {
+		if !c.Update.Settings.Screening {
 			s.endScreening(run, log)
-		}
-		if c.Update.Settings.Learning != run.Settings.Learning {
-			run.LastGain = 0
 		}
 		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
 			run.PlannedRoundCount = 0
@@ -97,7 +94,7 @@ func (s *State) countRunMembers(run *Run) (availableCount, suspendedCount int) {
 
 // checkMinimum compares the minimum_updates that settings give for the run's members with the present one.
 func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
-	if !s.HasFormat(ResultFormatVersion) || !run.hasSavedUpdates() {
+	if !run.hasSavedUpdates() {
 		return nil
 	}
 	availableCount, suspendedCount := s.countRunMembers(run)
@@ -111,19 +108,7 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	case next > max(previous, memberCount):
 		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members of run %q, because it cannot be lowered again",
 			next, memberCount, run.Name)
-	}
-	return nil
-}
-
-// CheckReachableMinimum refuses a higher minimum_updates that needs a member whom the operator has suspended.
-// It is not part of UpdateRun, because stored logs can have such a command.
-func (s *State) CheckReachableMinimum(id protocol.RunID, settings protocol.RunSettings) error {
-	run := s.GetLastRun()
-	if run == nil || run.ID != id || !run.hasSavedUpdates() {
-		return nil
-	}
-	availableCount, suspendedCount := s.countRunMembers(run)
-	if _, previous := run.Settings.ComputeQuorum(availableCount + suspendedCount); suspendedCount > 0 && settings.MinimumUpdates > max(previous, availableCount) {
+	case settings.MinimumUpdates > max(previous, availableCount):
 		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members that are not suspended, because it cannot be lowered again",
 			settings.MinimumUpdates, availableCount)
 	}
@@ -133,7 +118,7 @@ func (s *State) CheckReachableMinimum(id protocol.RunID, settings protocol.RunSe
 // checkPrivateExtension refuses further rounds after the one for which the members spend the rest of the run's budget.
 func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) error {
 	hasSameLength := settings.DurationSeconds == run.Settings.DurationSeconds && (settings.DurationSeconds > 0 || settings.Rounds == run.Settings.Rounds)
-	if !s.HasFormat(ResultFormatVersion) || !settings.Privacy.IsRequired() || !run.hasOpenedLastRound() || hasSameLength {
+	if !settings.Privacy.IsRequired() || !run.hasOpenedLastRound() || hasSameLength {
 		return nil
 	}
 	return protocol.NewRefusal(protocol.CodeConflict,

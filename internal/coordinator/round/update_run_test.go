@@ -17,7 +17,7 @@ func TestPrivateRunCannotBeExtendedAfterItsLastRoundClosedEmpty(t *testing.T) {
 		"empty round before the last":   {3, true, false},
 		"trained round before the last": {3, false, false},
 	} {
-		f := newLossFixture(FormatVersion, 6)
+		f := newLossFixture(6)
 		f.run.Settings.Rounds, f.run.PlannedRoundCount = test.roundCount, test.roundCount
 		f.run.Settings.Privacy = protocol.Privacy{Epsilon: 8, Delta: 1e-7}
 		f.publishVersion(false)

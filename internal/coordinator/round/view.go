@@ -29,9 +29,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if member != nil {
 		view.Tag += "." + string(member.State)
 		view.Member = protocol.MemberView{ID: member.ID, Name: member.Name, State: member.State, ContractCount: member.ContractCount}
-		if s.HasFormat(StateMarkFormatVersion) {
-			view.Member.StateMark = new(member.StateMark)
-		}
+		view.Member.StateMark = new(member.StateMark)
 	}
 	run := s.GetLastRun()
 	if run == nil || run.Ending == protocol.RunRestored {

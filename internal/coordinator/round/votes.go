@@ -8,7 +8,7 @@ import (
 	"sparsemerge/internal/learning/regression"
 )
 
-// Votes decides on the best version, the pauses and the result of a run from ResultFormatVersion on. Losses.Reports then
+// Votes decides on the best version, the pauses and the result of a run. Losses.Reports
 // has only reports of Voters.
 type Votes struct {
 	Voters regression.Voters `json:"voters"`
@@ -60,7 +60,7 @@ func (l *Losses) removeUncountedReports() {
 
 // removeInactiveVoters applies a suspension, a revocation or a new invitation at once, also to a finished run.
 func (s *State) removeInactiveVoters() {
-	if run := s.GetLastRun(); run != nil && run.Losses.Votes != nil {
+	if run := s.GetLastRun(); run != nil {
 		run.Losses.removeVoters(func(member uint32) bool { return s.GetMember(member).State != protocol.MemberActive })
 	}
 }
@@ -159,5 +159,5 @@ func (c *Evaluate) decideVote(s *State, run *Run) decision {
 
 // hasHeldOutRanking is false if losses on public text alone can choose the best version.
 func (l *Losses) hasHeldOutRanking() bool {
-	return l.Votes == nil || !l.getRecentTally().IsMostlyPublic()
+	return !l.getRecentTally().IsMostlyPublic()
 }

@@ -15,7 +15,7 @@ func TestChangingMajoritiesDoNotHideRisingLosses(t *testing.T) {
 	for seed := range uint64(60) {
 		random, isRotating := rand.New(rand.NewPCG(seed, 2)), seed%2 == 0
 		memberCount := 10 + random.Uint32N(21)
-		f, rises := newLossFixture(FormatVersion, int(memberCount)), map[uint32][]float64{}
+		f, rises := newLossFixture(int(memberCount)), map[uint32][]float64{}
 		for member := uint32(1); member <= memberCount; member++ {
 			rises[member] = make([]float64, 101)
 			for version := uint32(lastHealthyVersion + 1); version <= 100; version++ {
@@ -46,7 +46,7 @@ func TestChangingMajoritiesDoNotHideRisingLosses(t *testing.T) {
 // Versions 4 to 6 overshoot. A majority joins then, and gains less from the adapter.
 func TestNewcomersDoNotKeepTheVerdictOfAnOvershoot(t *testing.T) {
 	for lastDamagedVersion, expectedVersion := range map[uint32]uint32{6: 30, 30: 3} {
-		f := newLossFixture(FormatVersion, 6)
+		f := newLossFixture(6)
 		getLoss := func(member, version uint32) float64 {
 			gain := 0.1*float64(min(version, 3)) + 0.001*float64(version)
 			if version >= 4 && version <= lastDamagedVersion {
@@ -69,7 +69,7 @@ func TestNewcomersDoNotKeepTheVerdictOfAnOvershoot(t *testing.T) {
 
 func TestLastMinuteMembersDoNotCancelDamage(t *testing.T) {
 	for _, isFinished := range []bool{true, false} {
-		f := newLossFixture(FormatVersion, 6)
+		f := newLossFixture(6)
 		f.trainVersions(8, computeLossWithDamage(8, 4))
 		if isFinished {
 			f.state.ApplyCommand(&Command{ControlRun: &ControlRun{Action: protocol.ActionStop}})
@@ -83,7 +83,7 @@ func TestLastMinuteMembersDoNotCancelDamage(t *testing.T) {
 }
 
 func TestLaterMajorityThatNeverEvaluatesGetsTheLastVersion(t *testing.T) {
-	f := newLossFixture(FormatVersion, 3)
+	f := newLossFixture(3)
 	f.trainVersions(8, computeHealthyLoss)
 	for range 4 {
 		f.addMember()
@@ -98,7 +98,7 @@ func TestLaterMajorityThatNeverEvaluatesGetsTheLastVersion(t *testing.T) {
 }
 
 func TestEmptyRoundsDoNotConfirmAnUnevaluatedVersion(t *testing.T) {
-	f := newLossFixture(FormatVersion, 6)
+	f := newLossFixture(6)
 	f.trainVersions(8, computeHealthyLoss)
 	f.publishVersion(false)
 	for range 100 {
@@ -108,7 +108,7 @@ func TestEmptyRoundsDoNotConfirmAnUnevaluatedVersion(t *testing.T) {
 }
 
 func TestNewcomersThatGainMoreDoNotConfirmKnownDamage(t *testing.T) {
-	f, getLoss := newLossFixture(FormatVersion, 6), computeLossWithDamage(11, 2.99)
+	f, getLoss := newLossFixture(6), computeLossWithDamage(11, 2.99)
 	f.trainVersions(12, getLoss)
 	f.publishVersion(false)
 	for range 7 {
@@ -126,7 +126,7 @@ func TestNewcomersThatGainMoreDoNotConfirmKnownDamage(t *testing.T) {
 // From version 13 on, each report has another sample.
 func TestRepeatedSampleChangesDoNotClearKnownDamage(t *testing.T) {
 	for change, expectedVersion := range map[float64]uint32{-0.01: 10, -0.2: 20} {
-		f := newLossFixture(FormatVersion, 3)
+		f := newLossFixture(3)
 		f.trainVersions(12, computeLossWithDamage(11, 2.99))
 		for f.run.GetVersion() < 20 {
 			f.publishVersion(false)

@@ -130,7 +130,7 @@ func (s *simulatedRun) trainRound() {
 // startSimulation trains through the changes of the roster, and then until every honest member has reported twice.
 func startSimulation(t *testing.T, seed uint64) *simulatedRun {
 	random := rand.New(rand.NewPCG(seed, 1))
-	s := &simulatedRun{lossFixture: newLossFixture(FormatVersion, 0), random: random, strategy: random.IntN(6)}
+	s := &simulatedRun{lossFixture: newLossFixture(0), random: random, strategy: random.IntN(6)}
 	honestCount := 1 + random.IntN(10)
 	hostileCount := max(honestCount-1-random.IntN(3), 0)
 	for index := range honestCount + hostileCount {

@@ -48,7 +48,7 @@ func TestMissingReportsDoNotConfirmTheLastVersion(t *testing.T) {
 		"a minority evaluates":        {2, 9, 10, protocol.RunResult{Version: 10, LastVersion: 10}},
 		"the evaluations ended early": {5, 5, 100, protocol.RunResult{Version: 100, LastVersion: 100}},
 	} {
-		f := newLossFixture(FormatVersion, 5)
+		f := newLossFixture(5)
 		f.trainVersions(test.lastVersion, func(member, version uint32) float64 {
 			if member > test.evaluatorCount || version > test.lastReportedVersion {
 				return 0
@@ -64,7 +64,7 @@ func TestOneRiseDoesNotDiscardARunWithNonEvaluators(t *testing.T) {
 	for _, test := range []struct{ memberCount, evaluatorCount, damagedVersion, expectedVersion uint32 }{
 		{5, 3, 99, 10}, {3, 2, 99, 10}, {5, 3, 8, 7}, {9, 5, 8, 7},
 	} {
-		f := newLossFixture(FormatVersion, int(test.memberCount))
+		f := newLossFixture(int(test.memberCount))
 		f.trainVersions(10, func(member, version uint32) float64 {
 			if member > test.evaluatorCount {
 				return 0
@@ -78,7 +78,7 @@ func TestOneRiseDoesNotDiscardARunWithNonEvaluators(t *testing.T) {
 }
 
 func TestAcceptanceByAMinorityDoesNotEndTheWaitForFirstReports(t *testing.T) {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	f.publishVersion(false)
 	for index, loss := range []float64{2, 2, 9} {
 		f.reportLoss(uint32(index+1), 1, loss, 3)
@@ -92,7 +92,7 @@ func TestAcceptanceByAMinorityDoesNotEndTheWaitForFirstReports(t *testing.T) {
 
 // Members 1 and 2 hide the damage, and are most of the evaluators until members 4 and 5 report version 8.
 func TestLateFirstReportsKeepAMinorityFromMovingTheBestVersion(t *testing.T) {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	f.trainVersions(40, func(member, version uint32) float64 {
 		if member <= 2 {
 			return computeHealthyLoss(member, version)
@@ -105,7 +105,7 @@ func TestLateFirstReportsKeepAMinorityFromMovingTheBestVersion(t *testing.T) {
 }
 
 func TestOnlyAMemberWithSeveralUpdatesAndNoReportHasSkippedEvaluation(t *testing.T) {
-	f := newLossFixture(FormatVersion, 2)
+	f := newLossFixture(2)
 	f.reportLoss(1, 0, 3, 3)
 	for savedCount := range 40 {
 		require.False(t, f.run.HasSkippedEvaluation(1))
@@ -115,7 +115,7 @@ func TestOnlyAMemberWithSeveralUpdatesAndNoReportHasSkippedEvaluation(t *testing
 }
 
 func TestEmptyLastRoundNeedsNoEvaluation(t *testing.T) {
-	f := newLossFixture(FormatVersion, 3)
+	f := newLossFixture(3)
 	f.trainVersions(4, computeHealthyLoss)
 	f.publishVersion(true)
 	awaited, _ := f.run.ListAwaitedVoters()
@@ -124,7 +124,7 @@ func TestEmptyLastRoundNeedsNoEvaluation(t *testing.T) {
 }
 
 func TestUntrainedRunAwaitsNoEvaluation(t *testing.T) {
-	f := newLossFixture(FormatVersion, 3)
+	f := newLossFixture(3)
 	f.publishVersion(true)
 	awaited, _ := f.run.ListAwaitedVoters()
 	require.Empty(t, awaited)
@@ -137,7 +137,7 @@ func TestMembersThatDoNotTrainCannotPauseARun(t *testing.T) {
 			return &Command{RecordContacts: &RecordContacts{Absent: []uint32{member}}}
 		},
 	} {
-		f := newLossFixture(FormatVersion, 10)
+		f := newLossFixture(10)
 		for member := range uint32(4) {
 			f.state.ApplyCommand(createCommand(member + 1))
 		}
@@ -156,7 +156,7 @@ func TestMembersThatDoNotTrainCannotPauseARun(t *testing.T) {
 
 func TestRemovedMembersTakeTheirReportsAlongAndAreNotAwaited(t *testing.T) {
 	for _, action := range []protocol.MemberAction{protocol.ActionRevoke, protocol.ActionSuspend} {
-		f := newLossFixture(FormatVersion, 9)
+		f := newLossFixture(9)
 		f.trainVersions(1, computeHealthyLoss)
 		f.trainVersions(6, func(member, _ uint32) float64 {
 			if member <= 4 {
@@ -176,7 +176,7 @@ func TestRemovedMembersTakeTheirReportsAlongAndAreNotAwaited(t *testing.T) {
 }
 
 func TestOneEarlyReportIsNoBaselineForOthers(t *testing.T) {
-	f := newLossFixture(FormatVersion, 10)
+	f := newLossFixture(10)
 	f.reportLoss(1, 0, 0, 1000)
 	f.publishVersion(true)
 	f.trainVersions(12, computeHealthyLoss)
@@ -197,7 +197,7 @@ func TestMajorityOfNewcomers(t *testing.T) {
 		"damage before they join":            {computeLossWithDamage(10, 2.99), 2.99, false, 9},
 		"severe damage just after they join": {computeLossWithDamage(11, 9), 9, true, 10},
 	} {
-		f := newLossFixture(FormatVersion, 6)
+		f := newLossFixture(6)
 		f.trainVersions(10, test.getFirstLoss)
 		f.publishVersion(false)
 		for range 8 {
@@ -215,7 +215,7 @@ func TestMajorityOfNewcomers(t *testing.T) {
 }
 
 func TestRisesOfDifferentSizesAreARegression(t *testing.T) {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	f.trainVersions(8, func(member, version uint32) float64 {
 		if version < 5 {
 			return computeHealthyLoss(member, version)
@@ -227,7 +227,7 @@ func TestRisesOfDifferentSizesAreARegression(t *testing.T) {
 }
 
 func TestLongerRetentionDoesNotReopenDeletedVersions(t *testing.T) {
-	f := newLossFixture(FormatVersion, 1)
+	f := newLossFixture(1)
 	f.run.Settings.VersionRetention = 2
 	f.trainVersions(10, func(_, _ uint32) float64 { return 0 })
 	f.run.Settings.VersionRetention = 20
@@ -235,22 +235,9 @@ func TestLongerRetentionDoesNotReopenDeletedVersions(t *testing.T) {
 	require.Empty(t, f.run.Losses.ListPoints())
 }
 
-func TestUpgradeKeepsTheBestVersionAndTheDamage(t *testing.T) {
-	for formatVersion := BaseFormatVersion; formatVersion < FormatVersion; formatVersion++ {
-		for damagedLoss, expectedVersion := range map[float64]uint32{2.95: 20, 2.801: 70} {
-			f := newLossFixture(formatVersion, 3)
-			f.trainVersions(30, computeLossWithDamage(21, damagedLoss))
-			f.state.ApplyCommand(&Command{FormatVersion: FormatVersion, Upgrade: &Upgrade{}})
-			require.EqualValues(t, 20, *f.run.Losses.findBestVersion(), "format %d", formatVersion)
-			f.trainVersions(70, computeLossWithDamage(21, damagedLoss))
-			require.Equal(t, expectedVersion, f.finishRun(t).Version, "format %d, loss %g", formatVersion, damagedLoss)
-		}
-	}
-}
-
 // The one honest report of version 0 cannot be told from that of TestOneEarlyReportIsNoBaselineForOthers.
 func TestDamageBeforeMostMembersFirstReportIsNotDelivered(t *testing.T) {
-	f := newLossFixture(FormatVersion, 3)
+	f := newLossFixture(3)
 	f.reportLoss(1, 0, 2, 3)
 	f.publishVersion(false)
 	f.trainVersions(5, computeLossWithDamage(1, 2.5))
@@ -258,16 +245,16 @@ func TestDamageBeforeMostMembersFirstReportIsNotDelivered(t *testing.T) {
 }
 
 func TestPrivateRunDoesNotDeliverSmallDamage(t *testing.T) {
-	f := newLossFixture(FormatVersion, 3)
+	f := newLossFixture(3)
 	f.run.Settings.Privacy.Epsilon = 8
-	f.state.startVotes(f.run)
+	f.run.Losses.Votes.Tally.IsPrivate = true
 	f.trainVersions(21, computeLossWithDamage(21, 2.85))
 	knownbug.ExpectFailure(t, "A private run's result is chosen on one short public text", checkResult(f.finishRun(t), 20))
 }
 
 // These reports cannot be told from one honest report of damage and two false ones.
 func TestOneRiseDoesNotDiscardRoundsWhileOtherTrainersAreDown(t *testing.T) {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	f.trainVersions(10, func(member, version uint32) float64 {
 		if member == 1 {
 			return 3 + float64(version)/1000
@@ -281,7 +268,7 @@ func TestOneRiseDoesNotDiscardRoundsWhileOtherTrainersAreDown(t *testing.T) {
 
 // These reports cannot be told from two false reports of damage and an honest one.
 func TestDamageThatMostEvaluatorsReportIsNotDelivered(t *testing.T) {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	f.trainVersions(40, func(member, version uint32) float64 {
 		if member == 1 {
 			return computeHealthyLoss(member, version)
@@ -304,7 +291,7 @@ func checkResult(result protocol.RunResult, expectedVersion uint32) error {
 func TestAlmostHalfOfTheMembersCannotPauseANoisyPlateau(t *testing.T) {
 	var pausedSeeds []uint64
 	for seed := range uint64(60) {
-		f, random, versionNoise := newLossFixture(FormatVersion, 100), rand.New(rand.NewPCG(seed, 1)), 0.0
+		f, random, versionNoise := newLossFixture(100), rand.New(rand.NewPCG(seed, 1)), 0.0
 		f.trainVersions(40, func(member, version uint32) float64 {
 			if member == 1 {
 				versionNoise = 0.004 * random.NormFloat64()
@@ -326,7 +313,7 @@ func TestAlmostHalfOfTheMembersCannotPauseANoisyPlateau(t *testing.T) {
 }
 
 func TestRestoreRemovesTheVotesOfMembersThatWereRevokedSinceTheBackup(t *testing.T) {
-	f := newLossFixture(FormatVersion, 5)
+	f := newLossFixture(5)
 	f.trainVersions(4, func(member, version uint32) float64 {
 		if member <= 3 {
 			return computeLossWithDamage(4, 9)(member, version)
@@ -338,7 +325,7 @@ func TestRestoreRemovesTheVotesOfMembersThatWereRevokedSinceTheBackup(t *testing
 }
 
 func TestRestoreFinalizesAResultAfterTheRevocationsSinceTheBackup(t *testing.T) {
-	f := newLossFixture(FormatVersion, 7)
+	f := newLossFixture(7)
 	f.trainVersions(5, func(member, version uint32) float64 {
 		if member <= 3 {
 			return computeLossWithDamage(5, 9)(member, version)
@@ -364,7 +351,7 @@ func (f *lossFixture) restoreWithRevocations(t *testing.T, members []*Member) pr
 }
 
 func TestRevocationAfterAnUndecidedResultDoesNotChangeItsRestore(t *testing.T) {
-	f := newLossFixture(FormatVersion, 7)
+	f := newLossFixture(7)
 	f.trainVersions(5, func(member, version uint32) float64 {
 		if member > 3 && version == 5 {
 			return 0

@@ -24,7 +24,7 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 
 // cancelWithdrawal follows a new invitation, because a thief may have withdrawn the member with its earlier key.
 func (s *State) cancelWithdrawal(member uint32) {
-	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn && s.HasFormat(ResultFormatVersion) {
+	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn {
 		run.changeParticipant(member, func(participant *Participant) { participant.IsWithdrawn, participant.WithdrawalReason = false, "" })
 	}
 }

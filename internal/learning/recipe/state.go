@@ -11,8 +11,6 @@ const calibratedRMS = 0.02
 
 // State is what the recipe knows about a run besides its settings.
 type State struct {
-	// Revision is read only by replicas of 0.2.0 and 0.3.0, which can install this release's snapshot in a rolling upgrade.
-	Revision int `json:"revision,omitzero"`
 	// IsCalibrated is true if the run has a coordinate map.
 	IsCalibrated bool `json:"is_calibrated,omitzero"`
 	// InitialRMS is the unit of the delta bound and, without a map, of the initial learning rate. 0 disables the bound.

@@ -1,4 +1,4 @@
-package round
+package legacy
 
 // This file has the rules for the losses of a run without Votes. Logs below ResultFormatVersion replay under them.
 
@@ -6,8 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/regression"
+	"sparsemerge/internal/coordinator/legacy/regression"
 )
 
 func (s *State) acceptsReports(run *Run, version uint32) bool {
@@ -77,7 +76,7 @@ func (r *Run) pauseOnRegression(log auditor) {
 }
 
 // getBestVersion returns the best version of trend, which covers points, or nil.
-func getBestVersion(trend regression.Trend, points []protocol.LossPoint) *uint32 {
+func getBestVersion(trend regression.Trend, points []regression.LossPoint) *uint32 {
 	if trend.Revision > 0 {
 		return trend.BestVersion
 	}
@@ -95,8 +94,8 @@ func (s *State) upgradeTrend(losses *Losses) {
 }
 
 // findLowestVersion returns the representative version that lowered the loss most, or nil.
-func findLowestVersion(points []protocol.LossPoint) *uint32 {
-	var best *protocol.LossPoint
+func findLowestVersion(points []regression.LossPoint) *uint32 {
+	var best *regression.LossPoint
 	for _, point := range points {
 		if point.Representative && (best == nil || point.Change <= best.Change) {
 			best = &point
@@ -133,17 +132,6 @@ func (r *Run) findFallbackVersion(trend regression.Trend) *uint32 {
 		return new(uint32)
 	}
 	return getBestVersion(trend, r.Losses.Final)
-}
-
-// listTrendEvaluators is ListAwaitedVoters for a run without Votes.
-func (r *Run) listTrendEvaluators() (awaited map[uint32]bool, requiredCount int) {
-	awaited, lastReports := map[uint32]bool{}, r.Losses.Reports[r.GetVersion()]
-	for member, participant := range r.Participants {
-		if _, hasReported := lastReports[member]; !hasReported && !participant.IsWithdrawn && r.Losses.isEvaluator(member) {
-			awaited[member] = true
-		}
-	}
-	return awaited, 0
 }
 
 // startVotes replaces the trend of the newest run.
@@ -185,7 +173,7 @@ func (r *Run) convertTrend() regression.Tally {
 	if current == nil {
 		return tally
 	}
-	var best protocol.LossPoint
+	var best regression.LossPoint
 	for _, point := range points {
 		if tally.BestVersion != nil && point.Version == *tally.BestVersion {
 			best = point

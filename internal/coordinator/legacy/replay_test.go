@@ -1,4 +1,4 @@
-package round_test
+package legacy_test
 
 import (
 	"bytes"
@@ -10,14 +10,13 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/format/digest"
 )
 
 // Each file holds random commands or the log of a cluster, each entry with the result and the snapshot digest that its
 // release produced for it. The digests omit the fields level_features and recipe.revision, which this release does not read.
-// A failure means that replicas would diverge during a rolling upgrade: guard the change with a new FormatVersion, and
-// tag new fields omitzero.
+// A failure means that replicas would reach different states from the stored log of that release.
 func TestTheLogOfEachReleaseReplaysToIdenticalSnapshots(t *testing.T) {
 	datadriven.Walk(t, "testdata/logs", replayLog)
 }
@@ -28,12 +27,12 @@ func replayLog(t *testing.T, path string) {
 	defer file.Close()
 	content, err := gzip.NewReader(file)
 	require.NoError(t, err)
-	state := round.NewState()
+	state := legacy.NewState()
 	for decoder, index := json.NewDecoder(content), 0; decoder.More(); index++ {
 		var entry struct {
-			Command  round.Command `json:"command"`
-			Result   round.Result  `json:"result"`
-			Snapshot digest.Digest `json:"snapshot"`
+			Command  legacy.Command `json:"command"`
+			Result   legacy.Result  `json:"result"`
+			Snapshot digest.Digest  `json:"snapshot"`
 		}
 		require.NoError(t, decoder.Decode(&entry))
 		require.Equal(t, entry.Result, state.ApplyCommand(&entry.Command), "entry %d", index)
@@ -43,12 +42,11 @@ func replayLog(t *testing.T, path string) {
 		require.Equal(t, entry.Snapshot.String(), digest.ComputeSHA256(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
 	}
 	require.NotEmpty(t, state.Runs)
-}
 
-func TestSnapshotKeepsTheRecipeRevisionForReplicasOfEarlierReleases(t *testing.T) {
-	state, err := round.ParseState([]byte(`{"format_version": 3, "runs": [{"recipe": {"revision": 1}}]}`))
+	blobs, memberCount, version := state.ListBlobs(), len(state.Members), state.GetLastRun().GetVersion()
+	converted, err := state.ConvertState()
 	require.NoError(t, err)
-	snapshot, err := state.EncodeSnapshot()
-	require.NoError(t, err)
-	require.Contains(t, string(snapshot), `"recipe":{"revision":1,`)
+	require.ElementsMatch(t, blobs, converted.ListBlobs())
+	require.Len(t, converted.Members, memberCount)
+	require.Equal(t, version, converted.GetStatus(0).Runs[len(state.Runs)-1].Version)
 }

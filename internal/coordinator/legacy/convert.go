@@ -1,0 +1,53 @@
+package legacy
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"sparsemerge/internal/coordinator/round"
+)
+
+// ConvertState returns the state in round.FormatVersion, and leaves s unusable. Fields carry over by their JSON names.
+// The result refers to no blob that s does not.
+func (s *State) ConvertState() (*round.State, error) {
+	if !s.HasFormat(FormatVersion) {
+		s.upgradeFormat(FormatVersion)
+	}
+	for _, run := range s.Runs {
+		run.convertAdvisoryOrder()
+		run.convertResult()
+	}
+	s.FormatVersion = round.FormatVersion
+	content, err := s.EncodeSnapshot()
+	if err != nil {
+		return nil, fmt.Errorf("encode the converted state: %w", err)
+	}
+	return round.ParseState(content)
+}
+
+// convertAdvisoryOrder removes the order of a round of BaseFormatVersion, which reserves no slot.
+func (r *Run) convertAdvisoryOrder() {
+	if r.Round != nil && !r.Round.Reservations.IsEnforced {
+		clear(r.Round.Reservations.Awaited)
+	}
+}
+
+// IsEarlierFormat reports whether content is a snapshot or a command that this package reads.
+func IsEarlierFormat(content []byte) bool {
+	var header struct {
+		FormatVersion int `json:"format_version"`
+	}
+	return json.Unmarshal(content, &header) == nil && header.FormatVersion >= BaseFormatVersion && header.FormatVersion <= FormatVersion
+}
+
+// ParseBackup returns the state in a backup of any release.
+func ParseBackup(content []byte) (*round.State, error) {
+	if !IsEarlierFormat(content) {
+		return round.ParseState(content)
+	}
+	state, err := ParseState(content)
+	if err != nil {
+		return nil, err
+	}
+	return state.ConvertState()
+}

@@ -1,0 +1,98 @@
+// Package legacy opens the replicated state of releases 0.1.0 to 0.5.0. It replays their log entries with their rules, and
+// ConvertState then gives the round.State. Every replica must reach the same state from the same log, so nothing here
+// changes, apart from the files convert*.go.
+package legacy
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// State is the whole replicated state. Callers read its fields, and change them only through Apply.
+type State struct {
+	// FormatVersion is BaseFormatVersion until Upgrade is applied.
+	FormatVersion int       `json:"format_version"`
+	Members       []*Member `json:"members"` // a member's id is its index plus 1
+	Runs          []*Run    `json:"runs"`
+	Audit         AuditLog  `json:"audit"`
+	// RecentKeys are the idempotency keys of the latest commands that had one.
+	RecentKeys  []string             `json:"recent_keys"`
+	Revocations protocol.Revocations `json:"revocations,omitempty"`
+	// CommandCount counts the commands with an idempotency key that had an effect or a Number, from ResultFormatVersion on.
+	CommandCount uint64 `json:"command_count,omitzero"`
+
+	membersByKey  map[string]*Member
+	membersByName map[string]*Member
+}
+
+// NewState returns the state of a new cluster.
+func NewState() *State {
+	return &State{
+		FormatVersion: BaseFormatVersion,
+		Audit:         AuditLog{RefusalCounts: map[protocol.Code]uint64{}, UnloggedCounts: map[protocol.Code]uint64{}},
+		membersByKey:  map[string]*Member{},
+		membersByName: map[string]*Member{},
+	}
+}
+
+// ParseState decodes a state that Encode returned.
+func ParseState(content []byte) (*State, error) {
+	state := NewState()
+	state.FormatVersion = 0
+	if err := json.Unmarshal(content, state); err != nil {
+		return nil, fmt.Errorf("decode round state: %w", err)
+	}
+	if state.FormatVersion < BaseFormatVersion || state.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("round state has format version %d, expected %d to %d", state.FormatVersion, BaseFormatVersion, FormatVersion)
+	}
+	for _, member := range state.Members {
+		state.membersByName[member.Name] = member
+		if member.PublicKey != nil {
+			state.membersByKey[string(member.PublicKey)] = member
+		}
+	}
+	return state, nil
+}
+
+// EncodeSnapshot returns the snapshot of the state.
+func (s *State) EncodeSnapshot() ([]byte, error) {
+	return json.Marshal(s)
+}
+
+// ListBlobs returns the digest of every blob that the state refers to, without duplicates.
+func (s *State) ListBlobs() []digest.Digest {
+	blobs := map[digest.Digest]bool{}
+	for _, archive := range s.Audit.Archives {
+		blobs[archive.Digest] = true
+	}
+	for _, run := range s.Runs {
+		for _, name := range run.listBlobs() {
+			blobs[name] = true
+		}
+	}
+	delete(blobs, digest.Digest{}) // An empty round has no delta.
+	return slices.Collect(maps.Keys(blobs))
+}
+
+// GetLastRun returns the newest run, the only one that can be active, or nil.
+func (s *State) GetLastRun() *Run {
+	if len(s.Runs) == 0 {
+		return nil
+	}
+	return s.Runs[len(s.Runs)-1]
+}
+
+// FindRun returns the run with the given id, or a refusal.
+func (s *State) FindRun(id protocol.RunID) (*Run, error) {
+	for _, run := range slices.Backward(s.Runs) {
+		if run.ID == id {
+			return run, nil
+		}
+	}
+	return nil, protocol.NewRefusal(protocol.CodeNotFound, "run %s does not exist", id)
+}

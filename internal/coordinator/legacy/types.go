@@ -1,0 +1,73 @@
+package legacy
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// actionInvalidateKey replaces a member's key by an expired invitation.
+const actionInvalidateKey protocol.MemberAction = "invalidate_key"
+
+// RunResult is the version that a run delivers.
+type RunResult struct {
+	Version           uint32 `json:"version"`
+	LastVersion       uint32 `json:"last_version"`
+	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
+}
+
+// MemberActivity is a member's history in the last run.
+type MemberActivity struct {
+	RecentRounds         string                                    `json:"recent_rounds,omitempty"`
+	Refusals             map[protocol.Code]protocol.MemberRefusals `json:"refusals,omitempty"`
+	StaleCount           uint64                                    `json:"stale_count,omitempty"`
+	SuspensionCount      int                                       `json:"suspension_count,omitempty"`
+	LastSuspensionReason string                                    `json:"last_suspension_reason,omitempty"`
+}
+
+// KeyRecord is a member's key after a rotation.
+type KeyRecord struct {
+	PublicKey ed25519.PublicKey `json:"public_key"`
+	// TokenDigest identifies the enrolment whose key was rotated.
+	TokenDigest digest.Digest `json:"token_digest"`
+	RotatedAt   time.Time     `json:"rotated_at"`
+}
+
+// KeyRecords has the latest rotation of each member, by name.
+type KeyRecords map[string]KeyRecord
+
+// Recipe is what the recipe knows about a run besides its settings.
+type Recipe struct {
+	Revision       int     `json:"revision,omitzero"`
+	IsCalibrated   bool    `json:"is_calibrated,omitzero"`
+	InitialRMS     float64 `json:"initial_rms"`
+	HasFullModules bool    `json:"has_full_modules,omitempty"`
+}
+
+// Suspension names a member that screening suspends.
+type Suspension struct {
+	Member uint32 `json:"member"`
+	Reason string `json:"reason"`
+}
+
+// ScreeningState holds each member's cumulative evidence for a suspension and for a weight limit.
+type ScreeningState struct {
+	EvidenceSums map[uint32]float64 `json:"suspicions,omitempty"`
+	NoiseSums    map[uint32]float64 `json:"noise_sums,omitempty"`
+}
+
+// IsWeightLimited reports whether the evidence limits the weight of member.
+func (s ScreeningState) IsWeightLimited(member uint32) bool {
+	return s.NoiseSums[member] > 6
+}
+
+// RemoveMember returns the state without the evidence against member.
+func (s ScreeningState) RemoveMember(member uint32) ScreeningState {
+	s.EvidenceSums, s.NoiseSums = maps.Clone(s.EvidenceSums), maps.Clone(s.NoiseSums)
+	delete(s.EvidenceSums, member)
+	delete(s.NoiseSums, member)
+	return s
+}

@@ -1,0 +1,30 @@
+package legacy
+
+import "sparsemerge/internal/format/protocol"
+
+// Withdraw removes a member, at its own request, from the roster of every later round of a run.
+type Withdraw struct {
+	Run    protocol.RunID `json:"run"`
+	Member uint32         `json:"member"`
+	Reason string         `json:"reason"`
+}
+
+func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || run != s.GetLastRun() || run.Participants[c.Member].IsWithdrawn {
+		return decision{}, err
+	}
+	return newEffect(func(log auditor) {
+		run.changeParticipant(c.Member, func(participant *Participant) {
+			participant.IsWithdrawn, participant.WithdrawalReason = true, truncateDetail(c.Reason)
+		})
+		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
+	}), nil
+}
+
+// cancelWithdrawal follows a new invitation, because a thief may have withdrawn the member with its earlier key.
+func (s *State) cancelWithdrawal(member uint32) {
+	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn && s.HasFormat(ResultFormatVersion) {
+		run.changeParticipant(member, func(participant *Participant) { participant.IsWithdrawn, participant.WithdrawalReason = false, "" })
+	}
+}
