@@ -5,10 +5,12 @@ import json
 import pytest
 
 from sparsemerge.documents.contracts import read_file
+from sparsemerge.documents.corpus import _index_contract
 
 USER, ASSISTANT = {"role": "user", "content": "Term?"}, {"role": "assistant", "content": "A year."}
 UNTRAINED = ASSISTANT | {"weight": 0}
 CALL = {"role": "assistant", "tool_calls": [{"function": {"name": "search", "arguments": {}}}]}
+TOOLS = [{"type": "function", "function": {"name": "find"}}]
 
 
 def read_record(directory, record):
@@ -40,12 +42,49 @@ def read_record(directory, record):
         ),
         (
             {"messages": [USER, CALL | {"content": None}, ASSISTANT]},
-            [USER, CALL | {"content": "", "weight": 0}, ASSISTANT],
+            [USER, CALL | {"content": ""}, ASSISTANT],
+        ),
+        (
+            {"messages": [USER | {"name": "Ada", "tool_calls": None}, ASSISTANT | {"reasoning_content": "Clause 2."}]},
+            [USER | {"name": "Ada"}, ASSISTANT | {"reasoning_content": "Clause 2."}],
+        ),
+        (
+            {"system": "Be brief.", "prompt": [USER], "completion": [ASSISTANT]},
+            [{"role": "system", "content": "Be brief."}, USER, ASSISTANT],
         ),
     ],
 )
 def test_conversation_is_read(tmp_path, record, expected):
     assert read_record(tmp_path, record).training_record == {"messages": expected}
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        {"role": "assistant", "tool_calls": [{"function": {"name": "find", "arguments": '{"topic": "rent"}'}}]},
+        {"role": "assistant", "tool_calls": '[{"function": {"name": "find", "arguments": {"topic": "rent"}}}]'},
+        {"role": "assistant", "tool_calls": [{"name": "find", "arguments": '{"topic": "rent"}'}]},
+        {"role": "assistant", "function_call": {"name": "find", "arguments": '{"topic": "rent"}'}},
+        {"from": "function_call", "value": '{"name": "find", "arguments": {"topic": "rent"}}'},
+    ],
+)
+def test_every_form_of_a_tool_call_has_its_arguments_as_an_object(tmp_path, message):
+    _, response = read_record(tmp_path, {"messages": [USER, message]}).training_record["messages"]
+    assert (response["role"], response["content"], response.get("weight")) == ("assistant", "", None)
+    assert [call["function"] for call in response["tool_calls"]] == [{"name": "find", "arguments": {"topic": "rent"}}]
+
+
+@pytest.mark.parametrize("fields", [{"tools": TOOLS}, {"tools": json.dumps(TOOLS)}, {"functions": [{"name": "find"}]}])
+def test_record_keeps_its_tools_and_other_variables(tmp_path, fields):
+    record = {"id": 7, "prompt": "Term?", "messages": [USER, ASSISTANT], "enable_thinking": False, "documents": None}
+    expected = {"messages": [USER, ASSISTANT], "tools": TOOLS, "enable_thinking": False}
+    assert read_record(tmp_path, record | fields).training_record == expected
+
+
+def test_conversations_that_differ_only_in_metadata_are_copies(tmp_path):
+    fields = [{}, {"source": "a"}, {"source": "b"}, {"tools": TOOLS}]
+    contracts = [read_record(tmp_path, {"messages": [USER, ASSISTANT]} | item) for item in fields]
+    assert len({_index_contract(contract).digest for contract in contracts}) == 2
 
 
 def test_instruction_is_read_as_a_prompt(tmp_path):

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from sparsemerge.documents.chat_records import encode_chat, parse_messages, remove_metadata
 from sparsemerge.documents.decoding import detect_encoding, extract_decoded_text
 from sparsemerge.documents.extraction import Doubt, Extraction, Problem
 from sparsemerge.documents.html import extract_html_file
@@ -30,7 +31,6 @@ JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
 }
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
 RECORD_FORMS = 'a JSON object with "text", with "prompt" and "completion", or with "messages"'
-ROLE_SYNONYMS = {"human": "user", "developer": "system", **dict.fromkeys(["gpt", "model", "ai", "bot"], "assistant")}
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
 EXTRACTORS: dict[str, Callable[[bytes, Path], Extraction]] = {
     ".txt": lambda content, _: extract_decoded_text(content, Extraction),
@@ -68,6 +68,11 @@ class Contract:
     def training_record(self) -> dict[str, Any]:
         """The fields that are trained on."""
         return decode_record(self.objective, self.text)
+
+    @property
+    def identifying_text(self) -> str:
+        """The text that all copies have in common."""
+        return remove_metadata(self.text) if self.objective == "chat" else self.text
 
 
 def decode_record(objective: str, text: str) -> dict[str, Any]:
@@ -167,13 +172,14 @@ def _encode_record(record: Any) -> tuple[str, str]:
         case {"text": str(text)}:
             return "text", _normalize_text(text)
         case {"messages": list(turns)} | {"conversations": list(turns)} | {"conversation": list(turns)}:
-            return _encode_chat(_parse_messages(record.get("system") or [], "system") + _parse_messages(turns))
+            return "chat", encode_chat(_parse_system_prompt(record) + parse_messages(turns), record)
         case {"prompt": str(prompt), "completion": str(completion)}:
             if not completion.strip():
                 raise ValueError('"completion" is empty')
             return "completion", json.dumps({"prompt": prompt, "completion": completion}, ensure_ascii=False)
         case {"prompt": list() | str() as context, "completion": list() | str() as response}:
-            return _encode_chat(_parse_messages(context, is_trained=False) + _parse_messages(response, "assistant"))
+            messages = parse_messages(context, is_trained=False) + parse_messages(response, "assistant")
+            return "chat", encode_chat(_parse_system_prompt(record) + messages, record)
         case {"instruction": str(instruction), "output": str(completion)}:
             turns = record["history"] if isinstance(record.get("history"), list) else []
             history = [text for turn in turns if isinstance(turn, list) for text in turn]
@@ -184,39 +190,5 @@ def _encode_record(record: Any) -> tuple[str, str]:
     raise ValueError(f"expected {RECORD_FORMS}")
 
 
-def _encode_chat(messages: list[dict[str, Any]]) -> tuple[str, str]:
-    if not any(message["role"] == "assistant" and message.get("weight", 1) for message in messages[1:]):
-        raise ValueError('no message after the first has the role "assistant", content and a "weight" other than 0')
-    return "chat", json.dumps({"messages": messages}, ensure_ascii=False)
-
-
-def _parse_messages(value: object, role: str = "user", is_trained: bool = True) -> list[dict[str, Any]]:
-    """Returns plain messages, with "weight": 0 for an untrained response. A string is one message of `role`."""
-    messages: list[dict[str, Any]] = []
-    for index, item in enumerate(value if isinstance(value, list) else [{"role": role, "content": value}]):
-        match item:
-            case {"role": str(role)} | {"from": str(role)} if item.keys() & {"content", "value", "tool_calls"}:
-                role = role.strip().lower()
-                role = ROLE_SYNONYMS.get(role, role)
-                content = _join_text_parts(item.get("content", item.get("value")), index)
-            case _:
-                raise ValueError(f'messages[{index}] needs "role" and "content", or "from" and "value"')
-        weights: list[Any] = [item[name] for name in ("weight", "train", "loss") if item.get(name) is not None]
-        if any(weight not in (0, 1, "0", "1") for weight in weights):
-            raise ValueError(f"messages[{index}] has the weight {weights}, expected 0 or 1")
-        tool_fields = {name: item[name] for name in ("tool_calls", "tool_call_id") if item.get(name)}
-        messages.append({"role": role, "content": content, **tool_fields})
-        if role == "assistant" and not (is_trained and all(map(int, weights)) and content.strip()):
-            messages[-1]["weight"] = 0
-    return messages
-
-
-def _join_text_parts(content: object, index: int) -> str:
-    match content:
-        case str(text) | {"text": str(text)}:
-            return text
-        case None:
-            return ""
-        case list(parts):
-            return "\n".join(_join_text_parts(part, index) for part in parts)
-    raise ValueError(f"the content of messages[{index}] is neither a string nor a list of text parts")
+def _parse_system_prompt(record: dict[str, Any]) -> list[dict[str, Any]]:
+    return parse_messages(record.get("system") or [], "system")

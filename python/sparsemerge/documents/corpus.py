@@ -43,7 +43,7 @@ from sparsemerge.errors import SparsemergeError
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
-FORMAT_VERSION = 8
+FORMAT_VERSION = 9
 # The first version with the tables of SCHEMA. An earlier corpus is rebuilt, and so loses its held-out split.
 SCHEMA_VERSION = 6
 PASSAGE_LENGTH = 4000
@@ -579,10 +579,13 @@ def _open_database(path: Path) -> sqlite3.Connection:
 
 
 def _index_contract(contract: Contract) -> _IndexedContract:
-    length = PASSAGE_LENGTH if contract.objective == "text" else len(contract.text)
-    texts = (contract.text[start : start + length] for start in range(0, len(contract.text), length))
-    passages = {_compute_key(text, contract.objective): text for text in texts}
-    digest = _compute_key(contract.text, contract.objective + (ascii(contract.group) if contract.group else ""))
+    content = contract.identifying_text
+    if contract.objective == "text":
+        texts = (content[start : start + PASSAGE_LENGTH] for start in range(0, len(content), PASSAGE_LENGTH))
+        passages = {_compute_key(text, "text"): text for text in texts}
+    else:
+        passages = {_compute_key(content, contract.objective): contract.text}
+    digest = _compute_key(content, contract.objective + (ascii(contract.group) if contract.group else ""))
     sketch = None if contract.group else compute_sketch(_get_compared_text(contract.training_record))
     return _IndexedContract(contract, digest, passages, sketch)
 

@@ -7,11 +7,11 @@ import random
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
-import jinja2
 import torch
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.chat_rendering import TEMPLATE_ERRORS, ChatRenderer, Turn
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +65,7 @@ class ExampleEncoder:
     def __init__(self, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> None:
         self.tokenizer = tokenizer
         self.prefix = get_prefix(tokenizer)
+        self._renderer = ChatRenderer(tokenizer)
         self._token_limit = sequence_length + 1
         self._text_limit = self._token_limit - len(self.prefix)
         self._eos = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
@@ -81,19 +82,18 @@ class ExampleEncoder:
             return example if example.count_targets() else None
         try:
             turns = self._encode_turns(record, generator)
-        except (jinja2.TemplateError, TypeError) as error:  # Templates expect different types in a tool call.
+        except TEMPLATE_ERRORS as error:
             self._log_problem(record, f"are skipped, because the tokenizer's chat template refuses them: {error}")
             return None
-        tokens = turns[-1][1][: self._token_limit] if turns else []
+        tokens = turns[-1].tokens[: self._token_limit] if turns else []
         labels = [IGNORED_LABEL] * len(tokens)
-        for prompt, turn in turns:
-            start = _count_common_tokens(prompt, turn)  # A token that spans the boundary belongs to the response.
-            labels[start : len(turn)] = tokens[start : len(turn)]
+        for turn in turns:
+            labels[turn.response_start : len(turn.tokens)] = tokens[turn.response_start : len(turn.tokens)]
         example, limit = Example(tokens, labels), f"the run's sequence_length of {self._token_limit - 1} tokens"
         if example.count_targets() <= 0:
             self._log_problem(record, f"are skipped, because no response starts within {limit}; shorten the prompts")
             return None
-        if len(turns[-1][1]) > self._token_limit:
+        if len(turns[-1].tokens) > self._token_limit:
             self._log_problem(record, f"lose the part of their responses that exceeds {limit}")
         return example
 
@@ -123,24 +123,17 @@ class ExampleEncoder:
         # The spelling of a special token in a contract is text.
         return self.tokenizer(text, add_special_tokens=False, split_special_tokens=True, verbose=False)["input_ids"]
 
-    def _encode_messages(self, messages: list[Record], add_generation_prompt: bool = False) -> list[int]:
-        text = self.tokenizer.apply_chat_template(messages, tokenize=False, add_generation_prompt=add_generation_prompt)
-        return self.tokenizer(text, add_special_tokens=False, split_special_tokens=False, verbose=False)["input_ids"]
-
-    def _encode_turns(self, record: Record, generator: random.Random) -> list[tuple[list[int], list[int]]]:
-        """Returns the tokens up to the start and up to the end of each trained response."""
+    def _encode_turns(self, record: Record, generator: random.Random) -> list[Turn]:
+        """Returns the trained responses, each of which has the tokens of the earlier ones as a prefix."""
         if "completion" in record:
-            prompt, text = record["prompt"], record["prompt"] + record["completion"]
-            return [(self.prefix + self._encode_text(prompt), self.prefix + self._encode_text(text) + self._eos)]
-        messages = record["messages"]
-        turns = [
-            (self._encode_messages(messages[:index], True), self._encode_messages(messages[: index + 1]))
-            for index, message in enumerate(messages)
-            if index and message["role"] == "assistant" and message.get("weight", 1)
-        ]
+            prompt, text = map(self._encode_text, (record["prompt"], record["prompt"] + record["completion"]))
+            return [Turn.from_prompt(self.prefix + prompt, self.prefix + text + self._eos)]
+        turns = self._renderer.encode_turns(record)
+        if names := self._renderer.list_ignored_fields(record):
+            self._log_problem(record, f"lose {names}, because the tokenizer's chat template has no such field")
         # Some templates render a response differently once further turns follow it.
-        if any(turns[-1][1][: len(tokens)] != tokens for _, tokens in turns):
-            return [generator.choice([turn for turn in turns if len(turn[0]) < self._token_limit] or turns)]
+        if any(turns[-1].tokens[: len(turn.tokens)] != turn.tokens for turn in turns):
+            return [generator.choice([turn for turn in turns if turn.response_start < self._token_limit] or turns)]
         return turns
 
     def _encode_passage(self, text: str, token_limit: int, generator: random.Random) -> list[int]:
@@ -152,8 +145,3 @@ class ExampleEncoder:
 
     def _create_text_example(self, tokens: list[int]) -> Example:
         return Example(self.prefix + tokens, [IGNORED_LABEL] * len(self.prefix) + tokens)
-
-
-def _count_common_tokens(first: list[int], second: list[int]) -> int:
-    count = min(len(first), len(second))
-    return next((index for index in range(count) if first[index] != second[index]), count)
