@@ -27,7 +27,8 @@ def test_documented_merge_preserves_the_logits(tmp_path, monkeypatch, options):
     page = (REPOSITORY / "docs" / "python-api.md").read_text()
     code = re.search(r"## Merging and serving.*?```python\n(.*?)```", page, re.DOTALL)[1]
 
-    exec(code, {"peft": peft, "torch": torch, "AutoTokenizer": mock.Mock()})
+    with mock.patch.object(transformers.AutoTokenizer, "from_pretrained"):
+        exec(code, {})
 
     merged_model = transformers.AutoModelForCausalLM.from_pretrained("merged")
     torch.testing.assert_close(merged_model(TOKENS).logits, model(TOKENS).logits, rtol=0, atol=1e-4)

@@ -16,7 +16,7 @@ from sparsemerge.training.calibration import Calibration, calibrate_coordinates,
 from sparsemerge.training.calibration_text import create_calibration_tokens, encode_packaged_text
 from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model, select_output_settings
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable
+from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable, record_model_class
 from sparsemerge.training.predictions import accepts_text
 from sparsemerge.training.probes import select_probe_tokens
 from sparsemerge.training.revisions import check_checkpoint, find_commit
@@ -83,6 +83,7 @@ def write_adapter(
     """Writes the active adapter with its base model's commit. `calibration` supplies the map and the values."""
     model.active_peft_config.revision = find_commit(model, settings.base_model_samples)
     check_checkpoint(model, model.active_peft_config.revision, settings.base_model_samples)
+    record_model_class(model)
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
         # PEFT saves an adapter that is not named "default" in a subdirectory.

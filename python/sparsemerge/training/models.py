@@ -25,6 +25,8 @@ from sparsemerge.training.attention import register_attention
 MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
 # The fused kernels of state-space mixers read these layers' weights directly, which bypasses an adapter.
 FUSED_MIXER_LAYERS = ("x_proj", "dt_proj", "out_proj")
+# The relative difference that rounding to 16 bits can cause in the output of a layer.
+LINEAR_TOLERANCE = 0.02
 # The releases of huggingface_hub use different HTTP libraries, from whose base error this class derives.
 DOWNLOAD_ERRORS: tuple[type[Exception], ...] = (OSError, *HfHubHTTPError.__bases__)
 
@@ -46,13 +48,10 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     `base_model` is a copy of it, and a saved adapter keeps the name in `config`.
     """
     _import_bitsandbytes_offline()
-    auto_class = getattr(transformers, MODEL_CLASS_NAMES[config.task_type])
     options = {"revision": config.revision, **options}
     location = {key: options[key] for key in ("revision", "cache_dir", "local_files_only") if key in options}
     base_config = _load_pretrained(transformers.AutoConfig, base_model, **location)
-    if config.task_type == "CAUSAL_LM" and _is_only_multimodal(base_config):
-        auto_class = transformers.AutoModelForImageTextToText
-    model = _load_pretrained(auto_class, base_model, **options)
+    model = _load_pretrained(_choose_model_class(base_config, config), base_model, **options)
     model.config.use_cache = model.config.get_text_config().use_cache = False
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
     keep_quantized_layers_differentiable(model)
@@ -108,6 +107,30 @@ def list_blocks(model: torch.nn.Module) -> list[torch.nn.Module]:
     return [block for child in model.children() for block in list_blocks(child)]
 
 
+def record_model_class(model: PeftModel) -> None:
+    """Names the base model's class in the adapter's configuration, because the adapter's tensor names depend on it."""
+    model_class = type(model.get_base_model())
+    model.active_peft_config.auto_mapping = {
+        "base_model_class": model_class.__name__,
+        "parent_library": model_class.__module__,
+    }
+
+
+def _choose_model_class(base_config: Any, config: PeftConfig) -> Any:
+    """Returns the class that a saved adapter names or, for a new one, the checkpoint's, which servers load."""
+    if config.task_type != "CAUSAL_LM":
+        return getattr(transformers, MODEL_CLASS_NAMES[config.task_type])
+    is_saved = config.base_model_name_or_path is not None
+    names = [(config.auto_mapping or {}).get("base_model_class")] if is_saved else base_config.architectures or []
+    for model_class in (getattr(transformers, str(name), None) for name in names):
+        is_for_checkpoint = getattr(model_class, "config_class", None) is type(base_config)
+        if model_class and is_for_checkpoint and model_class.can_generate() and not base_config.is_encoder_decoder:
+            return model_class
+    if _is_only_multimodal(base_config):
+        return transformers.AutoModelForImageTextToText
+    return transformers.AutoModelForCausalLM
+
+
 def _is_only_multimodal(config: Any) -> bool:
     """Reports whether a decoder with a vision tower, such as LLaVA, has no class for text alone."""
     is_multimodal = type(config) in transformers.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING and not config.is_encoder_decoder
@@ -123,7 +146,12 @@ def _select_target_modules(model: transformers.PreTrainedModel) -> str:
         if isinstance(module, torch.nn.Linear | Conv1D) and module is not model.get_output_embeddings()
     }
     selected: set[str] = set()
-    hooks = [module.register_forward_pre_hook(lambda layer, _: selected.add(patterns[layer])) for module in patterns]
+
+    def select_layer(layer: torch.nn.Module, arguments: tuple[Any, ...], output: Any) -> None:
+        if _is_linear_call(layer, arguments, output):
+            selected.add(patterns[layer])
+
+    hooks = [module.register_forward_hook(select_layer) for module in patterns]
     try:
         with torch.no_grad():
             model(input_ids=torch.ones(1, 2, dtype=torch.long, device=model.device))
@@ -134,6 +162,19 @@ def _select_target_modules(model: transformers.PreTrainedModel) -> str:
     for mixer in (module for module in model.modules() if hasattr(module, "A_log") and hasattr(module, "D")):
         selected -= {patterns.get(getattr(mixer, name, None)) for name in FUSED_MIXER_LAYERS}
     return "all-linear" if selected == set(patterns.values()) else "|".join(sorted(selected))
+
+
+def _is_linear_call(layer: Any, arguments: tuple[Any, ...], output: Any) -> bool:
+    """Reports whether a LoRA term can be added to `output`. A subclass, such as a router, may compute anything."""
+    if len(arguments) != 1 or not isinstance(output, torch.Tensor):
+        return False
+    if type(layer) in (torch.nn.Linear, Conv1D) or type(layer.weight) is not torch.nn.Parameter:  # Or quantized.
+        return True
+    inputs = arguments[0].to(layer.weight.dtype)
+    if inputs.shape[-1:] != layer.weight.shape[1:] or output.shape != (*inputs.shape[:-1], len(layer.weight)):
+        return False
+    expected = torch.nn.functional.linear(inputs, layer.weight, layer.bias).float()
+    return bool((output - expected).norm() <= LINEAR_TOLERANCE * expected.norm())
 
 
 def _import_bitsandbytes_offline() -> None:
