@@ -8,10 +8,13 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 
+from sparsemerge.container_limits import read_core_quota
+
 
 def count_cores() -> int:
-    """Returns the number of cores on which this process may run."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    """Returns the number of cores that this process can keep busy within its affinity and its container's quota."""
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return max(1, int(min(core_count, read_core_quota())))
 
 
 def create_process_pool(process_count: int, initialize: Callable[[], None] | None = None) -> ProcessPoolExecutor:

@@ -133,9 +133,18 @@ def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkey
     assert memory.measure_activations(model, TOKENS) == pytest.approx(4 * sequence_bytes, rel=0.05)
     for sequence_count, expected_batch_size, expected_share in [(9, 4, 1), (2.5, 2, 1), (0.7, 1, 0.6), (-1, 1, 0.1)]:
         byte_count = memory.count_reserved_bytes(model) + sequence_count * memory.ACTIVATION_OVERHEAD * sequence_bytes
+        byte_count += expected_batch_size * memory.count_logit_bytes(model, TOKENS[:1])
         monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
         assert memory.fit_passes(model, TOKENS[:1], 4) == expected_batch_size
         assert memory.measure_activations(model, TOKENS[:1]) / sequence_bytes == pytest.approx(expected_share, abs=0.1)
+
+
+def test_pass_has_no_more_sequences_than_the_memory_has_room_for_logits(monkeypatch):
+    config = transformers.LlamaConfig(**{**SIZES, "vocab_size": 2**16})
+    model = get_peft_model(transformers.LlamaForCausalLM(config), create_lora_config(4, "CAUSAL_LM"))
+    logit_bytes = model(TOKENS[:1]).logits.nbytes
+    monkeypatch.setattr(memory, "count_available_bytes", lambda: memory.count_reserved_bytes(model) + 6 * logit_bytes)
+    assert memory.fit_passes(model, TOKENS[:1], 4) < 3  # Each sequence needs its logits and their gradient.
 
 
 @pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
@@ -147,6 +156,7 @@ def test_weights_are_packed_only_with_spare_memory_and_keep_the_results(monkeypa
     divergence = precision.measure_divergence(model, TOKENS, CPU)
     required_bytes = memory.count_reserved_bytes(model)
     required_bytes += 4 * memory.ACTIVATION_OVERHEAD * memory.measure_activations(model, TOKENS[:1])
+    required_bytes += 4 * memory.count_logit_bytes(model, TOKENS[:1])
     for byte_count, is_packed in [(required_bytes, False), (2**40, True)]:
         monkeypatch.setattr(memory, "count_available_bytes", lambda byte_count=byte_count: byte_count)
         assert memory.fit_passes(model, TOKENS[:1], 4) == 4

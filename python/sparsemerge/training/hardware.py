@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.process_pool import count_cores
 from sparsemerge.training.processes import count_processes
 
 logger = logging.getLogger(__name__)
@@ -52,6 +53,12 @@ def supports_bfloat16(device: torch.device) -> bool:
 def choose_attention(device: torch.device, sequence_length: int) -> str | None:
     """Returns the fastest `attn_implementation`. None selects the model's default."""
     return "eager" if device.type == "cpu" and sequence_length <= LONGEST_EAGER_SEQUENCE else None
+
+
+def limit_threads() -> None:
+    """Keeps PyTorch within a container's CPU quota, which it ignores, unless the user has chosen a thread count."""
+    if not (os.environ.get("OMP_NUM_THREADS") or os.environ.get("MKL_NUM_THREADS")):
+        torch.set_num_threads(min(torch.get_num_threads(), max(1, count_cores() // count_processes())))
 
 
 def configure_allocator() -> None:

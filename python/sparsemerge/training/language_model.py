@@ -20,7 +20,7 @@ from sparsemerge.training.cross_entropy import sum_cross_entropy
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
 from sparsemerge.training.factor_cache import cache_factors
 from sparsemerge.training.gradient_check import check_gradient_error
-from sparsemerge.training.hardware import choose_device, configure_allocator
+from sparsemerge.training.hardware import choose_device, configure_allocator, limit_threads
 from sparsemerge.training.kernels import fuse_activations, fuse_linear_layers, list_fused_factors, use_reference_kernels
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
@@ -168,6 +168,7 @@ def load_trainer(
     if options.load_in_4bit and not importlib.util.find_spec("bitsandbytes"):
         raise SparsemergeError("--load-in-4bit needs the package bitsandbytes; run `pip install bitsandbytes`")
     base_model, device = options.base_model or config.base_model_name_or_path, choose_device(options.device)
+    limit_threads()
     logger.info("loading %s", base_model)
     tokenizer = load_tokenizer(base_model, config.revision)
     model = load_model(base_model, config, dtype="auto")

@@ -1,18 +1,17 @@
 """Fits the activations of a training pass into the machine's memory."""
 
-import contextlib
 import functools
 import logging
 import math
 import weakref
 from collections.abc import Sequence
-from pathlib import Path
 
 import psutil
 import torch
 import torch.utils.checkpoint
 from peft import PeftModel
 
+from sparsemerge.container_limits import read_free_bytes
 from sparsemerge.training.calibration import count_map_bytes
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.kernels import list_packable_layers, pack_frozen_layers
@@ -25,11 +24,10 @@ logger = logging.getLogger(__name__)
 # Allocated after the model: the gradient, two AdamW moments, the mapped weights and their gradient, the reference
 # vector, a prefetched start point and version, the trained values during an evaluation, and four copies in the agent.
 ADAPTER_COPY_COUNT = 13
-# Resident bytes per byte of stored activations, with the logits and the fragmentation of glibc's heap.
+# Resident bytes per byte of stored activations or of logits, with the fragmentation of glibc's heap.
 ACTIVATION_OVERHEAD = 2
 # Packed weights are optional, so they leave most of the remaining memory to other programs.
 PACKED_MEMORY_SHARE = 0.25
-CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
 def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
@@ -37,11 +35,12 @@ def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
 
     If none fits, it checkpoints. If memory remains after `batch_size` sequences, it packs the frozen layers.
     """
-    sequence_bytes = ACTIVATION_OVERHEAD * measure_activations(model, tokens)
+    activation_bytes = ACTIVATION_OVERHEAD * measure_activations(model, tokens)
+    sequence_bytes = activation_bytes + count_logit_bytes(model, tokens)
     sequence_count = (count_available_bytes() / count_processes() - count_reserved_bytes(model)) / sequence_bytes
     if sequence_count < 1:
         blocks = list_blocks(model)
-        selected = blocks[: math.ceil((1 - sequence_count) * len(blocks))]
+        selected = blocks[: math.ceil((1 - sequence_count) * sequence_bytes / activation_bytes * len(blocks))]
         enable_checkpointing(selected)
         logger.info("memory is short, so %d of %d layers recompute their activations", len(selected), len(blocks))
     dtype = model.get_input_embeddings().weight.dtype
@@ -49,6 +48,13 @@ def fit_passes(model: PeftModel, tokens: torch.Tensor, batch_size: int) -> int:
     if packed_bytes <= PACKED_MEMORY_SHARE * (sequence_count - batch_size) * sequence_bytes:
         pack_frozen_layers(model, dtype, batch_size * tokens.numel())
     return max(1, min(batch_size, int(sequence_count)))
+
+
+def count_logit_bytes(model: PeftModel, tokens: torch.Tensor) -> int:
+    """Returns the memory of the logits of `tokens` and of their gradient. With a large vocabulary it dominates."""
+    with torch.no_grad():
+        position_bytes = model(input_ids=tokens[:1, :2]).logits[0, 0].nbytes
+    return ACTIVATION_OVERHEAD * 2 * position_bytes * tokens.numel()
 
 
 def count_reserved_bytes(model: PeftModel) -> int:
@@ -83,11 +89,5 @@ def measure_activations(model: torch.nn.Module, tokens: torch.Tensor) -> int:
 def count_available_bytes() -> int:
     """Returns what this process can allocate without evicting its memory-mapped weights and libraries."""
     release_memory()
-    limits = [psutil.virtual_memory().available]
-    with contextlib.suppress(OSError):
-        group = Path(Path("/proc/self/cgroup").read_text().strip().rpartition("::/")[2])
-        for directory in (CGROUP_ROOT / path for path in (group, *group.parents)):
-            with contextlib.suppress(OSError, ValueError):  # Without a limit, the file is absent or has "max".
-                counters = dict(line.split() for line in (directory / "memory.stat").read_text().splitlines())
-                limits.append(int((directory / "memory.max").read_text()) - int(counters["anon"]))
-    return min(limits) - getattr(psutil.Process().memory_info(), "shared", 0)
+    free_bytes = int(min(psutil.virtual_memory().available, read_free_bytes()))
+    return free_bytes - getattr(psutil.Process().memory_info(), "shared", 0)
