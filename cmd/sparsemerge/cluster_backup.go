@@ -51,8 +51,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup into an empty cluster",
 		Long: "Load a backup into a running cluster that has the original keys and empty data directories.\n\n" +
 			"Members may already hold versions newer than the backup, so a restored run never continues: export its last\n" +
-			"version and create a new run from it. Members keep their keys.\n" +
-			"Revocations, suspensions and other changes that were made with this cluster directory since the backup stay in force.",
+			"version and create a new run from it. A backup cannot show that a member's key is still valid, so every\n" +
+			"member needs a new invitation. Changes to members and settings since the backup are lost.",
 		Args: cobra.ExactArgs(1),
 	}
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
@@ -66,9 +66,11 @@ func newRestoreCommand() *cobra.Command {
 		if len(summary.LostBlobs) > 0 {
 			slog.Warn("the backup lacks blobs that every coordinator had lost", "blobs", summary.LostBlobs)
 		}
-		return printMessage(command, summary, "Restored the backup of %s, and repeated the later changes to its members that this cluster directory has recorded (%d).\n"+
-			"Members that `sparsemerge member list` shows as invited need an invitation with --reinvite.\n"+
-			"To continue training with the run's settings:\n  sparsemerge run continue", summary.Time.Format(time.RFC3339), summary.MemberChangeCount)
+		return printMessage(command, summary, "Restored the backup of %s. No member can connect until it joins with a new invitation.\n"+
+			"1. Repeat the revocations, suspensions and weights since then; `sparsemerge member list` shows those of the backup.\n"+
+			"2. Invite the members again:\n     sparsemerge member invite --unjoined > invitations.csv\n"+
+			"3. Once they have joined, continue with the backup's settings and any that you have changed since:\n     sparsemerge run continue",
+			summary.Time.Format(time.RFC3339))
 	})
 	return command
 }

@@ -19,7 +19,7 @@ import (
 
 func newMemberInviteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "invite (NAME --contracts COUNT | --csv FILE)",
+		Use:   "invite (NAME --contracts COUNT | --csv FILE | --unjoined)",
 		Short: "Create single-use invitations (operator)",
 		Long: "Create single-use, expiring invitations. The contract count is a weight only if a run's weight_cap_ratio says so.\n\n" +
 			"With NAME, the output is the invitation. With --csv, FILE has the columns \"name\" and \"contracts\", and the output\n" +
@@ -33,16 +33,17 @@ func newMemberInviteCommand() *cobra.Command {
 	csvPath := command.Flags().String("csv", "", "CSV `file` of members to invite")
 	command.Flags().DurationVar(&options.Lifetime, "expires-in", 14*24*time.Hour, "how long the invitations are valid")
 	command.Flags().BoolVar(&options.Reinvite, "reinvite", false, "invite existing members again, for a lost key; the old key stops working at once")
-	command.MarkFlagsMutuallyExclusive("contracts", "csv")
+	isUnjoined := command.Flags().Bool("unjoined", false, "invite again every member that has not joined, as after a restore; the output is CSV")
+	command.MarkFlagsMutuallyExclusive("contracts", "csv", "unjoined")
 	var invitees []operator.Invitee
 	command.Args = func(_ *cobra.Command, arguments []string) (err error) {
 		switch {
 		case options.Lifetime <= 0:
 			return fmt.Errorf("--expires-in is %s, expected a positive duration such as 72h", options.Lifetime)
-		case *csvPath != "" && len(arguments) == 0:
+		case (*csvPath != "" || *isUnjoined) && len(arguments) == 0:
 			return nil
-		case *csvPath != "" || len(arguments) != 1:
-			return errors.New("expected either one NAME (quoted, if it has spaces) or --csv FILE")
+		case *csvPath != "" || *isUnjoined || len(arguments) != 1:
+			return errors.New("expected either one NAME (quoted, if it has spaces) or --csv FILE or --unjoined")
 		case *contracts == "" && !options.Reinvite:
 			return errors.New("--contracts is required: the member's contract count becomes its weight")
 		}
@@ -56,17 +57,21 @@ func newMemberInviteCommand() *cobra.Command {
 		}
 		return err
 	}
-	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) (err error) {
+	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) (err error) {
 		if *csvPath != "" {
-			if invitees, err = operator.ReadInvitees(*csvPath); err != nil {
-				return err
-			}
+			invitees, err = operator.ReadInvitees(*csvPath)
+		} else if *isUnjoined {
+			invitees, err = cluster.ListUnjoinedMembers(ctx)
+			options.Reinvite = true
+		}
+		if err != nil {
+			return err
 		}
 		invitations, err := cluster.InviteMembers(ctx, invitees, options)
 		if err != nil {
 			return err
 		}
-		if *csvPath == "" || isJSONOutput(command) {
+		if len(arguments) > 0 || isJSONOutput(command) {
 			return printMessage(command, invitations, "%s", invitations[0].Text)
 		}
 		rows := [][]string{{"name", "contracts", "expires_at", "invitation"}}

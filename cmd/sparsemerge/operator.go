@@ -45,7 +45,7 @@ func setClusterAction(command *cobra.Command, openDirectory func(string) (*opera
 			fmt.Errorf("--timeout of %s passed: %w", *timeout, context.DeadlineExceeded))
 		defer cancel()
 		err = action(ctx, cluster, arguments)
-		if errors.Is(err, client.ErrUnreachable) && !errors.Is(err, operator.ErrNotSent) && command.Name() != "status" {
+		if errors.Is(err, client.ErrUnreachable) && command.Name() != "status" {
 			return fmt.Errorf("%w\nA change may or may not have taken effect. `sparsemerge status` shows which coordinators answer", err)
 		}
 		return err

@@ -22,6 +22,6 @@ func TestSettingsAreNotSentToACoordinatorOfAnEarlierRelease(t *testing.T) {
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(coordinators.CreateRun(t.Context(), protocol.RunRequest{})))
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(coordinators.UpdateRun(t.Context(), protocol.RunID{}, protocol.RunUpdate{})))
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(coordinators.RestoreBackup(t.Context(), protocol.Backup{})))
-	require.NoError(t, coordinators.ChangeMember(t.Context(), protocol.MemberChange{}), "a member can be revoked during an upgrade")
-	require.Equal(t, protocol.RouteChangeMember.FormatPath(), <-paths)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(coordinators.InviteMembers(t.Context(), nil)))
+	require.Empty(t, paths)
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -23,13 +22,10 @@ func (c *Client) GetStatus(ctx context.Context) (protocol.Status, error) {
 	return callJSON[protocol.Status](ctx, c, newRequest(protocol.RouteStatus), nil)
 }
 
-// IsUpgraded reports whether the replicated state has the format of release 0.5.0, the first that counts commands.
-func (c *Client) IsUpgraded(ctx context.Context) (bool, error) {
-	count, err := callJSON[uint64](ctx, c, newRequest(protocol.RouteCommandCount), nil)
-	if errors.Is(err, ErrUnknownRoute) {
-		return false, nil
-	}
-	return count > 0, err
+// CheckReadiness returns nil if a replica has a quorum and has caught up.
+func (c *Client) CheckReadiness(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, c, newRequest(protocol.RouteReadiness), nil)
+	return err
 }
 
 // GetReplicaReport asks the replica at address about itself, once. It needs no quorum.
@@ -84,17 +80,17 @@ func (c *Client) RestoreBackup(ctx context.Context, backup protocol.Backup, blob
 
 // ControlRun pauses, resumes or stops run.
 func (c *Client) ControlRun(ctx context.Context, run protocol.RunID, action protocol.RunAction) error {
-	return c.sendCommand(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action}, false)
+	return c.sendCommand(ctx, newCommand(protocol.RouteControlRun, run), protocol.RunControl{Action: action})
 }
 
 // InviteMembers registers all of the invitations, or none.
 func (c *Client) InviteMembers(ctx context.Context, invitations []protocol.InvitationRequest) error {
-	return c.sendCommand(ctx, newCommand(protocol.RouteInvite), invitations, false)
+	return c.sendCommand(ctx, newCommand(protocol.RouteInvite), invitations)
 }
 
 // ChangeMember revokes, suspends or reinstates a member, or sets its weight.
 func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange) error {
-	return c.sendCommand(ctx, newCommand(protocol.RouteChangeMember), change, false)
+	return c.sendCommand(ctx, newCommand(protocol.RouteChangeMember), change)
 }
 
 // GetBackup returns the replicated state.

@@ -51,7 +51,7 @@ func (c *Client) postWithBlobs(ctx context.Context, command request, input any, 
 			return err
 		}
 		replica.config.ExtraStallTime = staging.stallTimeout - initialStallTimeout
-		err := replica.sendCommand(ctx, command, input, true)
+		err := replica.sendCommand(ctx, command, input)
 		if protocol.GetCode(err) != "" { // The replica may have restarted, or its pins may have expired.
 			for location := range staging.isStaged {
 				if location.address == address {

@@ -77,8 +77,5 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	if backup.State, err = state.EncodeSnapshot(); err != nil {
 		return nil, err
 	}
-	restore := &round.Restore{
-		State: backup.State, MemberChanges: backup.MemberChanges, KeyRecords: backup.KeyRecords, RunSettings: backup.RunSettings, CommandCount: backup.CommandCount,
-	}
-	return c.executeOperatorCommand(call, &round.Command{Restore: restore}, blobs...)
+	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
 }

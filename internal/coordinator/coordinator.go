@@ -64,7 +64,6 @@ type coordinator struct {
 	weights      weightsCache
 	backupLeases blobLeases
 	stagedPins   stagedPins
-	keyRecords   keyRecordCache
 	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
 	partitioning atomic.Pointer[codec.Partitioning]
 	// trimMutex lets one request at a time spend CPU time and memory on encoding a part of a delta.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -130,10 +129,6 @@ func (c *coordinator) handleRotateKey(call *apiCall) (any, error) {
 	ctx := call.request.Context()
 	if _, err := c.executeCommand(ctx, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}}); err != nil {
 		return nil, err
-	}
-	// A follower gets the result before it applies the command. After a failure, the background task repeats the write.
-	if err := errors.Join(c.waitForBarrier(ctx), c.followKeyRotations(ctx)); err != nil {
-		c.Logger.Warn("the key rotation is committed, but not yet in "+keyRecordFileName, "member", call.member, "error", err)
 	}
 	return acknowledged, nil
 }

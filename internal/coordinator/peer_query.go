@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	routePeerState   protocol.Route = "GET /v1/peer-state" // peerState; between coordinators only
-	peerQueryTimeout                = time.Second
+	routePeerState        protocol.Route = "GET /v1/peer-state"        // peerState; between coordinators only
+	routeUnreachablePeers protocol.Route = "GET /v1/unreachable-peers" // replica ids; between coordinators only
+	peerQueryTimeout                     = time.Second
 )
 
 var errEarlierRelease = errors.New("it runs an earlier release")
@@ -87,25 +88,39 @@ func (c *coordinator) queryPeers(ctx context.Context) []peerResponse {
 	return responses
 }
 
+// listUnreachablePeers returns the ids of the replicas that do not answer this one.
+func (c *coordinator) listUnreachablePeers(ctx context.Context) []uint64 {
+	ids := []uint64{}
+	for _, peer := range c.queryPeers(ctx) {
+		if peer.err != nil && !errors.Is(peer.err, errEarlierRelease) {
+			ids = append(ids, peer.id)
+		}
+	}
+	return ids
+}
+
 func (c *coordinator) queryPeer(ctx context.Context, address string) (state peerState, err error) {
-	request, err := http.NewRequestWithContext(ctx, routePeerState.GetMethod(), "https://"+address+routePeerState.FormatPath(), nil)
+	if err = c.callPeer(ctx, address, routePeerState, &state); err == nil && state.FormatVersion < round.FormatVersion {
+		err = errEarlierRelease
+	}
+	return state, err
+}
+
+func (c *coordinator) callPeer(ctx context.Context, address string, route protocol.Route, output any) error {
+	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "https://"+address+route.FormatPath(), nil)
 	if err != nil {
-		return state, err
+		return err
 	}
 	reply, err := c.peerClient.Do(request)
 	if err != nil {
-		return state, err
+		return err
 	}
 	defer reply.Body.Close()
 	switch reply.StatusCode {
 	case http.StatusOK:
-		err = json.NewDecoder(reply.Body).Decode(&state)
-	case http.StatusNotFound: // Release 0.1.0 does not have the route.
-	default:
-		err = fmt.Errorf("unexpected response %s", reply.Status)
+		return json.NewDecoder(reply.Body).Decode(output)
+	case http.StatusNotFound:
+		return errEarlierRelease
 	}
-	if err == nil && state.FormatVersion < round.FormatVersion {
-		err = errEarlierRelease
-	}
-	return state, err
+	return fmt.Errorf("unexpected response %s", reply.Status)
 }

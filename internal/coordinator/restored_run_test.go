@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
@@ -29,6 +31,10 @@ func TestEveryMemberRouteHidesARestoredRun(t *testing.T) {
 	require.NoError(t, err)
 	f.eraseCoordinators()
 	_, err = f.cluster.Operator.RestoreBackup(ctx, backupDirectory)
+	require.NoError(t, err)
+	invitation := protocol.InvitationRequest{Name: "firm 0", TokenDigest: digest.ComputeSHA256([]byte("token")), ExpiresAt: time.Now().Add(time.Hour), Reinvite: true}
+	require.NoError(t, f.cluster.Operator.Client.InviteMembers(ctx, []protocol.InvitationRequest{invitation}))
+	_, err = member.EnrolMember(ctx, "token")
 	require.NoError(t, err)
 
 	_, resultError := member.WaitForResult(ctx, f.run)

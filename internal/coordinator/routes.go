@@ -38,6 +38,7 @@ func (c *coordinator) newHandler() http.Handler {
 		operator = access{roles: []identity.Role{identity.RoleOperator}}
 		cache    = access{roles: []identity.Role{identity.RoleAggregator}}
 		monitor  = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor}}
+		peer     = access{roles: []identity.Role{identity.RoleCoordinator}, skipsBarrier: true}
 		probe    = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor, identity.RoleCoordinator}, skipsBarrier: true}
 	)
 	mux := http.NewServeMux()
@@ -78,7 +79,6 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteChangeMember, operator, c.handleChangeMember)
 	handle(protocol.RouteBackup, operator, c.handleBackup)
 	handle(protocol.RouteRestore, operator, c.handleRestore)
-	handle(protocol.RouteKeyRecords, operator, c.handleKeyRecords)
 	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)
 	handle(protocol.RouteAddRevocations, operator, c.handleAddRevocations)
 	handle(protocol.RouteReplaceReplica, operator, c.handleReplaceReplica)
@@ -88,8 +88,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteReadiness, access{roles: monitor.roles, ignoresState: true}, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteHealth, probe, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteReplicaStatus, probe, func(*apiCall) (any, error) { return c.getReport(), nil })
-	handle(routePeerState, access{roles: []identity.Role{identity.RoleCoordinator}, skipsBarrier: true},
-		func(*apiCall) (any, error) { return c.getPeerState(), nil })
+	handle(routePeerState, peer, func(*apiCall) (any, error) { return c.getPeerState(), nil })
+	handle(routeUnreachablePeers, peer, func(call *apiCall) (any, error) { return c.listUnreachablePeers(call.request.Context()), nil })
 
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 

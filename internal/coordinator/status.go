@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
 			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
 			MissingBlobCount: status.MissingBlobCount, LostBlobCount: status.LostBlobCount, UnrevokedIDs: c.listUnrevokedIDs(status.RetiredIDs),
-			FailingSources: status.FailingSources,
+			FailingSources: status.FailingSources, AwaitsUpgrade: !c.machine.isUpgraded(),
 		},
 		Aggregators: c.pool.ListAggregators(),
 	}
@@ -38,12 +39,10 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 	return report
 }
 
-// collectReports asks every replica about itself.
+// collectReports asks every replica about itself, and about its links to the others.
 func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaReport {
-	ctx, cancel := context.WithTimeout(ctx, peerReportTimeout)
-	defer cancel()
 	voters := c.node.GetStatus().Voters
-	reports := make([]protocol.ReplicaReport, len(voters))
+	reports, unreachableIDs := make([]protocol.ReplicaReport, len(voters)), make([][]uint64, len(voters))
 	var group sync.WaitGroup
 	for index, voter := range voters {
 		if voter.ID == c.Node.ID {
@@ -52,17 +51,48 @@ func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaRepo
 		}
 		group.Go(func() {
 			var err error
-			peer := client.NewClient(client.Config{HTTP: c.peerClient})
-			if reports[index], err = peer.GetReplicaReport(ctx, voter.Address); err != nil {
+			if reports[index], unreachableIDs[index], err = c.fetchReport(ctx, voter.Address); err != nil {
 				reports[index].Replica = protocol.ReplicaStatus{ID: voter.ID, Address: voter.Address, Error: err.Error()}
 			}
 		})
 	}
 	group.Wait()
 	for index, voter := range voters {
-		reports[index].Replica.Replaces = voter.Replaces
+		replica := &reports[index].Replica
+		replica.Replaces = voter.Replaces
+		for sourceIndex, ids := range unreachableIDs {
+			if replica.Error == "" && slices.Contains(ids, voter.ID) {
+				replica.UnreachableFrom = append(replica.UnreachableFrom, voters[sourceIndex].ID)
+			}
+		}
 	}
 	return reports
+}
+
+func (c *coordinator) fetchReport(ctx context.Context, address string) (report protocol.ReplicaReport, unreachableIDs []uint64, err error) {
+	reportContext, cancel := context.WithTimeout(ctx, peerReportTimeout)
+	defer cancel()
+	if report, err = client.NewClient(client.Config{HTTP: c.peerClient}).GetReplicaReport(reportContext, address); err != nil {
+		return report, nil, err
+	}
+	linkContext, cancel := context.WithTimeout(ctx, peerReportTimeout+peerQueryTimeout)
+	defer cancel()
+	err = c.callPeer(linkContext, address, routeUnreachablePeers, &unreachableIDs)
+	return report, unreachableIDs, err
+}
+
+// markMissingHeartbeats sets MissingAt of each aggregator that is healthy.
+func markMissingHeartbeats(aggregators []protocol.AggregatorStatus, reports []protocol.ReplicaReport) {
+	for index, aggregator := range aggregators {
+		isHealthy := func(other protocol.AggregatorStatus) bool {
+			return other.Address == aggregator.Address && other.Healthy
+		}
+		for _, report := range reports {
+			if aggregator.Healthy && report.Replica.Error == "" && !report.Replica.Recovering && !slices.ContainsFunc(report.Aggregators, isHealthy) {
+				aggregators[index].MissingAt = append(aggregators[index].MissingAt, report.Replica.ID)
+			}
+		}
+	}
 }
 
 // getStatus combines the local state with the replicas' reports. The state is current only after a barrier.
@@ -89,6 +119,7 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 			}
 		}
 	}
+	markMissingHeartbeats(status.Aggregators, reports)
 	return status
 }
 

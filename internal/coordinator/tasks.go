@@ -38,7 +38,6 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 	for _, work := range []task{
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
-		{name: "store key rotations", step: c.followKeyRotations},
 		c.newMembershipTask(),
 		{name: "follow versions", step: c.followVersions, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},

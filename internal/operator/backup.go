@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -58,13 +57,6 @@ type BackupSummary struct {
 	UnpublishedUpdateCount int `json:"unpublished_update_count,omitzero"`
 	// LostBlobs are those that the backup lacks, because every coordinator had lost them.
 	LostBlobs []digest.Digest `json:"lost_blobs,omitempty"`
-}
-
-// RestoreSummary describes a restore.
-type RestoreSummary struct {
-	BackupSummary
-	// MemberChangeCount is how many changes to members the cluster directory has recorded since the backup.
-	MemberChangeCount int `json:"member_change_count"`
 }
 
 func getBackupBlobPath(directory string, name digest.Digest) string {
@@ -129,26 +121,31 @@ func (o *Operator) waitForSavedUpdates(ctx context.Context, timeout time.Duratio
 	return run.Round.SavedCount, nil
 }
 
-// downloadBackup starts again with a newer state if the replica that keeps the blobs is lost.
+// downloadBackup starts again with a newer state if the replica that keeps the blobs is lost. It fails once as many
+// consecutive attempts as there are coordinators have stored no blob.
 func (o *Operator) downloadBackup(ctx context.Context, directory string) (backup protocol.Backup, summary BackupSummary, err error) {
-	for range o.Client.GetCoordinators() {
+	for failureCount := 0; failureCount < len(o.Client.GetCoordinators()); failureCount++ {
 		summary = BackupSummary{Time: identity.GetWallTime()}
 		var source *client.Client
 		if backup, source, err = o.Client.OpenBackup(ctx); err != nil {
 			break
 		}
-		if err = downloadBlobs(ctx, source, directory, backup.Blobs, &summary); err == nil {
+		var hasProgress bool
+		if hasProgress, err = downloadBlobs(ctx, source, directory, backup.Blobs, &summary); err == nil {
 			backup.Blobs = slices.DeleteFunc(backup.Blobs, func(name digest.Digest) bool { return slices.Contains(summary.LostBlobs, name) })
 			break
+		}
+		if hasProgress {
+			failureCount = -1
 		}
 	}
 	return backup, summary, err
 }
 
 // downloadBlobs sets ByteCount and LostBlobs of summary. It keeps the blobs of an earlier attempt.
-func downloadBlobs(ctx context.Context, source *client.Client, directory string, names []digest.Digest, summary *BackupSummary) error {
+func downloadBlobs(ctx context.Context, source *client.Client, directory string, names []digest.Digest, summary *BackupSummary) (hasProgress bool, _ error) {
 	var mutex sync.Mutex
-	var byteCount atomic.Int64
+	var byteCount, storedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(downloadConcurrency)
 	for _, name := range names {
@@ -168,26 +165,30 @@ func downloadBlobs(ctx context.Context, source *client.Client, directory string,
 				return err
 			}
 			defer content.Close()
-			return durable.WriteStream(getBackupBlobPath(directory, name), func(writer io.Writer) error {
+			err = durable.WriteStream(getBackupBlobPath(directory, name), func(writer io.Writer) error {
 				size, err := io.Copy(writer, content)
 				byteCount.Add(size)
 				return err
 			})
+			if err == nil {
+				storedCount.Add(1)
+			}
+			return err
 		})
 	}
 	err := group.Wait()
 	summary.ByteCount = byteCount.Load()
-	return err
+	return storedCount.Load() > 0, err
 }
 
-// RestoreBackup verifies the backup in directory and loads it into an empty cluster, with the later changes to members.
-func (o *Operator) RestoreBackup(ctx context.Context, directory string) (RestoreSummary, error) {
+// RestoreBackup verifies the backup in directory and loads it into an empty cluster. Every member then needs a new invitation.
+func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupSummary, error) {
 	index, err := durable.ReadIndexFile[backupIndex](filepath.Join(directory, backupIndexFile), "sparsemerge cluster backup", backupFormatVersion)
 	if err != nil {
-		return RestoreSummary{}, err
+		return BackupSummary{}, err
 	}
 	if index.ClusterKey != nil && (!index.ClusterKey.Equal(o.Credentials.ClusterKey) || index.Authority != o.Credentials.AuthorityDigest) {
-		return RestoreSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
+		return BackupSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
 			"so its members could not connect; use the directory of the cluster with authority %s", index.Authority)
 	}
 	var blobs []client.StagedBlob
@@ -195,47 +196,18 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (Restore
 		file := blobFile(getBackupBlobPath(directory, name))
 		size, err := file.verifyDigest(name)
 		if err != nil {
-			return RestoreSummary{}, fmt.Errorf("the backup is damaged, so nothing was restored: %w", err)
+			return BackupSummary{}, fmt.Errorf("the backup is damaged, so nothing was restored: %w", err)
 		}
 		blobs = append(blobs, client.StagedBlob{BlobReference: protocol.BlobReference{Digest: name, Size: size}, Content: file})
 	}
 	state, err := os.ReadFile(getBackupBlobPath(directory, index.State))
 	if err != nil {
-		return RestoreSummary{}, err
-	}
-	backup := protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs, KeyRecords: protocol.KeyRecords{}}
-	changeCount, err := o.addRecordedChanges(&backup, index.Time)
-	if err != nil {
-		return RestoreSummary{}, fmt.Errorf("the state or a record of a change to members is unreadable, so nothing was restored: %w", err)
-	}
-	for _, address := range o.Cluster.ListCoordinators() {
-		records, err := o.Client.GetKeyRecords(ctx, address)
-		if err != nil && !errors.Is(err, client.ErrUnknownRoute) { // Releases before 0.5.0 store no rotation.
-			return RestoreSummary{}, fmt.Errorf("nothing was restored, because coordinator %s may know keys that members have rotated since the backup; "+
-				"start or repair it, and repeat the command: %w", address, err)
-		}
-		backup.KeyRecords.AddRecords(records)
+		return BackupSummary{}, err
 	}
 	if err := o.commitStoredRevocations(ctx); err != nil {
-		return RestoreSummary{}, fmt.Errorf("nothing was restored, because the revocations of the cluster directory are not committed: %w", err)
+		return BackupSummary{}, fmt.Errorf("nothing was restored, because the revocations of the cluster directory are not committed: %w", err)
 	}
-	recordPath, commandCount := o.newRecordPath(), backup.CommandCount
-	ctx = client.WithCommandObserver(ctx, func(number uint64) { // The next restore must continue above this one's count.
-		commandCount = max(commandCount, number)
-		if err := writeRecord(recordPath, memberRecord{Number: commandCount}); err != nil {
-			slog.Warn("the restore is not recorded in the cluster directory; after it, make a new backup and restore no earlier one", "error", err)
-		}
-	})
-	if err := o.Client.RestoreBackup(ctx, backup, blobs[1:]...); err != nil {
-		if protocol.IsConclusive(err) {
-			_ = os.Remove(recordPath) // A remaining record only raises the next restore's count.
-		}
-		return RestoreSummary{}, err
-	}
-	if err := o.recordRestoredRestrictions(state, index.Time); err != nil {
-		slog.Warn("the backup's revocations and suspensions are not recorded in the cluster directory", "error", err)
-	}
-	return RestoreSummary{BackupSummary: index.BackupSummary, MemberChangeCount: changeCount}, nil
+	return index.BackupSummary, o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs}, blobs[1:]...)
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"strings"
 
@@ -19,7 +18,7 @@ func NormalizeName(name string) string {
 
 // ChangeMember applies change and returns the member's status afterwards.
 func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChange) (protocol.MemberStatus, error) {
-	if err := o.SendMemberChange(ctx, change); err != nil {
+	if err := o.Client.ChangeMember(ctx, change); err != nil {
 		return protocol.MemberStatus{}, err
 	}
 	status, err := o.Client.GetStatus(ctx)
@@ -29,18 +28,9 @@ func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChang
 	return findMember(status.Members, change.Name)
 }
 
-// SendMemberChange applies change, and records it for a restore.
+// SendMemberChange applies change.
 func (o *Operator) SendMemberChange(ctx context.Context, change protocol.MemberChange) error {
-	record := memberRecord{Changes: []protocol.MemberChange{change}}
-	if change.Action == protocol.ActionRevoke {
-		var err error
-		if record.RevokesActiveMember, err = o.recordBeforeRevocation(ctx, change.Name); err != nil {
-			slog.Warn("cannot check the member's suspension; until every coordinator is upgraded, the revocation can end it", "error", err)
-		}
-	}
-	return o.sendRecordedCommand(ctx, record, func(ctx context.Context) error {
-		return o.Client.ChangeMember(ctx, change)
-	})
+	return o.Client.ChangeMember(ctx, change)
 }
 
 func findMember(members []protocol.MemberStatus, name string) (protocol.MemberStatus, error) {

@@ -202,10 +202,7 @@ func (o *Operator) ControlRun(ctx context.Context, action protocol.RunAction) (p
 
 // UpdateRun replaces the settings of run, from its next round on, and returns the run's status afterwards.
 func (o *Operator) UpdateRun(ctx context.Context, run protocol.RunStatus, settings protocol.RunSettings) (protocol.RunStatus, error) {
-	err := o.sendRecordedCommand(ctx, memberRecord{RunSettings: map[protocol.RunID]protocol.RunSettings{run.ID: settings}}, func(ctx context.Context) error {
-		return o.Client.UpdateRun(ctx, run.ID, protocol.RunUpdate{Previous: run.Settings, Settings: settings})
-	})
-	if err != nil {
+	if err := o.Client.UpdateRun(ctx, run.ID, protocol.RunUpdate{Previous: run.Settings, Settings: settings}); err != nil {
 		return run, err
 	}
 	return o.WaitForRun(ctx, run.ID)

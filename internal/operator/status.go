@@ -87,7 +87,7 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 }
 
 // updateDirectory stores the revocations in the cluster directory, because those of replaced coordinators must outlast a restore,
-// and signs them if the directory has the authority's key. It also records the members' restrictions that have no record.
+// and signs them if the directory has the authority's key.
 // It returns only client.ErrUnreachable, and logs the errors that no retry resolves.
 func (o *Operator) updateDirectory(ctx context.Context) error {
 	revocations, err := o.Client.GetRevocations(ctx)
@@ -110,12 +110,6 @@ func (o *Operator) updateDirectory(ctx context.Context) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // authority/ may be kept offline
 			slog.Warn("the coordinators have not received the signed revocations", "error", err)
 		}
-	}
-	if err = o.recordRestrictions(ctx); errors.Is(err, client.ErrUnreachable) {
-		return err
-	}
-	if err != nil {
-		slog.Warn("the members' earlier revocations and suspensions are not recorded in the cluster directory", "error", err)
 	}
 	return nil
 }
@@ -160,6 +154,9 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 	}
 	selected := o.Client.SelectReplica(report.Replica.Address, 1)
 	view, err := selected.GetView(ctx, "")
+	if err != nil && report.Replica.AwaitsUpgrade { // The upgrade of the next coordinator must not wait for this one to serve.
+		return selected.CheckReadiness(ctx)
+	}
 	if err != nil {
 		return err
 	}

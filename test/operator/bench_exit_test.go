@@ -35,7 +35,6 @@ func TestInterruptedFinalChecksOfBenchAreNoViolation(t *testing.T) {
 func TestInterruptedBenchEndsItsRunAndMembers(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 1)
-	c.runCommand("cluster", "backup", "backup")
 	bench := c.newCommand("bench", "--cluster", "cluster", "--members", "10", "--parameters", "50000", "--rounds", "100000", "--work-directory", c.directory)
 	require.NoError(t, bench.Start())
 	c.waitUntil(func(collector *assert.CollectT) { require.NotEmpty(collector, c.getReport().Runs) })
@@ -43,8 +42,6 @@ func TestInterruptedBenchEndsItsRunAndMembers(t *testing.T) {
 	require.Error(t, bench.Wait())
 	require.Equal(t, protocol.RunFinished, c.getRun().State)
 
-	c.eraseCoordinators()
-	c.runCommand("cluster", "restore", "backup")
 	members := c.getMembersByName()
 	require.Len(t, members, 10)
 	for name, member := range members {

@@ -63,6 +63,7 @@ func TestCoordinateMapSurvivesFailoverAndRestore(t *testing.T) {
 	}
 	clustertest.StartNodes(t, c.cluster)
 	c.runCommand("cluster", "restore", "backup")
+	c.rejoinFirms(firms)
 	c.runCommand("export", "restored")
 	c.createRun("restored")
 	require.InDeltaSlice(t, trained, c.readVersion(firms[0]), tolerance)

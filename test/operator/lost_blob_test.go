@@ -39,7 +39,7 @@ func TestBlobThatEveryCoordinatorHasLostPreventsNoBackup(t *testing.T) {
 	c.expectError(5, "lacks 1 blob(s) that every coordinator has lost", "cluster", "backup", "backup")
 
 	c.eraseCoordinators()
-	require.Equal(t, []digest.Digest{lost}, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").LostBlobs)
+	require.Equal(t, []digest.Digest{lost}, runJSON[operator.BackupSummary](c.shell, "cluster", "restore", "backup").LostBlobs)
 	c.waitUntil(checkWarning)
 	c.waitUntil(func(collector *assert.CollectT) {
 		output, err := c.newCommand("status").CombinedOutput()

@@ -189,6 +189,7 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 	}
 
 	require.Contains(t, c.runCommand("cluster", "restore", "backup"), "sparsemerge run continue", "run create would drop the privacy setting")
+	c.rejoinFirms(firms)
 	restored := c.getRun()
 	require.Equal(t, protocol.RunRestored, restored.State)
 	require.Equal(t, original.Version, restored.Version)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,7 +24,6 @@ import (
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/testbed/faults"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // blockFollowerLink makes the connections from the follower source to the follower target fail.
@@ -33,6 +31,11 @@ func blockFollowerLink(t *testing.T, cluster *localcluster.Cluster) (source, tar
 	leader, err := cluster.Operator.FindLeader(t.Context())
 	require.NoError(t, err)
 	source, target = cluster.Coordinators[leader%3], cluster.Coordinators[(leader+1)%3]
+	return source, target, blockLink(t, source, target)
+}
+
+// blockLink restarts source with a proxy that refuses its connections to target.
+func blockLink(t *testing.T, source, target *localcluster.Node) (repairLink func()) {
 	var isRepaired atomic.Bool
 	proxy := httptest.NewServer(faults.NewProxyHandler(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == target.Address && !isRepaired.Load() {
@@ -46,7 +49,7 @@ func blockFollowerLink(t *testing.T, cluster *localcluster.Cluster) (source, tar
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "proxy = %q\n%s", proxy.URL, content), 0o600))
 	require.NoError(t, errors.Join(source.StopProcess(), source.StartProcess()))
-	return source, target, func() { isRepaired.Store(true) }
+	return func() { isRepaired.Store(true) }
 }
 
 func TestWaitFailsWhileTwoFollowersCannotReachEachOther(t *testing.T) {
@@ -90,10 +93,26 @@ func TestStatusFromTheLeaderReportsABlockedFollowerLink(t *testing.T) {
 	leaderIndex := slices.IndexFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node != source && node != target })
 	report, err := newObserver(cluster, cluster.Coordinators[leaderIndex].Address).NewReporter().GetReport(t.Context())
 	require.NoError(t, err)
-	if !strings.Contains(fmt.Sprint(report.Warnings), target.Address) {
-		err = fmt.Errorf("no warning names %s", target.Address)
-	}
-	knownbug.ExpectFailure(t, "`status` misses a blocked link between two followers if the leader answers first", err)
+	require.Contains(t, listWarnings(*report), target.Address+" is running, but another coordinator cannot reach it")
+}
+
+func TestStatusReportsAnAggregatorThatReachesOnlySomeCoordinators(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, 3, 1)
+	leader, err := cluster.Operator.FindLeader(t.Context())
+	require.NoError(t, err)
+	repairLink := blockLink(t, cluster.Aggregators[0], cluster.Coordinators[leader%3])
+	reporter := cluster.Operator.NewReporter()
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		report, err := reporter.GetReport(t.Context())
+		require.NoError(collector, err)
+		require.Contains(collector, listWarnings(*report), fmt.Sprintf("does not reach coordinators [%d]", leader%3+1))
+	}, waitTimeout, 100*time.Millisecond)
+	repairLink()
+	require.NoError(t, cluster.Operator.WaitUntilHealthy(t.Context()))
+	report, err := reporter.GetReport(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.Warnings)
 }
 
 func TestStatusDistinguishesABlockedLinkFromALostCoordinator(t *testing.T) {
@@ -114,20 +133,6 @@ func TestStatusDistinguishesABlockedLinkFromALostCoordinator(t *testing.T) {
 	require.NoError(t, cluster.Operator.WaitUntilHealthy(t.Context()))
 	target.KillProcess()
 	waitForWarning("replace-coordinator")
-}
-
-func TestMemberCommandWithoutAQuorumSaysThatARestoreDoesNotRepeatIt(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	c.enrolMember("first", "first", "--contracts", "100")
-	for _, node := range c.cluster.Coordinators {
-		node.KillProcess()
-	}
-	for _, arguments := range [][]string{{"member", "revoke", "first"}, {"member", "invite", "first", "--reinvite"}} {
-		_, message := c.expectExit(3, append(arguments, "--timeout", "1s")...)
-		require.Contains(t, message, "no restore repeats it")
-		require.NotContains(t, message, "may or may not")
-	}
 }
 
 func TestFailedInitializationCanBeRepeated(t *testing.T) {

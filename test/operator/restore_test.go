@@ -2,13 +2,16 @@ package operator_test
 
 import (
 	"bufio"
+	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -20,9 +23,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
-	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 func (c *consortium) eraseCoordinators() {
@@ -47,189 +48,72 @@ func (s shell) getMembersByName() map[string]protocol.MemberStatus {
 	return members
 }
 
-func TestChangesToMembersOutlastRestore(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	for _, name := range []string{"revoked", "suspended", "reinstated", "reinvited", "weighted"} {
-		c.enrolMember(name, name, "--contracts", "100")
+// rejoinFirms gives each firm a new invitation after a restore, and replaces its agent.
+func (c *consortium) rejoinFirms(firms []*firm) {
+	invitations := map[string]string{}
+	for _, invitation := range runJSON[[]operator.Invitation](c.shell, "member", "invite", "--unjoined") {
+		invitations[invitation.Name] = invitation.Text
 	}
-	c.runCommand("member", "suspend", "reinstated")
-	c.runCommand("cluster", "backup", "backup")
-	c.runCommand("member", "revoke", "revoked")
-	c.runCommand("member", "suspend", "suspended", "--reason", "under review")
-	c.runCommand("member", "reinstate", "reinstated")
-	c.runCommand("member", "set-weight", "weighted", "300")
-	c.runCommand("member", "set-weight", "weighted", "200")
-	usedInvitation := c.enrolMember("new-key", "reinvited", "--reinvite")
-	c.enrolMember("later", "later", "--contracts", "100")
-	expected := c.getMembersByName()
-
-	c.eraseCoordinators()
-	require.Equal(t, 7, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").MemberChangeCount)
-	actual := c.getMembersByName()
-	for _, name := range []string{"revoked", "suspended", "reinstated", "weighted"} {
-		require.Equal(t, expected[name], actual[name])
+	for index, stopped := range firms {
+		require.NoError(c.t, stopped.agent.StopProcess())
+		name := filepath.Base(stopped.directory)
+		c.runCommand("member", "join", invitations[name], "--directory", name)
+		firms[index] = c.startAgent(name)
 	}
-	require.Equal(t, protocol.MemberInvited, actual["later"].State)
-	require.Empty(t, actual["later"].PublicKey)
-	require.Empty(t, actual["reinvited"].PublicKey)
-	require.Contains(t, listWarnings(c.getReport()), `expired: "reinvited"`)
-	c.expectError(4, "has been replaced", "member", "join", usedInvitation, "--directory", "thief")
-	c.enrolMember("third-key", "reinvited", "--reinvite")
 }
 
-func TestChangesToMembersInvitedAfterBackupOutlastRestore(t *testing.T) {
+// Each thief has the key or the invitation that the backup shows as valid.
+func TestRestoreAcceptsNoEarlierKeyOrInvitation(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
-	c.runCommand("cluster", "backup", "backup")
-	for _, name := range []string{"revoked", "suspended"} {
-		c.enrolMember(name, name, "--contracts", "100")
-	}
-	c.runCommand("member", "revoke", "revoked")
-	c.runCommand("member", "suspend", "suspended")
-	c.runCommand("member", "set-weight", "suspended", "200")
-
-	c.eraseCoordinators()
-	c.runCommand("cluster", "restore", "backup")
-	c.enrolMember("new-key", "suspended", "--reinvite")
-	members := c.getMembersByName()
-	require.Equal(t, protocol.MemberRevoked, members["revoked"].State)
-	require.Equal(t, protocol.MemberSuspended, members["suspended"].State)
-	require.EqualValues(t, 200, members["suspended"].ContractCount)
-}
-
-func TestUsedInvitationStaysInvalidAfterRestore(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	invitation := strings.TrimSpace(c.runCommand("member", "invite", "first", "--contracts", "100"))
-	c.runCommand("cluster", "backup", "backup")
-	c.runCommand("member", "join", invitation, "--directory", "first")
-
-	c.eraseCoordinators()
-	c.runCommand("cluster", "restore", "backup")
-	c.expectError(4, "has been replaced", "member", "join", invitation, "--directory", "second")
-	require.Contains(t, listWarnings(c.getReport()), `expired: "first"`)
-	c.enrolMember("first", "first", "--reinvite")
-}
-
-func TestRotatedKeyStaysInvalidAfterRestore(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	for _, name := range []string{"rotated", "reinvited-before", "reinvited-after"} {
-		c.enrolMember(name, name, "--contracts", "100")
-		c.runCommand("member", "rotate-key", "--directory", name)
-	}
-	c.enrolMember("reinvited-before", "reinvited-before", "--reinvite")
-	c.runCommand("cluster", "backup", "backup")
-	require.NoError(t, os.CopyFS(c.getPath("thief"), os.DirFS(c.getPath("rotated"))))
-	for _, name := range []string{"rotated", "rotated", "reinvited-after"} {
-		c.runCommand("member", "rotate-key", "--directory", name)
-	}
-	c.runCommand("member", "invite", "reinvited-after", "--reinvite")
-	expected := c.getMembersByName()
-
-	for range 2 {
-		c.eraseCoordinators()
-		c.runCommand("cluster", "restore", "backup")
-		for name, actual := range c.getMembersByName() {
-			require.Equal(t, expected[name].PublicKey, actual.PublicKey, name)
-		}
-	}
-	c.expectError(4, "key", "member", "rotate-key", "--directory", "thief")
-	c.runCommand("member", "rotate-key", "--directory", "rotated")
-}
-
-// The first restore erases the member, but not the record of its rotation.
-func TestRotationOfAnEarlierEnrolmentIsNotRestored(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	c.runCommand("cluster", "backup", "first-backup")
-	c.enrolMember("first", "first", "--contracts", "100")
-	c.runCommand("member", "rotate-key", "--directory", "first")
-	c.eraseCoordinators()
-	c.runCommand("cluster", "restore", "first-backup")
-	c.enrolMember("new-key", "first", "--reinvite")
-	expected := c.getMembersByName()["first"].PublicKey
-	c.runCommand("cluster", "backup", "second-backup")
-	c.eraseCoordinators()
-	c.runCommand("cluster", "restore", "second-backup")
-	require.Equal(t, expected, c.getMembersByName()["first"].PublicKey)
-}
-
-func TestRestoreNeedsTheKeyRecordsOfEveryCoordinator(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	c.enrolMember("first", "first", "--contracts", "100")
-	c.runCommand("cluster", "backup", "backup")
-	c.runCommand("member", "rotate-key", "--directory", "first")
-	expected := c.getMembersByName()["first"].PublicKey
-	survivor := c.cluster.Coordinators[2]
-	c.waitUntil(func(collector *assert.CollectT) { require.FileExists(collector, getKeyRecordPath(survivor)) })
-	c.eraseMachines(c.cluster.Coordinators[:2]...)
-	c.runCommand("cluster", "wait")
-
-	survivor.KillProcess()
-	c.expectError(3, "nothing was restored", "cluster", "restore", "backup")
-	require.NoError(t, survivor.StartProcess())
-	c.runCommand("cluster", "wait")
-	c.runCommand("cluster", "restore", "backup")
-	require.Equal(t, expected, c.getMembersByName()["first"].PublicKey)
-}
-
-// Without any coordinator's directory, only the member knows of its rotations.
-func TestMemberRepeatsItsKeyRotationAfterTheLossOfEveryMachine(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	names := []string{"agent", "command"}
+	names := []string{"rotated", "reinvited", "revoked", "unchanged"}
 	for _, name := range names {
 		c.enrolMember(name, name, "--contracts", "100")
+		require.NoError(t, os.CopyFS(c.getPath("thief-"+name), os.DirFS(c.getPath(name))))
 	}
+	invitation := strings.TrimSpace(c.runCommand("member", "invite", "invited", "--contracts", "100"))
 	c.runCommand("cluster", "backup", "backup")
-	replaced := c.getMembersByName()
-	for _, name := range slices.Repeat(names, 2) {
-		c.runCommand("member", "rotate-key", "--directory", name)
-	}
-	expected := c.getMembersByName()["agent"].PublicKey
-	c.eraseMachines(c.cluster.Coordinators...)
-	c.runCommand("cluster", "restore", "backup")
+	require.NoError(t, os.CopyFS(c.getPath("outdated-cluster"), os.DirFS(c.cluster.Directory)))
+	c.runCommand("member", "rotate-key", "--directory", "rotated")
+	c.enrolMember("reinvited", "reinvited", "--reinvite")
+	c.runCommand("member", "revoke", "revoked")
+	c.runCommand("member", "join", invitation, "--directory", "invited")
 
-	var err error
-	if key := c.getMembersByName()["agent"].PublicKey; key.Equal(replaced["agent"].PublicKey) {
-		err = fmt.Errorf("key %x is valid again", key)
-	}
-	knownbug.ExpectFailure(t, "After the loss of every coordinator's machine, a restore accepts a rotated key until its member connects", err)
-
-	c.startAgent("agent")
-	c.waitUntil(func(collector *assert.CollectT) {
-		require.Equal(collector, expected, c.getMembersByName()["agent"].PublicKey)
-	})
-	c.runCommand("member", "rotate-key", "--directory", "command")
-	require.NotEqual(t, replaced["command"].PublicKey, c.getMembersByName()["command"].PublicKey)
-}
-
-func getKeyRecordPath(node *localcluster.Node) string {
-	return filepath.Join(node.Directory, "member-keys.json")
-}
-
-// eraseMachines erases every data directory, and also the key records of lostNodes.
-func (c *consortium) eraseMachines(lostNodes ...*localcluster.Node) {
-	for _, node := range lostNodes {
-		node.KillProcess()
-		require.NoError(c.t, os.RemoveAll(getKeyRecordPath(node)))
-	}
 	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup", "--cluster", "outdated-cluster")
+	for _, name := range names {
+		c.expectError(4, "key", "member", "rotate-key", "--directory", "thief-"+name)
+	}
+	c.expectError(4, "has been replaced", "member", "join", invitation, "--directory", "thief")
+	require.Contains(t, listWarnings(c.getReport()), "member invite --unjoined")
 }
 
-func TestRaisedMinimumOutlastsRestore(t *testing.T) {
+func TestMembersJoinAgainWithOneCommandAfterARestore(t *testing.T) {
 	t.Parallel()
-	c, _ := startTraining(t, 0)
-	c.enrolMember("third", "third", "--contracts", "100")
+	c := startConsortium(t, 0)
+	for _, name := range []string{"=active", "revoked", "suspended"} {
+		c.enrolMember(name, name, "--contracts", "200")
+	}
+	c.runCommand("member", "revoke", "revoked")
+	c.runCommand("member", "suspend", "suspended", "--reason", "under review")
+	c.expectError(4, "nobody was invited", "member", "invite", "--unjoined")
+	expected := c.getMembersByName()
 	c.runCommand("cluster", "backup", "backup")
-	expected := c.getRun().Settings.GetLeastUpdateCount() + 1
-	c.runCommand("run", "update", "--set", fmt.Sprintf("minimum_updates=%d", expected))
 	c.eraseCoordinators()
 	c.runCommand("cluster", "restore", "backup")
-	require.Equal(t, expected, runJSON[protocol.RunStatus](c.shell, "run", "continue").Settings.MinimumUpdates)
+	require.Contains(t, c.runCommand("member", "list"), "needs a new invitation after the restore; suspended once it joins; under review")
+
+	rows, err := csv.NewReader(strings.NewReader(c.runCommand("member", "invite", "--unjoined"))).ReadAll()
+	require.NoError(t, err)
+	require.Len(t, rows, 3)
+	for _, row := range rows[1:] {
+		c.runCommand("member", "join", row[3], "--directory", strings.TrimPrefix(row[0], "'"))
+	}
+	for name, actual := range c.getMembersByName() {
+		require.Equal(t, expected[name].State, actual.State, name)
+		require.Equal(t, expected[name].ID, actual.ID, name)
+		require.EqualValues(t, 200, actual.ContractCount, name)
+	}
 }
 
 func TestSuspensionOutlastsRevocationAndReinvitation(t *testing.T) {
@@ -242,6 +126,7 @@ func TestSuspensionOutlastsRevocationAndReinvitation(t *testing.T) {
 			c.runCommand("member", "invite", name, "--reinvite")
 		}
 		c.runCommand("member", "revoke", name)
+		require.Contains(t, c.getMembersByName()[name].Note, "suspended once it joins")
 		c.enrolMember(name, name, "--reinvite")
 		require.Equal(t, protocol.MemberSuspended, c.getMembersByName()[name].State, name)
 	}
@@ -286,7 +171,7 @@ func TestBackupWithoutItsSavedUpdatesIsReported(t *testing.T) {
 	require.Contains(t, stderr, "lacks 1 saved update")
 
 	c.eraseCoordinators()
-	require.Equal(t, 1, runJSON[operator.RestoreSummary](c.shell, "cluster", "restore", "backup").UnpublishedUpdateCount)
+	require.Equal(t, 1, runJSON[operator.BackupSummary](c.shell, "cluster", "restore", "backup").UnpublishedUpdateCount)
 	require.Equal(t, 1, c.getMembersByName()["first"].SavedCount, "the restore has dropped the second round")
 }
 
@@ -370,4 +255,33 @@ func TestLongHistoryIsRestoredAndBackedUp(t *testing.T) {
 		require.NoError(t, node.StartProcess())
 		c.runCommand("cluster", "wait")
 	}
+}
+
+// interruptingTransport lets one blob request of each attempt succeed, while the count of attempts is below limit.
+type interruptingTransport struct {
+	http.RoundTripper
+	attemptCount, blobCount atomic.Int32
+	limit                   int32
+}
+
+func (i *interruptingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == protocol.RouteBackup.FormatPath() {
+		i.attemptCount.Add(1)
+		i.blobCount.Store(0)
+	} else if strings.Contains(request.URL.Path, "/blobs/") && i.attemptCount.Load() < i.limit && i.blobCount.Add(1) > 1 {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return i.RoundTripper.RoundTrip(request)
+}
+
+func TestBackupContinuesWhileItsAttemptsMakeProgress(t *testing.T) {
+	t.Parallel()
+	c, _ := startTraining(t, 0)
+	cluster, err := operator.OpenDirectory(c.cluster.Directory)
+	require.NoError(t, err)
+	transport := &interruptingTransport{RoundTripper: cluster.CoordinatorHTTP.Transport, limit: 5}
+	cluster.CoordinatorHTTP.Transport = transport
+	_, err = cluster.CreateBackup(t.Context(), c.getPath("backup"), 0)
+	require.NoError(t, err)
+	require.Greater(t, int(transport.attemptCount.Load()), len(c.cluster.Coordinators))
 }

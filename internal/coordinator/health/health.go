@@ -127,6 +127,9 @@ func (r *Report) checkAggregators(addresses []string) {
 		} else if aggregator := r.Aggregators[index]; !aggregator.Healthy {
 			r.addWarning("aggregator_unhealthy", SeverityWarning,
 				"aggregator %s is not in use (%s); restart it, or run `sparsemerge cluster remove-aggregator`", address, escapeBackticks(aggregator.Problem))
+		} else if len(aggregator.MissingAt) > 0 {
+			r.addWarning("aggregator_missing", SeverityWarning,
+				"aggregator %s does not reach coordinators %v; check the firewalls and proxies between them", address, aggregator.MissingAt)
 		}
 	}
 }
@@ -143,7 +146,7 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 	case strings.Contains(replica.Error, x509.CertificateInvalidError{Reason: x509.Expired}.Error()):
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"the certificate of coordinator %d at %s has expired; check the clocks, or run `sparsemerge cluster renew` and copy its new identity.pem", replica.ID, replica.Address)
-	case isPartitioned:
+	case isPartitioned || len(replica.UnreachableFrom) > 0:
 		r.addWarning("replica_unreachable", SeverityWarning,
 			"coordinator %d at %s is running, but another coordinator cannot reach it; check the firewalls and proxies between them, "+
 				"and stop no coordinator until `sparsemerge cluster wait` succeeds", replica.ID, replica.Address)

@@ -59,6 +59,8 @@ func isRefusedInsteadOfLate(member protocol.MemberStatus) bool {
 
 func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	switch {
+	case member.State == protocol.MemberInvited && member.InvitationExpiry.IsZero():
+		notes = append(notes, "needs a new invitation after the restore")
 	case member.State == protocol.MemberInvited:
 		notes = append(notes, "invitation "+describeExpiry(member.InvitationExpiry, now))
 	case member.Withdrawn:
@@ -73,6 +75,9 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "not training")
 	case isTooLate(member):
 		notes = append(notes, fmt.Sprintf("too late for its last %d reservations", member.ExpiredReservations))
+	}
+	if member.EnrolsSuspended {
+		notes = append(notes, "suspended once it joins")
 	}
 	if count := member.CountRefusals(); count > 0 {
 		code := slices.MaxFunc(slices.Sorted(maps.Keys(member.Refusals)), func(left, right protocol.Code) int {
@@ -132,7 +137,7 @@ func (r *Report) checkMembers() {
 	}
 	if len(expired) > 0 {
 		r.addWarning("invitation_expired", SeverityWarning,
-			"unused invitations have expired: %s; run `sparsemerge member invite NAME --reinvite`", formatNames(expired))
+			"invitations have expired: %s; run `sparsemerge member invite NAME --reinvite`, or `sparsemerge member invite --unjoined` for all", formatNames(expired))
 	}
 }
 

@@ -25,8 +25,6 @@ type Member struct {
 
 	// RotatedKeys are the latest keys that the member itself has replaced, oldest first. They authenticate nothing.
 	RotatedKeys []ed25519.PublicKey `json:"rotated_keys,omitzero"`
-	// RotatedAt increases with each rotation, also if the clocks differ.
-	RotatedAt time.Time `json:"rotated_at,omitzero"`
 
 	// EnrolsSuspended holds the suspension of a member in the state MemberInvited or MemberRevoked.
 	EnrolsSuspended bool `json:"enrols_suspended,omitzero"`
@@ -122,15 +120,9 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 				s.Members = append(s.Members, member)
 				s.membersByName[member.Name] = member
 			}
-			s.setKey(member, nil)
-			member.RotatedKeys = nil
+			s.replaceInvitation(member, invitation.TokenDigest, invitation.ExpiresAt)
 			s.excludeMember(member.ID)
-			isSuspended := (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
-			if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
-				member.StateReason, member.SuspensionEnd = "", 0
-			}
 			s.cancelWithdrawal(member.ID)
-			member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
 			if invitation.ContractCount > 0 {
 				member.ContractCount = invitation.ContractCount
 			}
@@ -139,6 +131,16 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 			})
 		}
 	}), nil
+}
+
+// replaceInvitation invalidates the member's key and its earlier invitation. A suspension remains.
+func (s *State) replaceInvitation(member *Member, token digest.Digest, expiry time.Time) {
+	s.setKey(member, nil)
+	isSuspended := member.State == protocol.MemberSuspended || member.EnrolsSuspended
+	if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
+		member.StateReason, member.SuspensionEnd = "", 0
+	}
+	member.RotatedKeys, member.TokenDigest, member.InvitationExpiry = nil, token, expiry
 }
 
 func (s *State) checkInvitation(invitation protocol.InvitationRequest) error {
@@ -200,7 +202,7 @@ type RotateKey struct {
 	NewKey ed25519.PublicKey `json:"new_key"`
 }
 
-func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error) {
+func (c *RotateKey) computeDecision(s *State, _ *Command) (decision, error) {
 	member := s.FindMemberByKey(c.OldKey)
 	switch {
 	case member == nil || member.State == protocol.MemberRevoked:
@@ -212,7 +214,6 @@ func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error
 	}
 	return newEffect(func(log auditor) {
 		member.addRotatedKey()
-		member.RotatedAt = slices.MaxFunc([]time.Time{command.Time, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
 		s.setKey(member, c.NewKey)
 		member.Logged.Rotations++
 		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
@@ -222,17 +223,6 @@ func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error
 // addRotatedKey appends the current key to RotatedKeys.
 func (m *Member) addRotatedKey() {
 	m.RotatedKeys = append(m.RotatedKeys[max(0, len(m.RotatedKeys)+1-rotationLimit):], m.PublicKey)
-}
-
-// ListKeyRecords returns a record for each member that has rotated its key since its enrolment.
-func (s *State) ListKeyRecords() protocol.KeyRecords {
-	records := protocol.KeyRecords{}
-	for _, member := range s.Members {
-		if len(member.RotatedKeys) > 0 {
-			records[member.Name] = protocol.KeyRecord{PublicKey: member.PublicKey, TokenDigest: member.TokenDigest, RotatedAt: member.RotatedAt}
-		}
-	}
-	return records
 }
 
 // ChangeMember is an operator action on a member.

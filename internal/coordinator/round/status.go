@@ -27,7 +27,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 	for _, member := range s.Members {
 		participant := participants[member.ID]
 		memberStatus := protocol.MemberStatus{
-			ID: member.ID, Name: member.Name, State: member.State, StateReason: member.StateReason,
+			ID: member.ID, Name: member.Name, State: member.State, StateReason: member.StateReason, EnrolsSuspended: member.EnrolsSuspended,
 			PublicKey: member.PublicKey, ContractCount: member.ContractCount,
 			SavedCount: participant.SavedCount, EligibleCount: participant.EligibleCount, LastSavedRound: participant.LastSavedRound,
 			LongestMissedStreak: participant.LongestMissedStreak, StateLossCount: participant.StateLossCount,

@@ -40,7 +40,7 @@ const (
 	RouteInvite           Route = "POST /v1/operator/invitations"          // []InvitationRequest; all or none
 	RouteChangeMember     Route = "POST /v1/operator/member-changes"       // MemberChange
 	RouteBackup           Route = "GET /v1/operator/backup"                // Backup
-	RouteRestore          Route = "POST /v1/operator/restore"              // Backup; same replica as its blobs
+	RouteRestore          Route = "POST /v1/operator/restorations"         // Backup; same replica as its blobs
 	RouteReplaceReplica   Route = "POST /v1/operator/replica-replacements" // ReplicaReplacement
 	RouteOverrideRecovery Route = "POST /v1/operator/recovery-override"    // acts on the addressed replica
 	RouteReplicaStatus    Route = "GET /v1/replica"                        // ReplicaReport; needs no quorum

@@ -123,8 +123,10 @@ type MemberStatus struct {
 	StateReason   string            `json:"state_reason,omitempty"`
 	PublicKey     ed25519.PublicKey `json:"public_key,omitempty"`
 	ContractCount uint32            `json:"contract_count"`
-	// InvitationExpiry is set while the member is invited.
+	// InvitationExpiry is set while the member has an invitation, which a restore removes.
 	InvitationExpiry time.Time `json:"invitation_expiry,omitzero"`
+	// EnrolsSuspended is true if an invited or revoked member has a suspension, which applies once it joins.
+	EnrolsSuspended bool `json:"enrols_suspended,omitzero"`
 
 	SavedCount     int    `json:"saved_count"`
 	EligibleCount  int    `json:"eligible_count"`
@@ -219,6 +221,10 @@ type ReplicaStatus struct {
 	LostBlobCount    int `json:"lost_blob_count,omitempty"`
 	// FailingSources are the replicas whose messages arrive, but whose blobs do not.
 	FailingSources []uint64 `json:"failing_sources,omitempty"`
+	// UnreachableFrom lists the replicas whose requests do not reach this one, although it answers.
+	UnreachableFrom []uint64 `json:"unreachable_from,omitempty"`
+	// AwaitsUpgrade is true while the replica serves no request, because another one may run an earlier release.
+	AwaitsUpgrade bool `json:"awaits_upgrade,omitzero"`
 	// DiskError is the current failure of the replica's disk.
 	DiskError         string    `json:"disk_error,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
@@ -229,6 +235,8 @@ type AggregatorStatus struct {
 	Address string `json:"address"`
 	Healthy bool   `json:"healthy"`
 	Problem string `json:"problem,omitempty"`
+	// MissingAt lists the coordinators that get no heartbeat of this aggregator, although the leader does.
+	MissingAt []uint64 `json:"missing_at,omitempty"`
 	// SilenceSeconds is the age of the aggregator's last heartbeat at the reporting coordinator.
 	SilenceSeconds float64 `json:"silence_seconds,omitempty"`
 }
@@ -256,14 +264,6 @@ type Backup struct {
 	Blobs []digest.Digest `json:"blobs"`
 	// LostBlobs, in a restore, are those of State that the backup lacks, and that are therefore not staged.
 	LostBlobs []digest.Digest `json:"lost_blobs,omitempty"`
-	// MemberChanges, in a restore, are those that the operator has made since the backup, oldest first.
-	MemberChanges []MemberChange `json:"member_changes,omitempty"`
-	// KeyRecords, in a restore, are the union of RouteKeyRecords over the replicas.
-	KeyRecords KeyRecords `json:"key_records,omitempty"`
-	// RunSettings, in a restore, has the latest settings of each run that the operator has updated since the backup.
-	RunSettings map[RunID]RunSettings `json:"run_settings,omitempty"`
-	// CommandCount, in a restore, is the least count of the restored state.
-	CommandCount uint64 `json:"command_count,omitzero"`
 }
 
 // AuditRecord is one entry of the audit log.
