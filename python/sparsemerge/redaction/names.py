@@ -1,0 +1,122 @@
+"""Finds the names of people and organizations with a named-entity model, and replaces them with Faker's."""
+
+import bisect
+import functools
+import logging
+import os
+from collections.abc import Iterator
+
+import regex
+import torch
+import transformers
+from faker import Faker
+from spellchecker import SpellChecker
+
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.redaction.matching import TermMatcher, compute_key
+from sparsemerge.redaction.redactor import Replacement
+
+logger = logging.getLogger(__name__)
+
+MODEL_NAME = os.environ.get("SPARSEMERGE_NAME_MODEL") or "dslim/distilbert-NER"
+PERSON, ORGANIZATION = "PER", "ORG"
+# The model was trained on sentences, and misses more names in longer windows.
+WINDOW_TOKEN_COUNT, WINDOW_OVERLAP_TOKEN_COUNT = 128, 16
+MINIMUM_KEY_LENGTH = 3
+CAPITALIZED_WORD = regex.compile(r"(?<=\p{Lu})\p{Lu}+")
+LEGAL_FORMS = r"inc|incorporated|corp|corporation|company|co|ltd|limited|l\.?l\.?[cp]|l\.?p|plc|gmbh|ag|s\.?a|[bn]\.?v"
+LEGAL_FORM = regex.compile(rf"(?i)(?:(?:^|[\s,]+)(?:{LEGAL_FORMS})\.?)+$")
+FOLLOWING_LEGAL_FORM = regex.compile(rf"[ ,]+(?=\p{{Lu}})(?i:{LEGAL_FORMS})\b")
+# The model splits a word at its punctuation, as in "Bon-Ton" and "2TheMart.com".
+WORD = regex.compile(r"\w+(?:[-.&]\w+|['\u2019](?!s\b)\w+)*")
+# The dictionary lacks many roles, such as "Licensor" and "Indemnitee".
+ROLE = regex.compile(r"(?i)(?:sub-?)?(?:licens|franchis|indemnit|oblig|transfer|assign|pledg|grant|less)(?:or|ee)s?")
+
+
+class NamePseudonymizer:
+    """A name that the model finds once is replaced throughout its contract, and so is its short form."""
+
+    revision = f"names {MODEL_NAME}"
+
+    def __init__(self) -> None:
+        logger.info("finding names with %s", MODEL_NAME)
+        try:
+            tokenizer = transformers.AutoTokenizer.from_pretrained(MODEL_NAME, model_max_length=WINDOW_TOKEN_COUNT)
+            self._pipeline = transformers.pipeline(
+                "token-classification",
+                MODEL_NAME,
+                tokenizer=tokenizer,
+                device="cpu",
+                aggregation_strategy="first",
+                stride=WINDOW_OVERLAP_TOKEN_COUNT,
+            )
+        except (OSError, ValueError) as error:
+            raise SparsemergeError(
+                f"--pseudonymize names cannot load {MODEL_NAME}: {error}; set SPARSEMERGE_NAME_MODEL to a local copy"
+            ) from None
+        self._dictionary = SpellChecker("en")
+        self._faker = Faker("en_US", use_weighting=False)
+        self._process_id = os.getpid()
+
+    def find_replacements(self, text: str) -> list[Replacement]:
+        """Returns a replacement for each occurrence of a name."""
+        if os.getpid() != self._process_id:  # There is one forked reader per core, and it has no OpenMP threads.
+            torch.set_num_threads(1)
+        forms = self._find_forms(text)
+        replacements = []
+        for span in TermMatcher(forms).find_spans(text):
+            original = text[span.start : span.end]
+            if original.islower() and self._is_ordinary(original):
+                continue
+            key = compute_key(original)
+            entity, has_given_name = forms.get(key) or forms[key[:-1]]  # A match may end with a further s.
+            create_substitute = functools.partial(self._create_name, has_given_name, original.isupper())
+            replacements.append(Replacement(span, entity, create_substitute))
+        return replacements
+
+    def _find_forms(self, text: str) -> dict[str, tuple[str, bool]]:
+        """Maps the key of each name and short form to the key of its entity, and to whether it has a given name."""
+        forms: dict[str, tuple[str, bool]] = {}
+        for name, kind in dict.fromkeys(self._iterate_names(text)):
+            stem = LEGAL_FORM.sub("", name)
+            if len(compute_key(stem)) < MINIMUM_KEY_LENGTH:
+                continue
+            words = WORD.findall(stem)
+            is_person = kind == PERSON and len(words) > 1
+            # The model also labels defined terms, such as "Buyer" and "the Steering Committee".
+            if not is_person and stem == name and self._is_ordinary(stem):
+                has_article = regex.search(rf"(?i)\b(?:the|an?|such|any|each)\s+{regex.escape(stem)}\b", text)
+                if has_article or len(words) == 1:
+                    continue
+            short_form = words[-1] if is_person else words[0].partition(".")[0]
+            is_defined = regex.search(rf'(?i)["\u201c]{regex.escape(short_form)}[,.]?["\u201d]', text)
+            has_short_form = len(compute_key(short_form)) >= MINIMUM_KEY_LENGTH and (
+                is_person or not self._is_ordinary(short_form) or (stem != name and bool(is_defined))
+            )
+            entity_key = compute_key(short_form if has_short_form else stem)
+            forms.setdefault(compute_key(stem), (entity_key, is_person))
+            forms.setdefault(entity_key, (entity_key, False))
+        return forms
+
+    def _iterate_names(self, text: str) -> Iterator[tuple[str, str]]:
+        """Yields each labelled name, in whole words and without lowercase words at its ends, and its label."""
+        # The model relies on capitalization, which headings and the list of parties lack.
+        text = CAPITALIZED_WORD.sub(lambda match: match[0].lower(), text)
+        words = list(WORD.finditer(text))
+        starts, ends = [word.start() for word in words], [word.end() for word in words]
+        for entity in self._pipeline(text) if words else ():
+            covered = words[bisect.bisect_right(ends, entity["start"]) : bisect.bisect_left(starts, entity["end"])]
+            covered = [word for word in covered if not (word[0].islower() and self._is_ordinary(word[0]))]
+            if covered and entity["entity_group"] in (PERSON, ORGANIZATION):
+                end = covered[-1].end()
+                legal_form = FOLLOWING_LEGAL_FORM.match(text, end)
+                yield text[covered[0].start() : legal_form.end() if legal_form else end], entity["entity_group"]
+
+    def _is_ordinary(self, text: str) -> bool:
+        return not self._dictionary.unknown(regex.findall(r"\p{L}{2,}", ROLE.sub("", text)))
+
+    def _create_name(self, has_given_name: bool, is_uppercase: bool, seed: int) -> str:
+        self._faker.seed_instance(seed)
+        surname = self._faker.last_name()
+        name = f"{self._faker.first_name()} {surname}" if has_given_name else surname
+        return name.upper() if is_uppercase else name

@@ -1,0 +1,189 @@
+import argparse
+import json
+import random
+import re
+import unicodedata
+
+import pytest
+
+from sparsemerge.documents.contracts import Contract, read_file
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.redaction import Redactor, list_redaction_lines, load_redactor
+from sparsemerge.redaction.term_list import read_terms
+
+TERMS = [
+    "Acme",
+    "Müller & Söhne GmbH",
+    "O'Brien",
+    "$4,750,000",
+    "Northwind L.L.C.",
+    "Straße",
+    "三菱商事",
+    "삼성",
+    "Tobe",
+]
+
+
+def redact_text(text, terms=TERMS):
+    return Redactor(terms).redact_texts([text])[0]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("ACME and acme", "# and #"),
+        ("Acme's, Acme\u2019s and Acmes goods", "#'s, #\u2019s and # goods"),
+        ("by Müller\r\n  &\tSöhne\xa0GmbH.", "by #."),
+        ("MULLER AND SOHNE GMBH", "#"),
+        (unicodedata.normalize("NFD", "(Müller & Söhne GmbH)"), "(#)"),
+        ("\uff21\uff43\uff4d\uff45\u2122", "#\u2122"),
+        ("Ac\xadme, Ac\u200bme, Ac-\nme, A C M E", "#, #, #, #"),
+        ("O\u2019Brien, O\u02bcBrien, OBrien", "#, #, #"),
+        ("USD 4750000 or $4 750 000.00", "USD # or $#.00"),
+        ("North-\nwind, LLC; NorthwindLLC", "#; #"),
+        ("STRASSE", "#"),
+        ("Acme2024 acme_corp legal@acme.com theAcme", "#2024 #_corp legal@#.com the#"),
+        ("本契約は三菱\n商事と", "本契約は#と"),
+        (unicodedata.normalize("NFD", "삼성은"), unicodedata.normalize("NFD", "#은")),
+        ("Acme\u0301 Acme", "# #"),
+        ("Acmeology, pacme, 14,750,000 and to be", "Acmeology, pacme, 14,750,000 and to be"),
+        ("", ""),
+    ],
+)
+def test_term_is_found_in_every_spelling(text, expected):
+    assert redact_text(text) == expected.replace("#", "[REDACTED]")
+
+
+def test_overlapping_terms_leave_no_part():
+    assert redact_text("the First Acme Bank Trust fund", ["First Acme", "Acme Bank Trust"]) == "the [REDACTED] fund"
+
+
+def test_each_of_100_000_terms_is_found():
+    generator = random.Random(0)
+    terms = [" ".join("".join(generator.choices("bcdfgklmz", k=7)) for _ in range(2)) for _ in range(100_000)]
+    text = "".join(f"between {term.upper().replace(' ', chr(10))}; " for term in terms)
+    assert redact_text(text, terms) == "between [REDACTED]; " * len(terms)
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"text": "Sold to Northwind LLC."},
+        {"prompt": "Who is Northwind", "completion": " LLC? A buyer."},
+        {"instruction": "Name it.", "input": "Northwind\nLLC", "output": "NORTHWIND LLC"},
+        {
+            "system": "You act for Northwind LLC.",
+            "messages": [
+                {"role": "user", "content": [{"text": "Is northwind llc liable?"}]},
+                {
+                    "role": "assistant",
+                    "content": "Checking.",
+                    "tool_calls": [
+                        {"type": "function", "function": {"arguments": {"Northwind LLC": 4750000}}},
+                        {"type": "function", "function": {"arguments": json.dumps({"q": "Müller & Söhne GmbH"})}},
+                    ],
+                },
+            ],
+        },
+    ],
+)
+def test_every_field_of_a_record_is_redacted(tmp_path, record):
+    (path := tmp_path / "records.jsonl").write_text(json.dumps(record))
+    (contract,) = read_file(path)
+    redacted = Redactor([*TERMS, "user", "content"]).redact_contract(contract)
+    assert "[REDACTED]" in redacted.text
+    assert not re.search("(?i)northwind|llc|4750000|hne", redacted.text)
+    assert redacted.training_record.keys() == contract.training_record.keys()
+    messages = [item.training_record.get("messages", []) for item in (redacted, contract)]
+    assert [message["role"] for message in messages[0]] == [message["role"] for message in messages[1]]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "cp1252"])
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("terms.txt", "Société Générale de Crédit\r\n\r\n  Acme, Inc. \r\nO\u2019Brien"),
+        ("terms.txt", 'Société Générale de Crédit\t"Acme, Inc."\r\nO\u2019Brien\t\r\n'),
+        ("terms.csv", 'Société Générale de Crédit,"Acme, Inc."\r\nO\u2019Brien,\r\n'),
+        ("terms.CSV", "Société Générale de Crédit;Acme, Inc.\r\nO\u2019Brien;\r\n"),
+    ],
+)
+def test_list_is_read_as_windows_saves_it(tmp_path, name, content, encoding):
+    (path := tmp_path / name).write_bytes(content.encode(encoding))
+    redacted = redact_text("Société Générale de Crédit, Acme Inc and O'Brien", read_terms(path))
+    assert redacted == "[REDACTED], [REDACTED] and [REDACTED]"
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (b"", "no term"),
+        (b"\r\n---\r\n", "no term"),
+        (b"{\\rtf1 Acme\\par}", "plain text"),
+        (b"PK\x03\x04", "plain text"),
+    ],
+)
+def test_unusable_list_is_refused_before_it_is_stored(tmp_path, content, expected):
+    (path := tmp_path / "terms.txt").write_bytes(content)
+    with pytest.raises(SparsemergeError, match=expected):
+        list_redaction_lines(argparse.Namespace(redact=[path], pseudonymize=[]))
+
+
+def test_revision_follows_the_terms_of_the_list(tmp_path):
+    (path := tmp_path / "terms.txt").write_text("Acme\nO'Brien\n")
+    lines = ["*.pdf", *list_redaction_lines(argparse.Namespace(redact=[path], pseudonymize=[]))]
+    revision = load_redactor(lines).revision
+    assert load_redactor(lines[:1]).revision == "" != revision
+    path.write_text("o'brien\r\nACME\r\n")
+    assert load_redactor(lines).revision == revision
+    path.write_text("Acme\nO'Brien\nNorthwind\n")
+    assert load_redactor(lines).revision != revision
+    path.unlink()
+    with pytest.raises(SparsemergeError, match=f"lifted: redact: {path}"):
+        load_redactor(lines)
+
+
+def pseudonymize_text(kind, text):
+    pytest.importorskip("babel")
+    pytest.importorskip("faker")
+    return load_redactor([f"pseudonymize: {kind}"]).redact_contract(Contract(text, "", "")).text
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "${},750,000",
+        "US$ {}75 million",
+        "{}.750.000,00 €",
+        "CHF {}'750'000",
+        "{} 750 000 euros",
+        "$100-{}75",
+        "{},750,000",
+    ],
+)
+def test_pseudonym_of_an_amount_is_independent_of_its_digits(form):
+    texts = {pseudonymize_text("amounts", f"Section 4.2: pay {form.format(digit)} in 30 days.") for digit in "47"}
+    (text,) = texts
+    assert re.sub(r"\d", "0", text) == re.sub(r"\d", "0", f"Section 4.2: pay {form.format(4)} in 30 days.")
+    assert text.startswith("Section 4.2: pay ") and text.endswith(" in 30 days.")
+
+
+def test_amount_has_one_pseudonym_per_contract():
+    form = "Contract {}: Four Million Seven Hundred Fifty Thousand Dollars ($4,750,000), of which $4,750,000 is due."
+    figures = [re.findall(r"\d,[\d,]+", pseudonymize_text("amounts", form.format(index))) for index in range(29)]
+    assert all(len(items) == 3 and len(set(items)) == 1 for items in figures)
+    assert len({items[0] for items in figures}) > 25
+
+
+def test_names_get_pseudonyms_and_defined_terms_remain():
+    text = (
+        'This Agreement is between VANTERRA HOLDINGS, INC. ("Vanterra") and Margaret Okonkwo (the "Licensee"). '
+        "The Licensee shall pay Vanterra. Ms. Okonkwo shall notify Vanterra's counsel."
+    )
+    result = pseudonymize_text("names", text)
+    assert not re.search("(?i)vanterra|margaret|okonkwo", result)
+    expected = (
+        r'This Agreement is between (\w+), INC. \("(\w+)"\) and \w+ (\w+) \(the "Licensee"\). '
+        r"The Licensee shall pay \2. Ms. \3 shall notify \2's counsel."
+    )
+    assert re.fullmatch(expected, result), result
