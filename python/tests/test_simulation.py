@@ -23,6 +23,8 @@ from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.options import ATTACK_NAMES, SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses, create_members
 from sparsemerge.simulation.report import check_initial_loss, read_baselines
+from sparsemerge.simulation.runner import create_model
+from sparsemerge.simulation.sampling import select_batch_rows
 
 
 def start_simulator(base_directory, data_path, *flags):
@@ -45,7 +47,7 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     flags = ["--members=10", "--rounds=6", "--hostile=0.1", "--attack=empty", "--baseline=dense"]
-    flags += ["--baseline=dense-whitened", "--evaluation-tokens=4096"]
+    flags += ["--baseline=dense-whitened", "--baseline=centralized", "--evaluation-tokens=4096"]
     processes = [
         start_simulator(base_directory, contracts_directory, *flags, *machine_flags)
         for machine_flags in (
@@ -79,6 +81,8 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
     assert one_machine["dense"]["loss"] == pytest.approx(report["dense_loss"], abs=1e-3)
     assert one_machine["dense_whitened"]["loss"] == pytest.approx(report["dense_whitened_loss"], abs=1e-3)
     assert report["dense_whitened_loss"] < report["initial_loss"] - 0.05
+    assert report["centralized"]["token_count"] == pytest.approx(report["sparse"]["token_count"], abs=8 * 64)
+    assert report["centralized_loss"] < report["initial_loss"] - 0.05
     with pytest.raises(SparsemergeError, match="has members 10, but this run has 20"):
         read_baselines(baseline_path, SimulationOptions(members=20, **options))
     check_initial_loss(baseline_path, report["initial_loss"])
@@ -108,6 +112,35 @@ def test_arms_on_the_clock_use_their_duration(base_directory, contracts_director
     used_seconds = 2 * np.mean(report["sparse"]["step_counts"]) + sum(charges[1:])
     assert used_seconds == pytest.approx(training_seconds, abs=8)
     assert max(report["final_loss"], baseline_arm["loss"]) < report["initial_loss"] - 0.05
+
+
+def test_centralized_baseline_equals_stock_adamw(base_directory, contracts_directory):
+    flags = ["--baseline=centralized", "--baseline-only", "--baseline-tokens=3200", "--baseline-batch-size=5"]
+    flags += ["--baseline-warmup-rounds=0", "--baseline-anneal-fraction=0", "--baseline-learning-rate=0.002"]
+    process = start_simulator(base_directory, contracts_directory, *flags, "--evaluation-tokens=1024")
+
+    options = SimulationOptions(contracts_directory, base_model=str(base_directory), rank=8, evaluation_tokens=1024)
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    dataset = load_cached_dataset(options, tokenizer)
+    model = create_model(options, dataset, tokenizer)
+    optimizer = torch.optim.AdamW(model.parameters(), 0.002, (0.9, 0.99), weight_decay=0)
+    for step in range(10):
+        tokens = torch.from_numpy(dataset.train.tokens[select_batch_rows(range(len(dataset.train)), 0, step, 5)]).long()
+        optimizer.zero_grad()
+        model(tokens, labels=tokens).loss.backward()
+        optimizer.step()
+    tokens = torch.from_numpy(dataset.test.tokens).long()
+
+    report = json.loads(read_output(process))
+    assert report["centralized_loss"] == pytest.approx(model(tokens, labels=tokens).loss.item(), abs=1e-3)
+    assert report["centralized_loss"] < report["initial_loss"] - 0.05
+
+
+def test_each_pass_draws_every_row_once():
+    rows = range(100, 121)
+    drawn = np.concatenate([select_batch_rows(rows, 1, batch_index, 6) for batch_index in range(7)]).tolist()
+    assert sorted(drawn[:21]) == list(rows) != drawn[:21]
+    assert drawn[21:] == drawn[:21]
 
 
 def test_classification_learns_the_labels(base_directory, tmp_path):

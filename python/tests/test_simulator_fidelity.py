@@ -5,7 +5,6 @@ import json
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 import torch
 from consortium import TIMEOUT_SECONDS
@@ -18,6 +17,7 @@ from sparsemerge.simulation.initial_version import create_adapter_directory
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import create_members
 from sparsemerge.simulation.runner import create_model
+from sparsemerge.simulation.sampling import select_batch_rows
 from sparsemerge.training import rounds
 from sparsemerge.training.examples import Example
 from sparsemerge.training.language_model import ModelOptions, load_trainer
@@ -68,10 +68,10 @@ def run_trainer(member_directory, options, simulated_member, tokens, step_counts
         model_options = ModelOptions(device="cpu", precision="float32")
         trainer, tokenizer = load_trainer(member.get_adapter_config(), member.get_trainer_settings(), model_options)
         for current_round in member.iterate_rounds(trainer.model, tokenizer):
-            generator = np.random.default_rng([options.seed, simulated_member.index, current_round.number])
             for _ in current_round.iterate_steps():
+                batch_index = round(clock.seconds / STEP_SECONDS)
+                rows = select_batch_rows(simulated_member.rows, options.seed, batch_index, options.batch_size)
                 clock.seconds += STEP_SECONDS
-                rows = generator.integers(simulated_member.rows.start, simulated_member.rows.stop, options.batch_size)
                 trainer.run_step([Example(row, row) for row in tokens[rows].tolist()], current_round.learning_rate)
             current_round.epoch_count = clock.seconds / STEP_SECONDS * options.batch_size / len(simulated_member.rows)
 

@@ -9,7 +9,7 @@ from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.simulation.clock import BaselineSchedule
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.local_training import TrainingJob
-from sparsemerge.simulation.options import SimulationOptions
+from sparsemerge.simulation.options import WHITENED_NAMES, SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
 
@@ -36,7 +36,7 @@ class BaselineSettings:
     # Off, because 0.3 gained at most 0.001 and 1 diverged. Try it in a new search (journal/diloco-on-the-clock.md).
     eager_factor: float = 0.0
 
-    def compute_server_step(self, round_number: int, round_count: int) -> float:
+    def compute_server_step(self, round_number: float, round_count: int) -> float:
         """Returns `server_step` after warm-up and annealing."""
         remaining_fraction = 1 - (round_number - 1) / round_count
         anneal = min(1.0, remaining_fraction / self.anneal_fraction) if self.anneal_fraction else 1.0
@@ -49,6 +49,8 @@ DEFAULT_SETTINGS = {
     "dense": BaselineSettings(0.011, server_step=2.0, momentum=0.0, anneal_fraction=0.2, warmup_rounds=4),
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
     "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, 0.2, 1, 0.1, *ROUND_ADAM_BETAS),
+    "centralized": BaselineSettings(0.003, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
+    "centralized-whitened": BaselineSettings(0.001, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
 }
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
 SMALL_MEMBER_COUNT = 64
@@ -59,7 +61,7 @@ CLASSIFICATION_LEARNING_RATE = 0.001
 def get_baseline_settings(name: str, options: SimulationOptions) -> BaselineSettings:
     """Returns the baseline's defaults with the --baseline-* overrides."""
     defaults = DEFAULT_SETTINGS["diloco" if name.startswith("diloco") else name]
-    if options.task == "classification" and name != "dense-whitened":
+    if options.task == "classification" and name not in WHITENED_NAMES:
         defaults = dataclasses.replace(defaults, learning_rate=CLASSIFICATION_LEARNING_RATE, anneal_fraction=0.4)
     elif name == "dense" and options.members < SMALL_MEMBER_COUNT:
         defaults = SMALL_DENSE_SETTINGS

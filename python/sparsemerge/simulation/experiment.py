@@ -46,26 +46,36 @@ class Experiment:
         return self.machines.sum_tensor(torch.from_numpy(losses)).numpy()
 
     def evaluate_test_split(self, adapter_path: Path) -> dict[str, float]:
-        """Returns the test loss, overall and on the own contracts of the slowest and of the smallest members."""
+        """Returns the test loss, overall and on the own contracts of the slowest and of the smallest members.
+
+        The smallest members' loss on their training examples shows how much of those the adapter has memorized.
+        """
         losses = self.evaluate_examples(adapter_path, self.dataset.test)
         honest = [member for member in self.members if not member.is_hostile]
         member_losses = compute_member_losses(honest, self.dataset.train, self.dataset.test, losses)
         quarter = max(1, len(honest) // 4)
         slowest = np.argsort([member.speed for member in honest])[:quarter]
         smallest = np.argsort([member.contract_count for member in honest])[:quarter]
+        row_count = max(1, len(self.dataset.test) // quarter)
+        own_rows = [np.linspace(honest[index].rows[0], honest[index].rows[-1], row_count) for index in smallest]
+        own_examples = self.dataset.train.select_rows(np.concatenate(own_rows).astype(int))
         return {
             "loss": float(losses.mean()),
             "slowest_quarter_loss": float(member_losses[slowest].mean()),
             "smallest_quarter_loss": float(member_losses[smallest].mean()),
+            "smallest_quarter_training_loss": float(self.evaluate_examples(adapter_path, own_examples).mean()),
         }
 
 
 class LearningCurve:
-    """One point per round of one arm. Its `seconds` exclude the evaluations."""
+    """One point per round of one arm. Its `seconds` exclude the evaluations. `batch_size` replaces --batch-size."""
 
-    def __init__(self, experiment: Experiment, arm_name: str, round_count: int | None) -> None:
+    def __init__(
+        self, experiment: Experiment, arm_name: str, round_count: int | None, batch_size: int | None = None
+    ) -> None:
         self.experiment = experiment
         self.arm_name = arm_name
+        self._batch_size = batch_size or experiment.options.batch_size
         self._progress_bar = tqdm(desc=arm_name, total=round_count, unit="round", disable=None)
         self.points: list[dict[str, Any]] = []
         self._elapsed_seconds = 0.0
@@ -96,6 +106,6 @@ class LearningCurve:
         return {
             **self.experiment.evaluate_test_split(final_path),
             "validation_loss": self.points[-1]["validation_loss"],
-            "token_count": step_count * options.batch_size * options.sequence_length,
+            "token_count": step_count * self._batch_size * options.sequence_length,
             "curve": self.points,
         }

@@ -16,6 +16,7 @@ from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, Optimi
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
+from sparsemerge.simulation.sampling import select_batch_rows
 from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.singular_values import shrink_singular_values
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
@@ -133,7 +134,7 @@ class LocalTraining:
                 job.controller.sizes = job.sizes
         for step_count in range(1, jobs[0].schedule.step_count + 1):
             count = sum(step_count <= job.schedule.step_count for job in jobs)
-            self._run_step(jobs[:count], adapters[:count], states[:count], generators[:count])
+            self._run_step(jobs[:count], adapters[:count], states[:count], generators[:count], step_count - 1)
             for job, member_weights in zip(jobs[:count], weights, strict=False):
                 self._finish_step(job, member_weights, step_count)
 
@@ -154,13 +155,15 @@ class LocalTraining:
         adapters: torch.Tensor,
         states: list[OptimizerState],
         generators: list[np.random.Generator],
+        step_index: int,
     ) -> None:
         rows = []
         for job, adapter, generator in zip(jobs, adapters, generators, strict=True):
             if job.privacy:  # Privacy is a setting of the run, so either all jobs have it or none.
                 job.privacy.run_step(self.trainer, adapter, self.train, generator, job.controller.learning_rate)
             else:
-                rows.append(generator.integers(job.member.rows.start, job.member.rows.stop, self.options.batch_size))
+                batch_index = job.controller.previous_step_count + step_index
+                rows.append(select_batch_rows(job.member.rows, self.options.seed, batch_index, self.options.batch_size))
                 job.controller.add_tokens(self.options.batch_size * self.options.sequence_length)
         if rows:
             batch = Batch.from_examples(self.train.select_rows(np.concatenate(rows)))

@@ -7,6 +7,7 @@ from sparsemerge.simulation.dataset import Dataset, Examples
 from sparsemerge.simulation.member_batching import Batch, BatchedTrainer, OptimizerState
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember, compute_held_out_weights
+from sparsemerge.simulation.sampling import select_batch_rows
 from sparsemerge.training.adaptation import STANDALONE_ADAM_BETAS, adapt_version, count_adaptation_steps, train_alone
 
 MODEL_NAMES = ("base", "alone", "consortium", "adapted")
@@ -34,9 +35,8 @@ class MemberLearner:
     def train_adapter(self, start: torch.Tensor, learning_rates: list[float]) -> torch.Tensor:
         adapter = start.clone()
         state = OptimizerState.from_vector(start.new_zeros(2 * len(start) + 1), STANDALONE_ADAM_BETAS)
-        generator = np.random.default_rng([self.options.seed, self.member.index, self.options.rounds + 1])
-        for learning_rate in learning_rates:
-            rows = generator.integers(self.member.rows.start, self.member.rows.stop, self.options.batch_size)
+        for batch_index, learning_rate in enumerate(learning_rates):
+            rows = select_batch_rows(self.member.rows, self.options.seed + 1, batch_index, self.options.batch_size)
             batch = Batch.from_examples(self.dataset.train.select_rows(rows))
             self.trainer.run_step(adapter[None], [state], batch, [learning_rate])
         return adapter

@@ -7,7 +7,10 @@ from typing import Any
 from sparsemerge.errors import SparsemergeError
 
 ATTACK_NAMES = ("flip", "bounded-flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate")
-BASELINE_NAMES = ("dense", "diloco", "diloco-2bit", "diloco-overlap", "dense-whitened")
+CENTRALIZED_NAMES = ("centralized", "centralized-whitened")
+BASELINE_NAMES = ("dense", "diloco", "diloco-2bit", "diloco-overlap", "dense-whitened", *CENTRALIZED_NAMES)
+# These train in the run's coordinates, and the others on a plain adapter.
+WHITENED_NAMES = ("dense-whitened", "centralized-whitened")
 TASK_TYPES = {"language-modeling": "CAUSAL_LM", "classification": "SEQ_CLS"}
 
 
@@ -78,6 +81,10 @@ class SimulationOptions:
     baseline_eager_factor: float | None = define_option(
         None, "overrides the multiple of the last average that stands in for the one in transfer", 0, type=float
     )
+    baseline_batch_size: int = define_option(16, "sequences per step of a centralized baseline", 1)
+    baseline_tokens: int | None = define_option(
+        None, "tokens of a centralized baseline (default: those of the run, or of dense averaging)", 1, type=int
+    )
     baseline_equal_weights: bool = define_option(False, "baselines weigh all members equally", action="store_true")
     baseline_report: Path | None = define_option(None, "take the baselines from this earlier report", type=Path)
 
@@ -105,8 +112,9 @@ class SimulationOptions:
             raise SparsemergeError("--baseline-only needs --baseline, such as --baseline dense")
         if self.baseline_only and "alone" in (self.baseline or []):
             raise SparsemergeError("--baseline alone adapts the cluster's final version, so omit --baseline-only")
-        if self.no_calibration and "dense-whitened" in (self.baseline or []):
-            raise SparsemergeError("--baseline dense-whitened needs a coordinate map, so omit --no-calibration")
+        for name in self.baseline or []:
+            if self.no_calibration and name in WHITENED_NAMES:
+                raise SparsemergeError(f"--baseline {name} needs a coordinate map, so omit --no-calibration")
         if not self.machine_index < self.machine_count <= self.members:
             raise SparsemergeError(
                 f"expected --machine-index ({self.machine_index}) < --machine-count ({self.machine_count}) "

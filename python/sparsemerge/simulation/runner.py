@@ -17,12 +17,19 @@ from sparsemerge.agent.tensor_files import write_tensor
 from sparsemerge.simulation.alone import compare_with_training_alone
 from sparsemerge.simulation.baselines import run_baseline
 from sparsemerge.simulation.canaries import Canaries, CanaryAudit
+from sparsemerge.simulation.centralized import run_centralized_baseline
 from sparsemerge.simulation.dataset import Dataset
 from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.experiment import Experiment
 from sparsemerge.simulation.initial_version import broadcast_directory, create_adapter_directory
 from sparsemerge.simulation.machines import MachineGroup
-from sparsemerge.simulation.options import BASELINE_NAMES, TASK_TYPES, SimulationOptions
+from sparsemerge.simulation.options import (
+    BASELINE_NAMES,
+    CENTRALIZED_NAMES,
+    TASK_TYPES,
+    WHITENED_NAMES,
+    SimulationOptions,
+)
 from sparsemerge.simulation.population import create_members
 from sparsemerge.simulation.report import check_initial_loss, create_report, get_report_key, read_baselines
 from sparsemerge.simulation.shared_model import choose_shared_dtype, prepare_shared_model
@@ -55,7 +62,7 @@ def run_simulation(options: SimulationOptions) -> dict[str, Any] | None:
     local_members = sorted(members, key=lambda member: member.speed)[options.machine_index :: options.machine_count]
     model = create_model(options, dataset, tokenizer)
     plain_values = AdapterLayout(model).get_values()
-    needs_adapter = not options.baseline_only or "dense-whitened" in (options.baseline or [])
+    needs_adapter = not options.baseline_only or any(name in WHITENED_NAMES for name in options.baseline or [])
 
     for parent_directory in (options.work_directory, options.output_directory):
         if parent_directory:
@@ -108,8 +115,11 @@ def _run_arms(
     plain_experiment = dataclasses.replace(experiment, initial_values=plain_values, workers=plain_workers)
     for name in BASELINE_NAMES:
         if name in (options.baseline or []):
-            baselines[get_report_key(name)] = run_baseline(
-                experiment if name == "dense-whitened" else plain_experiment, name
+            arm = experiment if name in WHITENED_NAMES else plain_experiment
+            baselines[get_report_key(name)] = (
+                run_centralized_baseline(arm, name, sparse["token_count"] if sparse else None)
+                if name in CENTRALIZED_NAMES
+                else run_baseline(arm, name)
             )
     report = create_report(experiment, initial, sparse, baselines)
     if audit and sparse:

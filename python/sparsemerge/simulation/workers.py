@@ -138,12 +138,11 @@ class WorkerPool:
 
     def evaluate_examples(self, adapter_path: Path, examples: Examples) -> np.ndarray:
         """Returns the loss of each example under the adapter in the given file."""
-        if len(examples) == 0:
-            return np.zeros(0)
-        part_count = min(len(examples), max(self.worker_count, math.ceil(len(examples) / self._sequences_per_pass)))
-        parts = [examples.select_rows(rows) for rows in np.array_split(np.arange(len(examples)), part_count)]
-        futures = [self._submit_call(_evaluate_examples, adapter_path, part) for part in parts]
-        return np.concatenate([future.result() for future in futures])
+        return np.concatenate([np.zeros(0), *self._map_over_parts(_evaluate_examples, adapter_path, examples)])
+
+    def compute_gradient_sums(self, adapter_path: Path, examples: Examples) -> list[torch.Tensor]:
+        """Divides the examples into parts, and returns the gradient of each part's summed loss."""
+        return list(map(torch.from_numpy, self._map_over_parts(_compute_gradient_sum, adapter_path, examples)))
 
     def map_with_trainer(self, function: Callable[[BatchedTrainer, Any], Any], items: list) -> list:
         """Returns `function(trainer, item)` for each item, computed by the workers."""
@@ -158,6 +157,16 @@ class WorkerPool:
         submit_member = functools.partial(self._submit_call, _compare_models, initial_path, final_path)
         futures = {member: submit_member(member, step_counts[member]) for member in members}
         return [(member, futures[member].result()) for member in tqdm(members, "alone", unit="member", disable=None)]
+
+    def _map_over_parts(
+        self, function: Callable[[Path, Examples], np.ndarray], adapter_path: Path, examples: Examples
+    ) -> list[np.ndarray]:
+        if len(examples) == 0:
+            return []
+        part_count = min(len(examples), max(self.worker_count, math.ceil(len(examples) / self._sequences_per_pass)))
+        parts = [examples.select_rows(rows) for rows in np.array_split(np.arange(len(examples)), part_count)]
+        futures = [self._submit_call(function, adapter_path, part) for part in parts]
+        return [future.result() for future in futures]
 
     def _submit_call(self, function: Callable[..., Any], *arguments: Any) -> Future[Any]:
         return self._executor.submit(_call_in_coordinates, self._uses_map, function, *arguments)
@@ -206,6 +215,12 @@ def _compare_models(initial_path: Path, final_path: Path, member: SimulatedMembe
     initial, final = map(_state.trainer.read_adapter, (initial_path, final_path))
     learner = MemberLearner(_state.trainer, _state.dataset, _state.options, member)
     return learner.compare_models(initial, final, step_count)
+
+
+def _compute_gradient_sum(adapter_path: Path, examples: Examples) -> np.ndarray:
+    trainer = _state.trainer
+    gradients = trainer.compute_gradients(trainer.read_adapter(adapter_path)[None], Batch.from_examples(examples))
+    return len(examples) * gradients[0].cpu().numpy()
 
 
 def _evaluate_examples(adapter_path: Path, examples: Examples) -> np.ndarray:
