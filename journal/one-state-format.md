@@ -1,0 +1,20 @@
+# Converting the replicated state once
+
+**Problem.** Each release had to replay the logs of all earlier ones to the same state, so the live rules tested the state's format
+in 78 places. Replacing the result's tally or the suspensions would have added a sixth set of rules beside five that could not be deleted.
+
+| Option | Outcome |
+| --- | --- |
+| More `HasFormat` branches | Rounds continue during a rolling upgrade, but no rule can ever be removed |
+| Replay old entries with the new rules | Replicas have snapshots at different indices, so they would reach different states |
+| Require a snapshot at the end of the log before the upgrade | A crashed coordinator's directory would not open |
+| **A frozen copy of the rules, and one conversion at the first command of format 6** | Chosen |
+
+**Cost.** Package `legacy` has about 4,000 lines, most of which began as a copy. The stored logs of all five releases replay through it to the
+digests that those releases recorded. An upgraded coordinator serves nobody while another runs an earlier release, so rounds pause for the
+restarts of an upgrade.
+
+**A failure on the way.** `cluster wait` asked every coordinator for a view, so it hung after the first restart of an upgrade. It now
+accepts a coordinator that has a quorum and reports `awaits_upgrade`.
+
+The upgrade needs only a majority to answer. A coordinator that returns with the earlier release stops at the first new entry, and says why.
