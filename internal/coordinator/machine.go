@@ -66,7 +66,7 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 		m.addRevocations(m.state.Revocations)
 	}
 	m.observeChange(command.ChangeMember != nil || command.Invite != nil || command.Withdraw != nil || command.UpdateRun != nil || command.RevokeCertificates != nil ||
-		(command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0) || (command.Screen != nil && len(command.Screen.Suspensions) > 0))
+		(command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0))
 	m.mutex.Unlock()
 	if command.Save != nil {
 		sendSignal(m.admissions)

@@ -36,7 +36,7 @@ func (c *coordinator) addNextRound(command *round.Publish) (sinceClose time.Dura
 			return // Another leader has published the version.
 		}
 		command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
-		command.CoarseRoundCount, command.ExemptMembers = policy.PlanCorrection(run)
+		command.Correction = policy.PlanCorrection(run)
 		command.Opening = planOpening(state, run.PreviewVersion(command), sinceClose)
 	})
 	return sinceClose

@@ -33,14 +33,11 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
 		parameterCount = run.ParameterCount
 		for _, member := range state.Members {
-			if run.AdmitsMember(member) {
+			if run.AdmitsMember(member) && !command.State.IsWeightLimited(member.ID) {
 				memberCount++
 			}
 		}
 		for _, saved := range run.Retained.Payloads[command.Version] {
-			if state.GetMember(saved.Member).State == protocol.MemberSuspended {
-				continue // The update precedes the suspension, so it must not count as a repeated attack.
-			}
 			updates = append(updates, screening.Update{
 				Member: saved.Member, SavedCount: run.Participants[saved.Member].SavedCount,
 				ReadPayload: func() ([]byte, error) { return s.readPayload(ctx, saved.Update) },
@@ -59,12 +56,17 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		s.scorer = screening.NewScorer(partitioning, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
 	s.scoredRun, s.scoredVersion = command.Run, command.Version
-	scores, err := s.scorer.ScoreRound(updates, memberCount)
+	scores, err := s.scorer.ScoreRound(command.State, updates, memberCount)
 	if err != nil {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
-	command.State, command.Suspensions = screening.AccumulateEvidence(command.State, scores)
-	command.SuspensionEnd = command.Version + screening.SuspensionLength
+	previous := command.State
+	command.State, command.Reasons = screening.AccumulateEvidence(previous, scores), map[uint32]string{}
+	for _, score := range scores {
+		if command.State.IsWeightLimited(score.Member) && !previous.IsWeightLimited(score.Member) {
+			command.Reasons[score.Member] = score.FormatReason()
+		}
+	}
 	_, err = s.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

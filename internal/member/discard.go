@@ -117,24 +117,3 @@ func (a *agent) applyRestrictions() error {
 	}
 	return durable.SyncDirectory(a.directory)
 }
-
-// isSuspensionDiscardDue reports whether a suspension by screening has ended since the last discard for that reason. An
-// earlier discard would miss the delta of a round that still needed the suspended member for its quorum.
-func (r *runState) isSuspensionDiscardDue(view *timedView) bool {
-	return view.Member.LastSuspensionRound > r.LastSuspensionRound && view.Member.State != protocol.MemberSuspended
-}
-
-// discardAfterSuspension drops a residual that would suspend the member again although its new deltas are honest.
-// The caller commits run, which has no outbox, with a new task, so no later delta has a start point with that residual.
-func (a *agent) discardAfterSuspension(run *runState, view *timedView) []LedgerRecord {
-	if !run.isSuspensionDiscardDue(view) {
-		return nil
-	}
-	if run.LastSuspensionRound = view.Member.LastSuspensionRound; run.Residual == nil {
-		return nil
-	}
-	run.Residual, run.Update = nil, nil
-	reason := fmt.Sprintf("screening suspended the member after round %d", run.LastSuspensionRound)
-	a.logger.Warn("the residual is discarded; saved updates are not affected", "reason", reason)
-	return []LedgerRecord{{Event: EventDiscarded, Run: run.ID, Round: run.LastSuspensionRound, Reason: reason}}
-}

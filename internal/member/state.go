@@ -66,8 +66,6 @@ type runState struct {
 	IsDecayDue bool `json:"is_decay_due"`
 	// DeltaProgress is the run's progress in the round of the last delta.
 	DeltaProgress float64 `json:"delta_progress,omitzero"`
-	// LastSuspensionRound is that of the view for which the residual was last discarded.
-	LastSuspensionRound uint32 `json:"last_suspension_round,omitzero"`
 
 	SavedCount     int                 `json:"saved_count"`
 	MissedCount    int                 `json:"missed_count"`

@@ -180,8 +180,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 	next := *a.state.Load()
 	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
 		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight, IssueTime: time.Now()}
-		records := a.discardAfterSuspension(&next.Run, view)
-		if err := a.commitState("task", next, records...); err != nil {
+		if err := a.commitState("task", next); err != nil {
 			return err
 		}
 	}

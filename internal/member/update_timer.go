@@ -17,7 +17,7 @@ const maximumUpdateLag = schedule.MaximumVersionLag + 1
 func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	run := &current.Run
 	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) ||
-		!a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() || run.isSuspensionDiscardDue(view) {
+		!a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() {
 		return false
 	}
 	missedCount := view.Version - run.LastSavedRound

@@ -3,7 +3,6 @@ package operator_test
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -83,43 +82,6 @@ func (c *consortium) trainWithCommonDirection(firms []*firm, flipper *firm) prot
 		}
 		c.submitValues(firms[index], task, values)
 	})
-}
-
-// Inclusion holds even for a member that screening suspends: it is saved once in any 10 rounds.
-func TestScreeningSuspendsASignFlipperTemporarily(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(6)
-	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100")
-	getFlipper := func() protocol.MemberStatus { return c.getReport().Members[0] }
-
-	run := c.getRun()
-	for run.Round == nil || run.Round.Descriptor.RosterCount == len(firms) {
-		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
-		run = c.trainWithCommonDirection(firms, firms[0])
-	}
-	suspended := getFlipper()
-	require.Equal(t, protocol.MemberSuspended, suspended.State)
-	require.Contains(t, c.runCommand("member", "list"), "opposed")
-	output, _ := c.expectExit(5, "status", "--strict")
-	require.Contains(t, output, `screening has suspended "firm-0" until`)
-	t.Run("status page", func(t *testing.T) {
-		page := openMemberDetail(t, c.startDashboard(), suspended.ID)
-		page.WaitForText("dialog", suspended.StateReason)
-		page.WaitForText("#warnings", `"firm-0"`)
-	})
-
-	for run.Round.Descriptor.RosterCount < len(firms) {
-		require.Less(t, run.Version+1, suspended.LastSavedRound+10, "the suspension has not ended")
-		run = c.trainWithCommonDirection(firms[1:], nil)
-	}
-	for range 3 {
-		c.trainWithCommonDirection(firms, nil)
-	}
-	require.Regexp(t, `^s+-+sss$`, getFlipper().RecentRounds)
-	require.Equal(t, 1, strings.Count(c.runCommand("audit"), protocol.EventSuspensionEnded))
-	c.runCommand("status", "--strict")
 }
 
 func TestEmptyRoundIsAWarningUnlessTheRunWasStopped(t *testing.T) {

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -38,7 +39,6 @@ func checkWeightLimit(t *testing.T, repeatedDelta []float32, assignments ...stri
 		return float64(members[0].Weight) / float64(members[1].Weight)
 	}
 
-	// The other members have no common direction, or the repetition would suspend its member at once.
 	for version := uint32(0); version == 0 || getWeightRatio() == 1; version++ {
 		require.Less(t, int(version), 10, "the member that repeats its updates still has its full weight")
 		c.completeScreenedRound(firms, func(index int, task *member.Task) {
@@ -49,7 +49,7 @@ func checkWeightLimit(t *testing.T, repeatedDelta []float32, assignments ...stri
 			c.submitValues(firms[index], task, values)
 		})
 	}
-	require.InEpsilon(t, 0.1, getWeightRatio(), 0.01)
+	require.Less(t, getWeightRatio(), 0.1)
 	require.Contains(t, c.runCommand("member", "list"), "weight limited by screening")
 	require.Contains(t, c.runCommand("audit"), protocol.EventWeightLimited)
 
@@ -61,53 +61,43 @@ func checkWeightLimit(t *testing.T, repeatedDelta []float32, assignments ...stri
 	c.runCommand("status", "--strict")
 }
 
-func TestScreeningSuspendsASignFlipperAmongFourMembers(t *testing.T) {
+// Invariants 7 and 9 hold for a member that screening limits, whether or not it is honest.
+func TestLimitedSignFlipperIsSavedInEachRoundAndKeepsItsResidual(t *testing.T) {
 	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(4)
-	c.writeAdapter("initial")
-	c.createRun("initial", "screening=true", "rounds=100")
+	for _, memberCount := range []int{4, 6} {
+		t.Run(fmt.Sprintf("%d members", memberCount), func(t *testing.T) {
+			t.Parallel()
+			c := startConsortium(t, 0)
+			firms := c.inviteFirms(memberCount)
+			c.writeAdapter("initial")
+			run := c.createRun("initial", "screening=true", "rounds=100")
+			getFlipper := func() protocol.MemberStatus { return c.getReport().Members[0] }
 
-	for run := c.getRun(); run.Round == nil || run.Round.Descriptor.RosterCount == len(firms); {
-		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
-		run = c.trainWithCommonDirection(firms, firms[0])
-	}
-	for index, status := range c.getReport().Members {
-		require.Equal(t, index == 0, status.State == protocol.MemberSuspended, status.Name)
-	}
-}
-
-func TestSuspendedMemberDiscardsItsResidualAndIsNotSuspendedAgain(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(6)
-	c.writeAdapter("initial")
-	run := c.createRun("initial", "screening=true", "rounds=100")
-
-	for run.Round == nil || run.Round.Descriptor.RosterCount == len(firms) {
-		require.Less(t, int(run.Version), 10, "the sign flipper is still in the roster")
-		run = c.completeScreenedRound(firms, func(index int, task *member.Task) {
-			values := generateValues(uint64(task.Round)<<8+uint64(index), parameterCount)
-			for position, common := range generateValues(1, parameterCount) {
-				if values[position] += common / 2; index == 0 {
-					values[position] *= -100
-				}
+			for !getFlipper().WeightLimited {
+				require.Less(t, int(run.Version), 10, "the sign flipper still has its full weight")
+				run = c.trainWithCommonDirection(firms, firms[0])
 			}
-			c.submitValues(firms[index], task, values)
+			run = c.trainWithCommonDirection(firms, firms[0])
+			for index, status := range c.getReport().Members {
+				require.Equal(t, protocol.MemberActive, status.State, status.Name)
+				require.Equal(t, index == 0, status.WeightLimited, status.Name)
+			}
+			require.Contains(t, c.runCommand("audit", "--member", "firm-0"), "opposed")
+			output, _ := c.expectExit(5, "status", "--strict")
+			require.Contains(t, output, `screening has limited the weight of "firm-0"`)
+
+			for getFlipper().WeightLimited {
+				require.Less(t, int(run.Version), 90, "the weight is still limited")
+				run = c.trainWithCommonDirection(firms, nil)
+			}
+			t.Logf("the limit ended at version %d", run.Version)
+			require.Regexp(t, `^s+$`, getFlipper().RecentRounds)
+			c.runCommand("status", "--strict")
+			for index, trained := range firms {
+				ledger, err := member.ReadLedger(trained.directory)
+				require.NoError(t, err)
+				require.False(t, slices.ContainsFunc(ledger.Records, func(record member.LedgerRecord) bool { return record.Event == member.EventDiscarded }), "member %d", index)
+			}
 		})
-	}
-	for run.Round.Descriptor.RosterCount < len(firms) {
-		require.Less(t, int(run.Version), 20, "the suspension has not ended")
-		run = c.trainWithCommonDirection(firms[1:], nil)
-	}
-	for range 3 {
-		run = c.trainWithCommonDirection(firms, nil)
-		require.Equal(t, 1, c.getReport().Members[0].SuspensionCount, "suspensions at version %d", run.Version)
-	}
-	for index, trained := range firms {
-		ledger, err := member.ReadLedger(trained.directory)
-		require.NoError(t, err)
-		discards := slices.DeleteFunc(ledger.Records, func(record member.LedgerRecord) bool { return record.Event != member.EventDiscarded })
-		require.Len(t, discards, max(0, 1-index), "discards of member %d", index)
 	}
 }

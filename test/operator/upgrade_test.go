@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
@@ -87,7 +86,7 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 			trainRound()
 		}
 	}
-	for range screening.SuspensionLength + 1 {
+	for range 2 {
 		if run.LastPublication.SavedCount < len(firms) || run.Round.Descriptor.RosterCount < len(firms) {
 			trainRound()
 		}

@@ -47,7 +47,7 @@ func TestPageShowsARunOf400Members(t *testing.T) {
 	require.Equal(t, "norm bound59", p.ListTexts("#refusals .meter")[0])
 	p.WaitForText("#refusals", "Firm 121 (62)")
 	require.Len(t, p.ListTexts(".alert"), 1)
-	p.WaitForText(".alert", `screening has suspended "Firm 078"`)
+	p.WaitForText(".alert", `suspended until reinstated: "Firm 078"`)
 
 	require.Len(t, p.ListTexts(nameCells), 400)
 	require.Equal(t, []string{"Firm 121", "Firm 041", "Firm 214"}, p.ListTexts(nameCells)[:3], "the least included members come first")
@@ -127,7 +127,7 @@ func TestWithdrawnMemberAndNotesAreReadableAtEveryWidth(t *testing.T) {
 	status.Members[77].Name = "O`Neil \"Law\" `sparsemerge run stop` \\ Co"
 	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
 	p.WaitForText(".alert", status.Members[77].Name)
-	require.Equal(t, []string{"sparsemerge member list", "sparsemerge member suspend NAME"}, p.ListTexts(".alert code"))
+	require.Equal(t, []string{"sparsemerge member reinstate NAME", "sparsemerge member revoke NAME"}, p.ListTexts(".alert code"))
 	for _, width := range []int64{768, 1001, 1024, 1301} {
 		require.NoError(t, chromedp.Do(p.Context, chromedp.EmulateViewport(width, 768)))
 		p.SaveScreenshot(fmt.Sprint("width-", width))

@@ -47,7 +47,7 @@ func (c *fakeCluster) setStatus(status protocol.Status, hasQuorum bool) {
 }
 
 const (
-	suspensionReason = "several updates opposed those of most other members; the last had a sign agreement of -6.1 standard errors, and the round's median was 5.4"
+	suspensionReason = "the operator found that several of its updates opposed those of most other members, and waits for the firm's explanation"
 	refusalMessage   = "the update's norm is 3.1, above the bound of 0.8"
 )
 
@@ -81,8 +81,8 @@ func generateStatus() protocol.Status {
 		case 40, 213:
 			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak, member.LastContactSeconds = 9, 16, 21, new(2400.0)
 		case 77:
-			member.State, member.StateReason, member.SuspensionEnd = protocol.MemberSuspended, suspensionReason, version+4
-			member.SavedCount, member.EligibleCount, member.LastSavedRound, member.SuspensionCount = 15, 35, version-3, 1
+			member.State, member.StateReason = protocol.MemberSuspended, suspensionReason
+			member.SavedCount, member.EligibleCount, member.LastSavedRound = 15, 35, version-3
 		case 120:
 			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak = 6, 11, 26
 			member.RecentRounds = strings.Repeat("sm", 6) + strings.Repeat("m", version-12)

@@ -26,7 +26,7 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 		"warning invitation_expired":        func(s *protocol.Status) { s.Members[0].InvitationExpiry = now.Add(-time.Second) },
 		"warning aggregator_missing":        func(s *protocol.Status) { s.Aggregators = nil },
 		"warning member_suspended":          func(s *protocol.Status) { s.Members[0].State = protocol.MemberSuspended },
-		"warning member_screened":           func(s *protocol.Status) { s.Members[0].State, s.Members[0].SuspensionEnd = protocol.MemberSuspended, 9 },
+		"warning member_screened":           func(s *protocol.Status) { s.Members[0].WeightLimited, s.Members[0].Weight = true, 10 },
 		"warning empty_rounds":              func(s *protocol.Status) { s.Runs[0].LastPublication = &protocol.Publication{} },
 		"warning loss_regression":           func(s *protocol.Status) { s.Runs[0].LossRegression = &protocol.LossRegression{} },
 		"critical loss_regression": func(s *protocol.Status) {

@@ -88,11 +88,6 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	if member.StateLossCount > 0 {
 		notes = append(notes, fmt.Sprintf("reported a lost disk (%d)", member.StateLossCount))
 	}
-	if member.SuspensionEnd > 0 {
-		notes = append(notes, fmt.Sprintf("suspended until version %d or the next run", member.SuspensionEnd))
-	} else if member.SuspensionCount > 0 {
-		notes = append(notes, fmt.Sprintf("was suspended by screening (%d)", member.SuspensionCount))
-	}
 	if member.WeightLimited && member.State == protocol.MemberActive {
 		notes = append(notes, "weight limited by screening until its updates agree with the others'")
 	}
@@ -109,14 +104,15 @@ func (r *Report) checkMembers() {
 		switch {
 		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):
 			expired = append(expired, member.Name)
-		case member.SuspensionEnd > 0:
-			screened = append(screened, member.Name)
 		case member.State == protocol.MemberSuspended:
 			suspended = append(suspended, member.Name)
 		case isTooLate(member):
 			if late = append(late, member.Name); member.RequiredLinkMbit > 0 {
 				requiredLinks = append(requiredLinks, member.RequiredLinkMbit)
 			}
+		}
+		if member.WeightLimited && member.Weight > 0 {
+			screened = append(screened, member.Name)
 		}
 	}
 	if len(late) > 0 {
@@ -128,8 +124,8 @@ func (r *Report) checkMembers() {
 			"to include a slow member, %s with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold, remedy)
 	}
 	if len(screened) > 0 {
-		r.addWarning("member_screened", SeverityWarning, "screening has suspended %s until a later version; "+
-			"`sparsemerge member list` has the reasons, and `sparsemerge member suspend NAME` keeps a member out", formatNames(screened))
+		r.addWarning("member_screened", SeverityWarning, "screening has limited the weight of %s; `sparsemerge audit --member NAME` has the reason, "+
+			"`sparsemerge member reinstate NAME` ends the limit, and `sparsemerge member suspend NAME` keeps a member out", formatNames(screened))
 	}
 	if len(suspended) > 0 {
 		r.addWarning("member_suspended", SeverityWarning,

@@ -17,6 +17,7 @@ func (s *State) ConvertState() (*round.State, error) {
 		run.convertAdvisoryOrder()
 		run.convertResult()
 	}
+	s.convertScreening()
 	s.FormatVersion = round.FormatVersion
 	content, err := s.EncodeSnapshot()
 	if err != nil {

@@ -82,7 +82,7 @@ func (c *consortium) commitTick(elapsed time.Duration) {
 func (c *consortium) preparePublication(closeTime time.Duration) *round.Command {
 	require.True(c.t, c.run.Round.Closed)
 	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime)}
-	command.CoarseRoundCount, command.ExemptMembers = policy.PlanCorrection(c.run)
+	command.Correction = policy.PlanCorrection(c.run)
 	if len(c.run.Round.Saved) > 0 {
 		command.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(fmt.Append(nil, command.Round)), Size: deltaSize}
 	}
@@ -100,13 +100,11 @@ func (c *consortium) publishAtDeadline() {
 	c.state.ApplyCommand(c.preparePublication(c.run.GetDeadline()))
 }
 
-// limitWeights also suspends the members, unless suspensionEnd is 0.
-func (c *consortium) limitWeights(suspensionEnd uint32, members ...uint32) {
-	command := &round.Screen{Revision: c.run.Screening.Revision, State: screening.State{NoiseSums: map[uint32]float64{}}, SuspensionEnd: suspensionEnd}
+// limitWeights gives exactly members the least evidence that limits their weight, to a tenth.
+func (c *consortium) limitWeights(members ...uint32) {
+	command := &round.Screen{Revision: c.run.Screening.Revision, State: screening.State{EvidenceSums: map[uint32]float64{}}}
 	for _, member := range members {
-		if command.State.NoiseSums[member] = 11; suspensionEnd > 0 {
-			command.Suspensions = append(command.Suspensions, screening.Suspension{Member: member})
-		}
+		command.State.EvidenceSums[member] = 6.001
 	}
 	c.state.ApplyCommand(&round.Command{Screen: command})
 }

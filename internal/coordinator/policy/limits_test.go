@@ -33,7 +33,7 @@ func TestALimitedMinorityAloneLiftsNoLimitAndRefinesNoStep(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulatedRun(t, 1, 13)
 			s.setSenders(limited...)
-			s.limitWeights(0, limited...)
+			s.limitWeights(limited...)
 			s.markAbsent(absent...)
 			require.Equal(t, 4, s.openRound().Descriptor.MinimumUpdates)
 			for range 5 {
@@ -45,38 +45,49 @@ func TestALimitedMinorityAloneLiftsNoLimitAndRefinesNoStep(t *testing.T) {
 	}
 }
 
-func TestAnEmptyRoundLiftsOnlyTheLimitsOfItsSendersForOneRound(t *testing.T) {
-	s := newSimulatedRun(t, 1, 13)
-	s.setSenders(1, 7, 8, 9)
-	s.limitWeights(0, 1, 2, 3)
-	s.openRound()
-	require.False(t, s.runRound())
-	require.Equal(t, []uint32{2, 3}, s.listLimitedRoster())
-	s.setSenders()
-	require.False(t, s.runRound())
-	require.Equal(t, []uint32{1, 2, 3}, s.listLimitedRoster())
+// Members 1 to 3 are hostile, and each round needs one of them.
+func TestNoLimitEndsWhileAMinorityOfTheRosterSendsUpdates(t *testing.T) {
+	for name, absent := range map[string][]uint32{"the others are silent": nil, "the others are absent": {4, 5, 6, 10, 11, 12, 13}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulatedRun(t, 1, 13)
+			s.setSenders(1, 2, 3, 7, 8, 9)
+			s.limitWeights(1, 2, 3)
+			s.markAbsent(absent...)
+			s.openRound()
+			for range 5 {
+				require.Equal(t, []uint32{1, 2, 3}, s.listLimitedRoster())
+				require.False(t, s.runRound())
+				require.Zero(t, s.run.CoarseRoundCount)
+			}
+			s.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{10}}})
+			s.setSenders(1, 2, 3, 7, 8, 9, 10)
+			require.True(t, s.runRound())
+			require.Equal(t, []uint32{1, 2, 3}, s.listLimitedRoster())
+		})
+	}
 }
 
 func TestALimitedMajorityIsSavedAlthoughTheOthersSendNothing(t *testing.T) {
 	s := newSimulatedRun(t, 1, 13)
 	s.setSenders(1, 2, 3, 4, 5, 6, 7)
-	s.limitWeights(0, 1, 2, 3, 4, 5, 6, 7)
+	s.limitWeights(1, 2, 3, 4, 5, 6, 7)
 	s.openRound()
 	require.Equal(t, 1, s.countEmptyRounds())
 }
 
-// Members 1 to 3 are hostile, and the round needs one of them. journal/bug-minority-lifts-limits.md shows why all three are exempt.
-func TestAnEmptyRoundLiftsNoMoreLimitsThanTheMinimumNeeds(t *testing.T) {
+func TestAnEmptyRoundOfAMajorityEndsOnlyTheLimitsThatTheMinimumNeeds(t *testing.T) {
 	s := newSimulatedRun(t, 1, 13)
-	s.setSenders(1, 2, 3, 7, 8, 9)
-	s.limitWeights(0, 1, 2, 3)
+	s.setSenders(1, 2, 3, 4, 7, 8, 9)
+	s.limitWeights(1, 2, 3, 4, 5)
+	for _, member := range []uint32{1, 2, 4} {
+		s.run.Screening.State.EvidenceSums[member] = 7
+	}
 	s.openRound()
 	require.False(t, s.runRound())
-	var err error
-	if limitedCount := len(s.listLimitedRoster()); limitedCount < 2 {
-		err = fmt.Errorf("%d of 3 limits remain, expected 2", limitedCount)
+	require.Equal(t, []uint32{1, 2, 4, 5}, s.listLimitedRoster(), "the sender with the least evidence is restored")
+	for range 3 {
+		require.True(t, s.runRound())
 	}
-	knownbug.ExpectFailure(t, "While fewer than minimum_updates honest members send updates, a minority can spoil one round", err)
 }
 
 // refineStep lets 4 of 13 members send empty updates while the others pause, and returns the step before the pause.
@@ -132,10 +143,11 @@ func TestEarlyEmptyUpdatesDoNotKeepALaterMemberLimited(t *testing.T) {
 		for member := range uint32(3) {
 			s.falseReports[member+1] = round.Statistics{Magnitude: magnitude, Norm: 1}
 		}
-		s.limitWeights(0, 7)
+		s.limitWeights(7)
 		s.openRound()
+		require.LessOrEqual(t, s.countEmptyRounds(), 3, "magnitude %g", magnitude)
 		for range 3 {
-			require.Equal(t, 1, s.countEmptyRounds(), "magnitude %g", magnitude)
+			require.True(t, s.runRound(), "magnitude %g", magnitude)
 		}
 	}
 }

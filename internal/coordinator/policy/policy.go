@@ -34,7 +34,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 		Elapsed: min(sinceClose, run.GetDeadline()/10),
 	}
 	next.IdleTime = max(0, next.Elapsed-OutageTimeout)
-	next.Roster, next.MinimumWeight = assignWeights(run, members, minimumUpdates)
+	next.Roster, next.MinimumWeight = assignWeights(run, members)
 
 	// The round count depends on the round length, and that on the plan's byte limit.
 	descriptor, input := &next.Descriptor, buildRecipeInput(run, next.Roster)

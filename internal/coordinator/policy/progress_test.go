@@ -227,11 +227,11 @@ func TestMembersInContactThatSendNothingDoNotKeepANeededMemberLimited(t *testing
 				s.falseReports[member+1] = round.Statistics{Magnitude: typicalDeviation, Norm: 1}
 			}
 		}
-		s.limitWeights(0, 1)
+		s.limitWeights(1)
 		s.openRound()
+		require.Equal(t, map[bool]int{false: 1, true: 3}[sendsEmptyUpdates], s.countEmptyRounds())
 		for range 3 {
-			require.Equal(t, 1, s.countEmptyRounds())
-			require.Less(t, s.run.Round.Roster[1], s.run.Round.MinimumWeight, "the limit applies again after a saved round")
+			require.True(t, s.runRound())
 		}
 	}
 }
@@ -239,7 +239,7 @@ func TestMembersInContactThatSendNothingDoNotKeepANeededMemberLimited(t *testing
 func TestAnEmptyRoundWithTooFewUpdatesLiftsNoLimit(t *testing.T) {
 	s := newSimulatedRun(t, 1, 7)
 	s.deviations = map[uint32]float64{1: typicalDeviation, 2: typicalDeviation, 3: typicalDeviation}
-	s.limitWeights(0, 1)
+	s.limitWeights(1)
 	s.openRound()
 	require.False(t, s.runRound())
 	require.Less(t, s.run.Round.Roster[1], s.run.Round.MinimumWeight)

@@ -30,7 +30,7 @@ func TestALimitedMinorityHasATenthOfTheWeightAndDoesNotCountTowardsTheMinimum(t 
 			if memberCount < protocol.LeastDerivedRoster {
 				c.run.Settings.MinimumUpdates = 3
 			}
-			c.limitWeights(0, []uint32{1, 2, 3, 4, 5}[:limitedCount]...)
+			c.limitWeights([]uint32{1, 2, 3, 4, 5}[:limitedCount]...)
 			current := c.openRound()
 			for member, weight := range current.Roster {
 				require.Equal(t, map[bool]uint32{true: 100, false: 1000}[int(member) <= limitedCount], weight, "%d of %d are limited", limitedCount, memberCount)
@@ -43,20 +43,23 @@ func TestALimitedMinorityHasATenthOfTheWeightAndDoesNotCountTowardsTheMinimum(t 
 	}
 }
 
-func TestAMemberAboveTheSuspensionLimitHasAHundredthOfTheWeight(t *testing.T) {
+func TestTheWeightFallsToAHundredthWithTheEvidence(t *testing.T) {
 	c := newConsortium(t, 12)
-	c.limitWeights(0, 1, 2)
-	c.run.Screening.State.NoiseSums[1] = 100
+	c.state.Members[0].ContractCount = 7
+	c.run.Screening.State.EvidenceSums = map[uint32]float64{1: 12, 2: 9, 3: 6.001, 4: 6}
 	roster := c.openRound().Roster
-	require.Equal(t, []uint32{10, 100, 1000}, []uint32{roster[1], roster[2], roster[3]})
+	require.Equal(t, []uint32{1, 3, 10, 100, 100}, []uint32{roster[1], roster[2], roster[3], roster[4], roster[5]})
 }
 
-func TestWeightLimitsLeaveEnoughMembersToSaveARound(t *testing.T) {
-	c := newConsortium(t, 6)
-	c.limitWeights(0, 1, 2, 3, 4, 5, 6)
-	c.openRound()
-	c.trainRound(0)
-	require.Equal(t, 1, c.run.TrainedRoundCount)
+func TestARosterOfOnlyLimitedMembersSavesItsSecondRound(t *testing.T) {
+	for _, ratio := range []float64{0, 1, 2} {
+		s := newSimulatedRun(t, 1, 6)
+		s.run.Settings.WeightCapRatio = ratio
+		s.setSenders(1, 2, 3, 4, 5, 6)
+		s.limitWeights(1, 2, 3, 4, 5, 6)
+		s.openRound()
+		require.LessOrEqual(t, s.countEmptyRounds(), 1, "weight_cap_ratio %g", ratio)
+	}
 }
 
 func TestFiveSmallMembersOfTwelveAreSavedAtTheDeadline(t *testing.T) {
@@ -66,19 +69,6 @@ func TestFiveSmallMembersOfTwelveAreSavedAtTheDeadline(t *testing.T) {
 		current := c.openRound()
 		c.submitUpdates(c.listRoster()[:5], 0)
 		require.Len(t, current.Saved, 5, "weight_cap_ratio %g", ratio)
-	}
-}
-
-func TestThePlanCoversTheMembersThatReturnInItsRound(t *testing.T) {
-	c := newConsortium(t, 7)
-	c.openRound()
-	c.limitWeights(1, 1, 2)
-	require.Len(t, c.run.Round.Roster, 5)
-	require.EqualValues(t, 7000, c.run.Round.GetRosterWeight(), "the scale refers to the roster of the opening")
-	c.trainRound(0)
-	require.Len(t, c.input.Members, 7)
-	for index, member := range c.input.Members {
-		require.Equal(t, c.run.Round.Roster[uint32(index+1)], member.Weight)
 	}
 }
 
@@ -92,7 +82,7 @@ func TestASmallConsortiumStartsOnlyWithAnExplicitMinimum(t *testing.T) {
 func TestADecisionThatALaterEntryHasOutdatedOpensNoRound(t *testing.T) {
 	for name, change := range map[string]func(*consortium){
 		"withdrawal": func(c *consortium) { c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: 1}}) },
-		"suspension": func(c *consortium) { c.limitWeights(7, 1) },
+		"suspension": func(c *consortium) { c.changeMember(1, protocol.MemberChange{Action: protocol.ActionSuspend}) },
 		"revocation": func(c *consortium) { c.state.Members[0].State = protocol.MemberRevoked },
 	} {
 		c := newConsortium(t, 6)
@@ -107,16 +97,6 @@ func TestADecisionThatALaterEntryHasOutdatedOpensNoRound(t *testing.T) {
 	}
 }
 
-func TestASuspensionThatIsCommittedAfterItsEndBlocksNoRound(t *testing.T) {
-	c := newConsortium(t, 6)
-	c.openRound()
-	c.run.Paused = true
-	c.trainRound(0)
-	c.limitWeights(1, 1)
-	c.run.Paused = false
-	require.Len(t, c.openRound().Roster, 6)
-}
-
 func (c *consortium) changeMember(member uint32, change protocol.MemberChange) {
 	c.t.Helper()
 	change.Name = fmt.Sprint(member)
@@ -127,17 +107,6 @@ func (c *consortium) updateSettings(change func(*protocol.RunSettings)) *protoco
 	update := protocol.RunUpdate{Previous: c.run.Settings, Settings: c.run.Settings}
 	change(&update.Settings)
 	return c.state.ApplyCommand(&round.Command{UpdateRun: &round.UpdateRun{Update: update}}).Refusal
-}
-
-func TestALimitedMemberThatTheMinimumNeedsHasItsFullWeight(t *testing.T) {
-	c := newConsortium(t, 7)
-	c.limitWeights(0, 1, 2)
-	c.run.Screening.State.NoiseSums[1] = 100
-	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{6, 7}}})
-	current := c.openRound()
-	require.Equal(t, []uint32{10, 1000}, []uint32{current.Roster[1], current.Roster[2]}, "the member with less evidence is chosen")
-	c.submitUpdates([]uint32{2, 3, 4, 5}, 0)
-	require.Len(t, current.Saved, 4)
 }
 
 func TestNoRoundOpensAfterTheOperatorHasSuspendedTooManyMembers(t *testing.T) {
@@ -152,21 +121,10 @@ func TestNoRoundOpensAfterTheOperatorHasSuspendedTooManyMembers(t *testing.T) {
 	require.Len(t, c.openRound().Roster, 4)
 }
 
-func TestAnAutomaticSuspensionEndsIfTheRoundNeedsTheMember(t *testing.T) {
-	c := newConsortium(t, 6)
-	c.openRound()
-	c.limitWeights(8, 1, 2, 3)
-	c.trainRound(0)
-	require.Equal(t, []uint32{1, 4, 5, 6}, c.listRoster())
-	require.Equal(t, []protocol.MemberState{protocol.MemberActive, protocol.MemberSuspended}, []protocol.MemberState{c.state.Members[0].State, c.state.Members[1].State})
-	c.trainRound(0)
-	require.Equal(t, 2, c.run.TrainedRoundCount)
-}
-
-func TestTurningScreeningOffEndsItsLimitsAndSuspensions(t *testing.T) {
+func TestTurningScreeningOffEndsItsLimits(t *testing.T) {
 	c := newConsortium(t, 7)
 	c.openRound()
-	c.limitWeights(8, 1)
+	c.limitWeights(1)
 	c.changeMember(2, protocol.MemberChange{Action: protocol.ActionSuspend})
 	require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.Screening = false }))
 	c.trainRound(0)
@@ -182,7 +140,7 @@ func TestAMemberChangeDuringAPublicationAppliesToTheNextRound(t *testing.T) {
 			c.changeMember(2, protocol.MemberChange{Action: protocol.ActionSetWeight, ContractCount: 77})
 		}, 2, 77},
 		"reinstatement": {func(c *consortium) { c.changeMember(1, protocol.MemberChange{Action: protocol.ActionReinstate}) }, 1, 1000},
-		"weight limit":  {func(c *consortium) { c.limitWeights(0, 2) }, 2, 500},
+		"weight limit":  {func(c *consortium) { c.limitWeights(2) }, 2, 500},
 	} {
 		c := newConsortium(t, 7)
 		c.run.Settings.WeightCapRatio = 0

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -41,25 +40,4 @@ func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit 
 func findLargest[Value cmp.Ordered](values []Value, rank int) Value {
 	slices.Sort(values)
 	return values[len(values)-rank]
-}
-
-// PlanCorrection returns Run.CoarseRoundCount and Run.ExemptMembers after the closed round of run. Only full weights or a
-// finer step help a round that is empty although minimum_updates members have sent an update from a residual that is not zero.
-func PlanCorrection(run *round.Run) (coarseRoundCount int, exemptMembers []uint32) {
-	if len(run.Round.Saved) > 0 {
-		return 0, nil
-	}
-	var senders []uint32
-	for _, member := range slices.Sorted(maps.Keys(run.Round.Pending)) {
-		if run.Participants[member].Statistics.Magnitude > 0 {
-			senders = append(senders, member)
-			if run.Screening.State.IsWeightLimited(member) {
-				exemptMembers = append(exemptMembers, member)
-			}
-		}
-	}
-	if !canSaveRound(run, senders, len(run.Round.Roster), run.Round.Descriptor.MinimumUpdates) {
-		return run.CoarseRoundCount, nil
-	}
-	return run.CoarseRoundCount + 1, exemptMembers
 }

@@ -2,7 +2,6 @@ package round
 
 import (
 	"maps"
-	"math"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -19,13 +18,12 @@ type Activity struct {
 	Members         map[uint32]protocol.MemberActivity `json:"members,omitempty"`
 }
 
-// observeRunCreation starts the history of a new run, and ends the automatic suspensions of the previous one.
-func (s *State) observeRunCreation(log auditor) {
+// observeRunCreation starts the history of a new run.
+func (s *State) observeRunCreation() {
 	s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
-	s.endSuspensions(log, math.MaxUint32)
 }
 
-// observePublication records the published round, and ends the automatic suspensions that are due before the next roster forms.
+// observePublication records the published round.
 func (s *State) observePublication(run *Run, round *Round, log auditor) {
 	s.advanceVotes(run, round, log)
 	if len(round.Saved) > 0 {
@@ -45,7 +43,6 @@ func (s *State) observePublication(run *Run, round *Round, log auditor) {
 			activity.RecentRounds = outcomes[max(0, len(outcomes)-recentRoundLimit):]
 		})
 	}
-	s.endSuspensions(log, run.GetVersion())
 }
 
 func (s *State) updateActivity(member uint32, update func(*protocol.MemberActivity)) {

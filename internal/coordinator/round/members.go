@@ -28,8 +28,6 @@ type Member struct {
 
 	// EnrolsSuspended holds the suspension of a member in the state MemberInvited or MemberRevoked.
 	EnrolsSuspended bool `json:"enrols_suspended,omitzero"`
-	// SuspensionEnd is the version whose publication ends an automatic suspension, or 0.
-	SuspensionEnd uint32 `json:"probation_end,omitzero"`
 
 	TokenDigest      digest.Digest `json:"token_digest"`
 	InvitationExpiry time.Time     `json:"invitation_expiry"`
@@ -138,7 +136,7 @@ func (s *State) replaceInvitation(member *Member, token digest.Digest, expiry ti
 	s.setKey(member, nil)
 	isSuspended := member.State == protocol.MemberSuspended || member.EnrolsSuspended
 	if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
-		member.StateReason, member.SuspensionEnd = "", 0
+		member.StateReason = ""
 	}
 	member.RotatedKeys, member.TokenDigest, member.InvitationExpiry = nil, token, expiry
 }
@@ -234,16 +232,11 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	changed := *member
-	changed.StateReason, changed.SuspensionEnd = truncateDetail(c.Reason), 0
+	changed.StateReason = truncateDetail(c.Reason)
 	detail := string(c.Action)
 	switch c.Action {
 	case protocol.ActionRevoke:
-		changed.State = protocol.MemberRevoked
-		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
-			changed.EnrolsSuspended = true
-		} else if member.SuspensionEnd != 0 { // Without its end, an automatic suspension would become permanent.
-			changed.EnrolsSuspended = false
-		}
+		changed.State, changed.EnrolsSuspended = protocol.MemberRevoked, member.EnrolsSuspended || member.State == protocol.MemberSuspended
 	case protocol.ActionSuspend, protocol.ActionReinstate:
 		if member.State == protocol.MemberRevoked {
 			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
@@ -255,7 +248,7 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.ContractCount == 0 {
 			return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
 		}
-		changed.ContractCount, changed.StateReason, changed.SuspensionEnd = c.ContractCount, member.StateReason, member.SuspensionEnd
+		changed.ContractCount, changed.StateReason = c.ContractCount, member.StateReason
 		detail = fmt.Sprintf("%s %d", c.Action, c.ContractCount)
 	default:
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown member action %q", c.Action)

@@ -13,6 +13,14 @@ import (
 // recentRoundTimeCount is the length of Run.RecentRoundTimes.
 const recentRoundTimeCount = 8
 
+// Correction lets the round after an empty one save updates.
+type Correction struct {
+	// CoarseRoundCount replaces that field of the Run.
+	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
+	// RestoredMembers are those whose weight limit ends.
+	RestoredMembers []uint32 `json:"restored_members,omitzero"`
+}
+
 // Publish commits the version of a closed round and opens the next round.
 type Publish struct {
 	Run         protocol.RunID         `json:"run"`
@@ -22,9 +30,7 @@ type Publish struct {
 	Publication protocol.Publication   `json:"publication"`
 	// TrainedTime is what the round adds to Run.TrainedTime if it has saved an update.
 	TrainedTime time.Duration `json:"trained_time,omitzero"`
-	// CoarseRoundCount and ExemptMembers replace those fields of the Run.
-	CoarseRoundCount int      `json:"coarse_round_count,omitzero"`
-	ExemptMembers    []uint32 `json:"exempt_members,omitzero"`
+	Correction
 	Opening
 }
 
@@ -35,6 +41,12 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 	}
 	return newEffect(func(log auditor) {
 		run.addVersion(c)
+		for _, member := range c.RestoredMembers {
+			log(protocol.AuditRecord{
+				Event: protocol.EventWeightRestored, Run: run.ID, Round: c.Round, Member: member,
+				Detail: "most of the roster sent an update, but fewer than minimum_updates members without a weight limit did",
+			})
+		}
 		s.observePublication(run, round, log)
 		run.retainRound(round)
 		s.resetAuditLimits(run, log)
@@ -45,7 +57,7 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 		if run.Ending == protocol.RunStopping || run.IsComplete() {
 			run.markFinished(log)
 		}
-		s.openRound(run, c.Opening, log)
+		s.openRound(run, c.Opening)
 	}), nil
 }
 
@@ -67,7 +79,10 @@ func (r *Run) addVersion(command *Publish) {
 		}
 	}
 	r.Manifests, r.Retained.Deltas[command.Round] = append(r.Manifests, command.Manifest), command.Delta
-	r.Round, r.LastPublication, r.CoarseRoundCount, r.ExemptMembers = nil, &command.Publication, command.CoarseRoundCount, command.ExemptMembers
+	r.Round, r.LastPublication, r.CoarseRoundCount = nil, &command.Publication, command.CoarseRoundCount
+	for _, member := range command.RestoredMembers {
+		r.Screening.endWeightLimit(member)
+	}
 }
 
 func (r *Run) countParticipation(round *Round) {

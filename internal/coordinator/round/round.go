@@ -3,7 +3,6 @@ package round
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,8 +28,6 @@ type Round struct {
 	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 	// MinimumWeight is the smallest weight whose update counts towards minimum_updates.
 	MinimumWeight uint32 `json:"concealing_weight,omitzero"`
-	// RemovedWeight is the weight of the members that screening has removed from Roster.
-	RemovedWeight uint64 `json:"removed_weight,omitzero"`
 	// IdleTime is the part of Elapsed in which too few members were in contact to save an update.
 	IdleTime time.Duration `json:"idle_time,omitzero"`
 	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
@@ -54,12 +51,12 @@ func (r *Round) ListUpdates() []protocol.SavedUpdate {
 	return updates
 }
 
-// GetRosterWeight returns the total weight of the roster with which the round opened.
+// GetRosterWeight returns the total weight of the roster.
 func (r *Round) GetRosterWeight() (total uint64) {
 	for _, weight := range r.Roster {
 		total += uint64(weight)
 	}
-	return total + r.RemovedWeight
+	return total
 }
 
 // GetDeadline returns the longest duration of the round.
@@ -97,38 +94,27 @@ func (o Opening) matchesRun(run *Run) bool {
 
 // AdmitsMember reports whether member may be in the roster of the round that follows the newest version.
 func (r *Run) AdmitsMember(member *Member) bool {
-	isActive := member.State == protocol.MemberActive || (member.State == protocol.MemberSuspended && member.hasSuspensionEnded(r.GetVersion()))
-	return isActive && !r.Participants[member.ID].IsWithdrawn
-}
-
-// CanRecallMember reports whether only an automatic suspension keeps member out of the roster.
-func (r *Run) CanRecallMember(member *Member) bool {
-	return member.State == protocol.MemberSuspended && member.SuspensionEnd > r.GetVersion() && !r.Participants[member.ID].IsWithdrawn
+	return member.State == protocol.MemberActive && !r.Participants[member.ID].IsWithdrawn
 }
 
 // computeMemberDigest covers each decision about a member that determines the next roster of run and its weights.
 func (s *State) computeMemberDigest(run *Run) digest.Digest {
 	var content []byte
 	for _, member := range s.Members {
-		if isAdmitted := run.AdmitsMember(member); isAdmitted || run.CanRecallMember(member) {
-			content = fmt.Appendln(content, member.ID, isAdmitted, member.ContractCount, run.Screening.State.IsWeightLimited(member.ID))
+		if run.AdmitsMember(member) {
+			content = fmt.Appendln(content, member.ID, member.ContractCount, run.Screening.State.IsWeightLimited(member.ID))
 		}
 	}
 	return digest.ComputeSHA256(content)
 }
 
 // openRound does nothing if an entry since the leader's decision has made it invalid. The leader then decides again.
-func (s *State) openRound(run *Run, opening Opening, log auditor) {
+func (s *State) openRound(run *Run, opening Opening) {
 	next := opening.Next
 	if next == nil || !opening.matchesRun(run) || opening.MemberDigest != s.computeMemberDigest(run) {
 		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(next.Roster)) {
-		if member := s.GetMember(id); run.CanRecallMember(member) {
-			member.endSuspension(log)
-		} else if !run.AdmitsMember(member) {
-			return
-		}
+	for id := range next.Roster {
 		if run.Participants[id].IsAbsent {
 			delete(next.Reservations.Awaited, id)
 		}
@@ -149,9 +135,7 @@ func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
 	if err != nil || run.Round != nil || c.Round != run.GetVersion()+1 || !c.matchesRun(run) {
 		return decision{}, err
 	}
-	return newEffect(func(log auditor) {
-		s.openRound(run, c.Opening, log)
-	}), nil
+	return newEffect(func(auditor) { s.openRound(run, c.Opening) }), nil
 }
 
 // IsAwaitingTrainers reports whether a round is open whose time does not elapse yet.

@@ -46,10 +46,8 @@ type Run struct {
 	RecentRoundTimes []time.Duration `json:"recent_round_times,omitempty"`
 	// PlannedRoundCount is the total that the last descriptor announced, or 0 if none has since the duration was set.
 	PlannedRoundCount int `json:"planned_round_count,omitzero"`
-	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates updates arrived.
+	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates members without a weight limit sent an update.
 	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
-	// ExemptMembers are the limited members whose updates arrived in the last round, if that was such a round.
-	ExemptMembers []uint32 `json:"exempt_members,omitzero"`
 }
 
 // Participant is what a run remembers about a member.
@@ -65,8 +63,6 @@ type Participant struct {
 	LastReservedRound uint32 `json:"last_reserved_round,omitzero"`
 	// ExpiredCount counts the reservations that expired since the member's last saved update.
 	ExpiredCount int `json:"expired_count,omitzero"`
-	// LastSuspensionRound is the last round whose screening suspended the member.
-	LastSuspensionRound uint32 `json:"last_suspension_round,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`
@@ -173,7 +169,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			baselines = previous.collectResultBaselines(c.SourceManifest)
 			previous.archiveRun()
 		}
-		s.observeRunCreation(log)
+		s.observeRunCreation()
 		votes := &Votes{Voters: regression.Voters{}, Tally: regression.Tally{
 			IsPrivate: c.Request.Settings.Privacy.IsRequired(), Baselines: map[uint32]regression.Baseline{}, InitialBaselines: baselines,
 		}}

@@ -261,8 +261,8 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 			return round.Command{Evaluate: &round.Evaluate{Run: run.ID, Member: member, Evaluation: evaluation}}
 		})
 	case "screen":
-		suspensions := []screening.Suspension{{Member: s.getNumber("suspend", 0), Reason: "opposes the others"}}
-		return s.applyCommand(round.Command{Screen: &round.Screen{Run: run.ID, Revision: uint64(s.getNumber("revision", 0)), Suspensions: suspensions, SuspensionEnd: screening.SuspensionLength}})
+		state := screening.State{EvidenceSums: map[uint32]float64{s.getNumber("limit", 0): 9}}
+		return s.applyCommand(round.Command{Screen: &round.Screen{Run: run.ID, Revision: uint64(s.getNumber("revision", 0)), State: state}})
 	case "log-refusal":
 		return s.applyForEachMember(func(member uint32) round.Command {
 			return round.Command{LogRefusal: &round.LogRefusal{Run: run.ID, Round: number, Member: member, Refusal: protocol.Refusal{Code: protocol.CodeNormBound}}}

@@ -31,8 +31,8 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 			PublicKey: member.PublicKey, ContractCount: member.ContractCount,
 			SavedCount: participant.SavedCount, EligibleCount: participant.EligibleCount, LastSavedRound: participant.LastSavedRound,
 			LongestMissedStreak: participant.LongestMissedStreak, StateLossCount: participant.StateLossCount,
-			SuspensionEnd: member.SuspensionEnd, MemberActivity: s.Audit.Activity.Members[member.ID],
-			Withdrawn: participant.IsWithdrawn, WithdrawalReason: participant.WithdrawalReason, HasConnected: member.HasConnected,
+			MemberActivity: s.Audit.Activity.Members[member.ID],
+			Withdrawn:      participant.IsWithdrawn, WithdrawalReason: participant.WithdrawalReason, HasConnected: member.HasConnected,
 		}
 		if run := s.GetLastRun(); run != nil && participant.LastSavedRound > run.GetVersion() {
 			memberStatus.EligibleCount++ // SavedCount already includes the unpublished round.

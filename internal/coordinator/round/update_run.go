@@ -80,12 +80,11 @@ func (r *Run) hasSavedUpdates() bool {
 	return r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 }
 
-// countRunMembers counts a member whose suspension ends automatically as available.
 func (s *State) countRunMembers(run *Run) (availableCount, suspendedCount int) {
 	for _, member := range s.Members {
-		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
+		if member.State == protocol.MemberSuspended {
 			suspendedCount++
-		} else if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
+		} else if run.AdmitsMember(member) {
 			availableCount++
 		}
 	}

@@ -40,7 +40,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
-	view.Member.ExpiredReservations, view.Member.LastSuspensionRound = participant.ExpiredCount, participant.LastSuspensionRound
+	view.Member.ExpiredReservations = participant.ExpiredCount
 	if participant.IsWithdrawn {
 		view.Tag += ".withdrawn"
 	}

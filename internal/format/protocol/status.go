@@ -152,8 +152,6 @@ type MemberStatus struct {
 	// Withdrawn is true if the member has left the last run.
 	Withdrawn        bool   `json:"withdrawn,omitempty"`
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
-	// SuspensionEnd is the version whose publication ends the member's automatic suspension, or 0.
-	SuspensionEnd uint32 `json:"probation_end,omitempty"`
 	// WeightLimited is true while screening lowers the member's weight in the rosters of the last run.
 	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity
@@ -177,9 +175,6 @@ type MemberActivity struct {
 	RecentRounds string                  `json:"recent_rounds,omitempty"`
 	Refusals     map[Code]MemberRefusals `json:"refusals,omitempty"`
 	StaleCount   uint64                  `json:"stale_count,omitempty"`
-	// SuspensionCount and LastSuspensionReason cover automatic suspensions, also those that have ended.
-	SuspensionCount      int    `json:"suspension_count,omitempty"`
-	LastSuspensionReason string `json:"last_suspension_reason,omitempty"`
 }
 
 // CountRefusals returns the number of the member's refused updates.

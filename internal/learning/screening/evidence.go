@@ -1,19 +1,18 @@
 package screening
 
 import (
-	"fmt"
 	"maps"
 	"math"
 )
 
-// Each detector keeps a cumulative sum (CUSUM) of evidence per member. journal/screening-by-loss-saved.md and
-// journal/screening-small-rosters.md have the measurements behind these constants.
+// Screening keeps one cumulative sum (CUSUM) of evidence per member. journal/screening-by-loss-saved.md,
+// journal/screening-small-rosters.md and journal/screening-without-suspensions.md have the measurements behind these constants.
 const (
-	// A sum above evidenceLimit takes effect. Stored states of release 0.3.0 use the same limit for NoiseSums.
-	evidenceLimit = 6
-	// Every update that leaves a member's entry in NoiseSums above suspensionLimit suspends it. Any suspension raises that
-	// entry to postSuspensionSum, so a member that continues its attack passes the limit within a few updates.
-	suspensionLimit, postSuspensionSum = 12, 11
+	// A sum above evidenceLimit limits the member's weight. A new limit raises the sum to initialEvidence, so that chance
+	// does not end it. maximumEvidence makes the time of a recovery independent of the length of the attack.
+	evidenceLimit, initialEvidence, maximumEvidence = 6, 9, 12
+	// leastDivisor divides the weight at evidenceLimit. Such updates still have enough entries to show an agreement.
+	leastDivisor = 10
 	// An agreement counts above agreementAllowance.
 	agreementAllowance = 0.75
 	// An opposition counts above oppositionAllowance, and is full evidence oppositionRange above that. Each doubling of
@@ -25,107 +24,77 @@ const (
 	restorationRange = 5
 )
 
-// SuspensionLength is the number of versions from a member's last screened update to the end of its suspension.
-// It does not grow with repetition: a wrongly suspended member must still be saved once in any 10 rounds.
-// The member returns with a limited weight instead.
-const SuspensionLength = 7
-
-// WeightLimitDivisor divides the weight of a limited member. Its updates still have enough entries to show an agreement.
-const WeightLimitDivisor = 10
+// MaximumDivisor divides the weight of a member with the maximum evidence.
+const MaximumDivisor = leastDivisor * leastDivisor
 
 // State is the replicated state of the screening. The zero value starts a run. No function modifies a State.
 type State struct {
-	// EvidenceSums holds the members whose cumulative evidence for a suspension is above 0.
-	EvidenceSums map[uint32]float64 `json:"suspicions,omitempty"`
-	// NoiseSums holds the members whose cumulative evidence for a weight limit is above 0.
-	NoiseSums map[uint32]float64 `json:"noise_sums,omitempty"`
+	// EvidenceSums holds the members whose cumulative evidence is above 0.
+	EvidenceSums map[uint32]float64 `json:"noise_sums,omitempty"`
 }
 
-// Suspension names a member to suspend and the reason for the audit log.
-type Suspension struct {
-	Member uint32 `json:"member"`
-	Reason string `json:"reason"`
-}
-
-// IsWeightLimited reports whether member was suspended or repeats its updates. The limit lasts until it sends new
-// updates that agree with the others'.
+// IsWeightLimited reports whether the updates of member have opposed the others' or repeated themselves. The limit lasts
+// until new updates agree with the others'.
 func (s State) IsWeightLimited(member uint32) bool {
-	return s.NoiseSums[member] > evidenceLimit
+	return s.EvidenceSums[member] > evidenceLimit
 }
 
-// ComputeWeightLimit returns the largest weight of a limited member. Above suspensionLimit the divisor applies twice,
-// because the member's returns to a small roster otherwise cost more than its updates before the first suspension.
+// ComputeWeightLimit returns the largest weight of a limited member. It falls geometrically with the evidence.
 func (s State) ComputeWeightLimit(member, medianWeight uint32) uint32 {
-	if s.NoiseSums[member] > suspensionLimit {
-		medianWeight /= WeightLimitDivisor
-	}
-	return max(1, medianWeight/WeightLimitDivisor)
+	return max(1, uint32(math.Round(float64(medianWeight)/math.Pow(leastDivisor, s.EvidenceSums[member]/evidenceLimit))))
 }
 
 // RemoveMember returns the state without the evidence against member.
 func (s State) RemoveMember(member uint32) State {
-	s.EvidenceSums, s.NoiseSums = maps.Clone(s.EvidenceSums), maps.Clone(s.NoiseSums)
+	s.EvidenceSums = maps.Clone(s.EvidenceSums)
 	delete(s.EvidenceSums, member)
-	delete(s.NoiseSums, member)
 	return s
 }
 
-// AccumulateEvidence adds one round's scores to state and returns the members to suspend.
-func AccumulateEvidence(state State, scores []Score) (next State, suspensions []Suspension) {
-	next = State{EvidenceSums: map[uint32]float64{}, NoiseSums: map[uint32]float64{}}
-	maps.Copy(next.EvidenceSums, state.EvidenceSums)
-	maps.Copy(next.NoiseSums, state.NoiseSums)
-	for _, score := range scores {
-		oppositionSum := addEvidence(next.EvidenceSums, score, computeOppositionEvidence(score))
-		limitSum := addEvidence(next.NoiseSums, score, computeLimitEvidence(score, state.IsWeightLimited(score.Member)))
-		if oppositionSum > evidenceLimit || limitSum > suspensionLimit {
-			delete(next.EvidenceSums, score.Member)
-			next.NoiseSums[score.Member] = max(limitSum, postSuspensionSum)
-			suspensions = append(suspensions, Suspension{Member: score.Member, Reason: fmt.Sprintf(
-				"the updates opposed most other members' or repeated themselves; the last had an agreement of %.1f standard deviations "+
-					"(median %.1f) and a repetition of %.2f (expected about 0)", score.Agreement, score.MedianAgreement, score.Repetition)})
-		}
+// EndWeightLimit returns the state in which member has its full weight until its next update with evidence.
+func (s State) EndWeightLimit(member uint32) State {
+	if s.IsWeightLimited(member) {
+		s.EvidenceSums = maps.Clone(s.EvidenceSums)
+		s.EvidenceSums[member] = evidenceLimit
 	}
-	return next, suspensions
+	return s
 }
 
-// hasStrongAgreement exempts a member with far more compute, which also repeats because the bounds delay its residual.
-func (s Score) hasStrongAgreement() bool {
-	return s.Agreement > max(agreementAllowance, s.MedianAgreement)+agreementAllowance
-}
-
-// computeOppositionEvidence returns the evidence for a suspension, or against it if negative.
-func computeOppositionEvidence(score Score) float64 {
-	opposition := -score.Agreement
-	if !score.hasStrongAgreement() { // A repetition confirms a weak opposition. The square suppresses its noise.
-		opposition += math.Pow(max(0, score.Repetition)/repetitionRange, 2)
-	}
-	allowance := oppositionAllowance + allowanceGrowth*math.Log2(float64(1+score.SavedCount))
-	// Opposition counts only while the median member agrees, because honest members oppose each other once the model has
-	// learned what they have in common.
-	return min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
-}
-
-// computeLimitEvidence returns the evidence for a weight limit, or against it if negative.
-func computeLimitEvidence(score Score, isLimited bool) float64 {
-	switch {
-	case isLimited: // A limited weight thins an update, which leaves only a tenth of its repetition.
-		return max((score.Repetition-repetitionAllowance/WeightLimitDivisor)/repetitionRange, -score.Agreement/restorationRange)
-	case score.hasStrongAgreement():
-		return -1
-	default:
-		return (score.Repetition - repetitionAllowance) / repetitionRange
-	}
-}
-
-// addEvidence adds evidence, clamped to -1..1, to the sum of the score's member, and returns that sum.
+// AccumulateEvidence returns state with one round's scores added.
 //
 // Passing evidenceLimit takes more than log2(1+SavedCount) updates with full evidence. The probability of such a
 // sequence falls as a power of SavedCount, so an honest member's total risk is bounded in a run of any length.
-func addEvidence(sums map[uint32]float64, score Score, evidence float64) float64 {
-	sum := sums[score.Member] + evidenceLimit*min(max(evidence, -1), 1)/math.Log2(float64(1+score.SavedCount))
-	if sums[score.Member] = sum; sum <= 0 {
-		delete(sums, score.Member)
+func AccumulateEvidence(state State, scores []Score) State {
+	sums := map[uint32]float64{}
+	maps.Copy(sums, state.EvidenceSums)
+	for _, score := range scores {
+		isLimited := state.IsWeightLimited(score.Member)
+		evidence := min(max(computeEvidence(score, isLimited), -1), 1)
+		sum := sums[score.Member] + evidenceLimit*evidence/math.Log2(float64(1+score.SavedCount))
+		if sum > evidenceLimit && !isLimited {
+			sum = max(sum, initialEvidence)
+		}
+		if sums[score.Member] = min(sum, maximumEvidence); sum <= 0 {
+			delete(sums, score.Member)
+		}
 	}
-	return sum
+	return State{EvidenceSums: sums}
+}
+
+// computeEvidence returns the evidence for a weight limit, or against it if negative.
+func computeEvidence(score Score, isLimited bool) float64 {
+	if isLimited { // A limited weight thins an update, which leaves at most a tenth of its repetition.
+		return max((score.Repetition-repetitionAllowance/leastDivisor)/repetitionRange, -score.Agreement/restorationRange)
+	}
+	// A member with far more compute also repeats, because the bounds delay its residual.
+	if score.Agreement > max(agreementAllowance, score.MedianAgreement)+agreementAllowance {
+		return -1
+	}
+	// A repetition confirms a weak opposition. The square suppresses its noise.
+	opposition := -score.Agreement + math.Pow(max(0, score.Repetition)/repetitionRange, 2)
+	allowance := oppositionAllowance + allowanceGrowth*math.Log2(float64(1+score.SavedCount))
+	// Opposition counts only while the median member agrees, because honest members oppose each other once the model has
+	// learned what they have in common.
+	oppositionEvidence := min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
+	return max(oppositionEvidence, (score.Repetition-repetitionAllowance)/repetitionRange)
 }

@@ -19,28 +19,25 @@ var (
 // memberRecord is the state after savedCount updates of member 0.
 type memberRecord struct {
 	screening.State
-	savedCount  int
-	suspensions []screening.Suspension
+	savedCount int
 }
 
 func (r memberRecord) addUpdates(updateCount int, score screening.Score) memberRecord {
 	for range updateCount {
 		r.savedCount++
 		score.SavedCount = r.savedCount
-		next, suspensions := screening.AccumulateEvidence(r.State, []screening.Score{score})
-		r.State, r.suspensions = next, append(suspensions, r.suspensions...)
+		r.State = screening.AccumulateEvidence(r.State, []screening.Score{score})
 	}
 	return r
 }
 
 func TestEachRuleNeedsMoreUpdatesThanTheLogarithmOfTheSavedCount(t *testing.T) {
 	for agreeingCount, expectedCount := range map[int]int{0: 2, 20: 5, 1000: 10} {
-		for score, suspensionCount := range map[screening.Score]int{opposing: 1, {Repetition: 1}: 0} {
+		for _, score := range []screening.Score{opposing, {Repetition: 1}} {
 			record := memberRecord{}.addUpdates(agreeingCount, agreeing).addUpdates(expectedCount-1, score)
 			require.False(t, record.IsWeightLimited(0), "%+v after %d agreeing updates", score, agreeingCount)
 			record = record.addUpdates(1, score)
 			require.True(t, record.IsWeightLimited(0), "%+v after %d agreeing updates", score, agreeingCount)
-			require.Len(t, record.suspensions, suspensionCount)
 		}
 	}
 }
@@ -62,35 +59,39 @@ func TestConstantScoreTakesEffectOnlyAboveTheAllowances(t *testing.T) {
 	}
 }
 
-func TestReturningMemberHasAHundredthOfTheWeightIfItOpposesAgain(t *testing.T) {
+func TestTheWeightOfALimitedMemberFollowsItsEvidence(t *testing.T) {
 	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
-	require.Len(t, record.suspensions, 1)
-	require.Contains(t, record.suspensions[0].Reason, "agreement of -100.0 standard deviations (median 4.0)")
-	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))
+	require.EqualValues(t, 32, record.ComputeWeightLimit(0, 1000))
+	require.Equal(t, record.State, record.addUpdates(50, screening.Score{MedianAgreement: 4}).State, "unrelated updates are no evidence")
 
-	unrelated := record.addUpdates(50, screening.Score{MedianAgreement: 4})
-	require.Len(t, unrelated.suspensions, 1)
-	require.True(t, unrelated.IsWeightLimited(0))
-
-	record = record.addUpdates(2, opposing).addUpdates(3, screening.Score{MedianAgreement: 4})
-	require.Len(t, record.suspensions, 5, "every further update without agreement suspends the member")
+	record = record.addUpdates(4, opposing)
 	require.EqualValues(t, 10, record.ComputeWeightLimit(0, 1000))
 	require.EqualValues(t, 1, record.ComputeWeightLimit(0, 10))
+	require.EqualValues(t, 54, record.addUpdates(5, agreeing).ComputeWeightLimit(0, 1000))
+}
 
-	record = record.addUpdates(1, agreeing)
-	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))
-	record = record.addUpdates(7, agreeing)
-	require.False(t, record.IsWeightLimited(0))
-	require.Len(t, record.suspensions, 5)
+func TestRecoveryAfterAnAttackOfAnyLengthTakesAsManyUpdatesAsADetection(t *testing.T) {
+	for _, attackCount := range []int{20, 100, 1000} {
+		record := memberRecord{savedCount: 1000 - attackCount}.addUpdates(attackCount, opposing)
+		require.True(t, record.addUpdates(9, agreeing).IsWeightLimited(0), "%d opposing updates", attackCount)
+		require.False(t, record.addUpdates(10, agreeing).IsWeightLimited(0), "%d opposing updates", attackCount)
+	}
+}
+
+func TestOneUpdateWithEvidenceRenewsALimitThatAnEmptyRoundHasEnded(t *testing.T) {
+	record := memberRecord{}.addUpdates(100, opposing)
+	record.State = record.EndWeightLimit(0)
+	require.False(t, record.addUpdates(1, agreeing).IsWeightLimited(0))
+	require.True(t, record.addUpdates(1, opposing).IsWeightLimited(0))
 }
 
 func TestNoFunctionModifiesAState(t *testing.T) {
-	record := memberRecord{savedCount: 100}.addUpdates(1, screening.Score{MedianAgreement: 4, Repetition: 1})
-	expected := screening.State{EvidenceSums: maps.Clone(record.EvidenceSums), NoiseSums: maps.Clone(record.NoiseSums)}
-	require.Positive(t, expected.EvidenceSums[0]*expected.NoiseSums[0])
+	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
+	expected := screening.State{EvidenceSums: maps.Clone(record.EvidenceSums)}
+	require.True(t, record.IsWeightLimited(0))
 
 	require.Empty(t, record.RemoveMember(0).EvidenceSums)
-	require.Empty(t, record.RemoveMember(0).NoiseSums)
+	require.False(t, record.EndWeightLimit(0).IsWeightLimited(0))
 	require.NotEqual(t, expected, record.addUpdates(1, opposing).State)
 	require.Equal(t, expected, record.State)
 }
@@ -119,8 +120,8 @@ func countLimitedMembers(meanAgreement, medianAgreement, autocorrelation float64
 			}
 			deviations[member] = autocorrelation*deviation + math.Sqrt(1-autocorrelation*autocorrelation)*random.NormFloat64()
 		}
-		state, _ = screening.AccumulateEvidence(state, scores)
-		for member := range state.NoiseSums {
+		state = screening.AccumulateEvidence(state, scores)
+		for member := range state.EvidenceSums {
 			if state.IsWeightLimited(member) {
 				limited[member] = true
 			}

@@ -15,7 +15,7 @@ import (
 	"sparsemerge/internal/learning/sparsify"
 )
 
-const parameterCount, partitionPeriod, fullWeight, seedCount = 16_384, 2, 100, 3
+const parameterCount, partitionPeriod, fullWeight, minimumUpdates, seedCount = 16_384, 2, 100, 3, 3
 
 // components are independent standard normal values at one parameter. common is shared by all members and cohort by a
 // cohort, and both are constant. own is drawn for each member and round. merged is the sum of the earlier rounds' mean updates.
@@ -48,28 +48,22 @@ type scenario struct {
 	cohortBehavior, otherBehavior       behavior
 }
 
-// outcome lists for each member the rounds that suspended it, and those after which its weight was limited.
-type outcome struct {
-	suspensionRounds, limitedRounds map[uint32][]int
-	// discardsResidual is true for agents that discard it after a suspension. Those of 0.4.0 and of attackers may keep it.
-	discardsResidual bool
-}
+// outcome lists for each member the rounds after which its weight was limited.
+type outcome map[uint32][]int
 
-// checkSeeds runs the scenario as one parallel subtest per seed and value of discardsResidual.
+// checkSeeds runs the scenario as one parallel subtest per seed.
 func (s scenario) checkSeeds(t *testing.T, name string, checkOutcome func(t *testing.T, seedIndex int, result outcome)) {
 	for seedIndex := range seedCount {
-		for _, discardsResidual := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, seed %d, discard %t", name, seedIndex+1, discardsResidual), func(t *testing.T) {
-				t.Parallel()
-				checkOutcome(t, seedIndex, s.runRounds(t, uint64(seedIndex+1), discardsResidual))
-			})
-		}
+		t.Run(fmt.Sprintf("%s, seed %d", name, seedIndex+1), func(t *testing.T) {
+			t.Parallel()
+			checkOutcome(t, seedIndex, s.runRounds(t, uint64(seedIndex+1), 1))
+		})
 	}
 }
 
-// runRounds builds the updates as agents do, with error feedback. A round saves the 60% of its roster that have waited
-// longest, at least 3, and among equals the cohort.
-func (s scenario) runRounds(t *testing.T, seed uint64, discardsResidual bool) outcome {
+// runRounds builds the updates as agents do, with error feedback and decay. A round saves the 60% of its roster that have waited
+// longest, among equals the cohort, and further members until minimumUpdates have no weight limit.
+func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(seed, 2))
@@ -79,13 +73,10 @@ func (s scenario) runRounds(t *testing.T, seed uint64, discardsResidual bool) ou
 		shared[index] = components{common: random.NormFloat64(), cohort: random.NormFloat64(), index: index}
 	}
 	residuals, lastSavedRounds, savedCounts := make([][parameterCount]float32, s.memberCount), make([]int, s.memberCount), make([]int, s.memberCount)
-	result := outcome{map[uint32][]int{}, map[uint32][]int{}, discardsResidual}
+	result := outcome{}
 	for round := 1; round <= s.roundCount; round++ {
 		var roster []uint32
 		for member := range uint32(s.memberCount) {
-			if rounds := result.suspensionRounds[member]; len(rounds) > 0 && round <= slices.Max(rounds)+screening.SuspensionLength {
-				continue
-			}
 			roster = append(roster, member)
 			getValue := s.otherBehavior
 			if int(member) < s.cohortSize {
@@ -97,7 +88,10 @@ func (s scenario) runRounds(t *testing.T, seed uint64, discardsResidual bool) ou
 			}
 		}
 		slices.SortStableFunc(roster, func(a, b uint32) int { return lastSavedRounds[a] - lastSavedRounds[b] })
-		quorum := roster[:max(3, (len(roster)*60+99)/100)]
+		quorum := roster[:(len(roster)*60+99)/100]
+		for len(quorum) < len(roster) && len(slices.DeleteFunc(slices.Clone(quorum), state.IsWeightLimited)) < minimumUpdates {
+			quorum = roster[:len(quorum)+1]
+		}
 		var updates []screening.Update
 		for _, member := range quorum {
 			lastSavedRounds[member], savedCounts[member] = round, savedCounts[member]+1
@@ -108,22 +102,16 @@ func (s scenario) runRounds(t *testing.T, seed uint64, discardsResidual bool) ou
 			payload := buildPayload(t, p, residuals[member][:], round, weight, random)
 			for index, remainder := range residuals[member] {
 				shared[index].merged += float64(residual[index]-remainder) * float64(weight) / float64(fullWeight*len(quorum))
+				residuals[member][index] *= decay
 			}
 			updates = append(updates, screening.Update{Member: member, SavedCount: savedCounts[member], ReadPayload: func() ([]byte, error) { return payload, nil }})
 		}
-		scores, err := scorer.ScoreRound(updates, len(roster))
+		scores, err := scorer.ScoreRound(state, updates, len(slices.DeleteFunc(roster, state.IsWeightLimited)))
 		require.NoError(t, err)
-		var suspensions []screening.Suspension
-		state, suspensions = screening.AccumulateEvidence(state, scores)
-		for _, suspension := range suspensions {
-			result.suspensionRounds[suspension.Member] = append(result.suspensionRounds[suspension.Member], round)
-			if discardsResidual {
-				clear(residuals[suspension.Member][:])
-			}
-		}
-		for member := range state.NoiseSums {
+		state = screening.AccumulateEvidence(state, scores)
+		for member := range state.EvidenceSums {
 			if state.IsWeightLimited(member) {
-				result.limitedRounds[member] = append(result.limitedRounds[member], round)
+				result[member] = append(result[member], round)
 			}
 		}
 	}

@@ -1,7 +1,7 @@
 // Package screening finds members whose updates stay inside the bounds but oppose those of most other members, or
 // repeat themselves.
 //
-// It never changes a merge: its results are a temporary suspension and a lower weight in later rounds. Only the leader
+// It never changes a merge: its only result is a lower weight in later rounds. Only the leader
 // scores updates, after publication, and the results are replicated. docs/screening.md lists what it does and does not stop.
 package screening
 
@@ -58,6 +58,12 @@ type Score struct {
 	Repetition float64
 }
 
+// FormatReason describes the score that has limited a member's weight, for the audit log.
+func (s Score) FormatReason() string {
+	return fmt.Sprintf("the updates opposed most other members' or repeated themselves; the last had an agreement of %.1f standard deviations "+
+		"(median %.1f) and a repetition of %.2f (expected about 0)", s.Agreement, s.MedianAgreement, s.Repetition)
+}
+
 // Scorer compares the updates of one run. Its history is not replicated: a new leader rebuilds it within a few rounds.
 type Scorer struct {
 	partitioning                 *codec.Partitioning
@@ -66,6 +72,8 @@ type Scorer struct {
 	firstPartition, endPartition int
 	hashSeed                     uint64
 	histories                    map[uint32]*memberHistory
+	// state is that of the round that is being scored.
+	state State
 }
 
 // memberHistory holds a member's latest measurements on the current sample.
@@ -85,11 +93,13 @@ func NewScorer(partitioning *codec.Partitioning, random *rand.Rand) *Scorer {
 	return &Scorer{partitioning: partitioning, random: random}
 }
 
-// ScoreRound scores the updates that have an entry in the sample. memberCount is the size of the roster.
-func (s *Scorer) ScoreRound(updates []Update, memberCount int) ([]Score, error) {
+// ScoreRound scores the updates that have an entry in the sample. The members that state limits are scored, but nobody is
+// compared with them, so that they cover no accomplice. memberCount is the number of the roster's other members.
+func (s *Scorer) ScoreRound(state State, updates []Update, memberCount int) ([]Score, error) {
 	if s.roundCount%sampleRoundCount == 0 {
 		s.drawSample()
 	}
+	s.state = state
 	s.roundCount++
 	scores, err := s.compareUpdates(updates, min(minimumPeerCount, memberCount-1))
 	if err != nil {
@@ -129,8 +139,16 @@ func (s *Scorer) compareUpdates(updates []Update, peerCount int) (scores []Score
 	p := s.partitioning
 	layout := bitmapLayout{stripeEnds: make([]int, (p.GetParameterCount()+codec.StripeLength-1)/codec.StripeLength)}
 	references := map[uint32]signBitmap{}
+	// The limited members come last, when the references are complete.
+	var unlimited, limited []Update
 	for _, index := range s.random.Perm(len(updates)) {
-		update := updates[index]
+		if s.state.IsWeightLimited(updates[index].Member) {
+			limited = append(limited, updates[index])
+		} else {
+			unlimited = append(unlimited, updates[index])
+		}
+	}
+	for _, update := range slices.Concat(unlimited, limited) {
 		sample, err := readSample(p, update, s.firstPartition, s.endPartition)
 		if err != nil {
 			return nil, fmt.Errorf("read the update of member %d: %w", update.Member, err)
@@ -148,7 +166,7 @@ func (s *Scorer) compareUpdates(updates []Update, peerCount int) (scores []Score
 		}
 		scores = append(scores, Score{Member: update.Member, SavedCount: update.SavedCount, Repetition: cosine})
 		maps.Copy(history.sketches, sketches)
-		if signs := layout.buildBitmap(sample); len(references) < referenceLimit {
+		if signs := layout.buildBitmap(sample); len(references) < referenceLimit && !s.state.IsWeightLimited(update.Member) {
 			references[update.Member] = signs
 		} else {
 			s.compareWithPeers(update.Member, signs, references, peerCount)
@@ -166,6 +184,7 @@ func (s *Scorer) compareWithPeers(member uint32, signs signBitmap, references ma
 	if len(history.zScores) > minimumPeerCount {
 		clear(history.zScores)
 	}
+	maps.DeleteFunc(history.zScores, func(peer uint32, _ float64) bool { return s.state.IsWeightLimited(peer) })
 	for peer, reference := range references {
 		if peer != member {
 			history.zScores[peer] = signs.computeZScore(reference)
@@ -184,11 +203,13 @@ func (s *Scorer) compareWithPeers(member uint32, signs signBitmap, references ma
 	history.medianZScore, history.samplingError = statistics.ComputeMedian(zScores), medianErrorRatio/math.Sqrt(float64(peerCount))
 }
 
-// computeMemberMedian returns the median over the members whose value is not NaN.
+// computeMemberMedian returns the median over the members without a weight limit whose value is not NaN.
 func (s *Scorer) computeMemberMedian(getValue func(*memberHistory) float64) float64 {
 	var values []float64
-	for _, history := range s.histories {
-		values = append(values, getValue(history))
+	for member, history := range s.histories {
+		if !s.state.IsWeightLimited(member) {
+			values = append(values, getValue(history))
+		}
 	}
 	return statistics.ComputeMedian(slices.DeleteFunc(values, math.IsNaN))
 }

@@ -10,27 +10,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 )
 
-// requireCohort requires that rounds has exactly the members 0 to cohortSize-1, each by lastRound.
-func requireCohort(t *testing.T, rounds map[uint32][]int, cohortSize, lastRound int) {
-	require.Len(t, rounds, cohortSize)
-	for member := range uint32(cohortSize) {
-		require.Contains(t, rounds, member)
-		require.LessOrEqual(t, rounds[member][0], lastRound)
-	}
-}
-
 // requireLastingLimits requires that exactly the cohort is limited, each member from lastRound or earlier until the end.
 func (s scenario) requireLastingLimits(t *testing.T, result outcome, lastRound int) {
-	requireCohort(t, result.limitedRounds, s.cohortSize, lastRound)
-	for _, rounds := range result.limitedRounds {
-		require.Len(t, rounds, s.roundCount-rounds[0]+1)
+	require.Len(t, result, s.cohortSize)
+	for member := range uint32(s.cohortSize) {
+		require.Contains(t, result, member)
+		require.LessOrEqual(t, result[member][0], lastRound)
+		require.Len(t, result[member], s.roundCount-result[member][0]+1)
 	}
 }
 
-func TestSignFlippersAreSuspendedAndNeverRegainTheirWeight(t *testing.T) {
+func TestSignFlippersAreLimitedAndNeverRegainTheirWeight(t *testing.T) {
 	t.Parallel()
 	getIdenticalValue := func(c components) float64 { return -0.15*c.common + c.cohort }
 	getInflatedValue := func(c components) float64 { return 100 * getFlippedValue(c) }
@@ -50,13 +44,12 @@ func TestSignFlippersAreSuspendedAndNeverRegainTheirWeight(t *testing.T) {
 		"2 of 5":           {scenario{5, 2, 70, getFlippedValue, getHonestValue}, [seedCount]int{12, 12, 12}},
 	} {
 		test.checkSeeds(t, name, func(t *testing.T, seedIndex int, result outcome) {
-			requireCohort(t, result.suspensionRounds, test.cohortSize, test.lastRounds[seedIndex])
 			test.requireLastingLimits(t, result, test.lastRounds[seedIndex])
 		})
 	}
 }
 
-func TestRepeatedUpdatesLimitTheWeightAndSuspend(t *testing.T) {
+func TestRepeatedUpdatesLimitTheWeight(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]scenario{
 		"inflated noise":   {20, 2, 30, getInflatedNoise, getHonestValue},
@@ -66,12 +59,11 @@ func TestRepeatedUpdatesLimitTheWeightAndSuspend(t *testing.T) {
 	} {
 		test.checkSeeds(t, name, func(t *testing.T, _ int, result outcome) {
 			test.requireLastingLimits(t, result, 10)
-			requireCohort(t, result.suspensionRounds, test.cohortSize, test.roundCount)
 		})
 	}
 }
 
-func TestUnusualHonestMembersAreNeitherSuspendedNorLimited(t *testing.T) {
+func TestUnusualHonestMembersAreNotLimited(t *testing.T) {
 	t.Parallel()
 	getConstant := func(c components) float64 { return 3*c.common + c.own }
 	// Each descends towards its own optimum. Near the joint optimum the cohort opposes all others, who agree with each other.
@@ -97,9 +89,7 @@ func TestUnusualHonestMembersAreNeitherSuspendedNorLimited(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := test.runRounds(t, 1, true)
-			require.Empty(t, result.suspensionRounds)
-			require.Empty(t, result.limitedRounds)
+			require.Empty(t, test.runRounds(t, 1, 1))
 		})
 	}
 }
@@ -108,13 +98,19 @@ func TestUnusualHonestMembersAreNeitherSuspendedNorLimited(t *testing.T) {
 func TestMemberThatStopsFlippingRegainsItsWeightPermanently(t *testing.T) {
 	t.Parallel()
 	scenario{16, 1, 60, limitToRounds(1, 4, getFlippedValue), getHonestValue}.checkSeeds(t, "1 of 16", func(t *testing.T, seedIndex int, result outcome) {
-		require.Len(t, result.suspensionRounds[0], 1)
-		endRound := [seedCount]int{35, 40, 40}[seedIndex]
-		if result.discardsResidual {
-			endRound = [seedCount]int{37, 40, 40}[seedIndex]
-		}
-		require.Less(t, slices.Max(result.limitedRounds[0]), endRound)
+		require.Less(t, slices.Max(result[0]), [seedCount]int{35, 40, 40}[seedIndex])
 	})
+}
+
+// The residual still holds flipped deltas when the attack ends. An update at a hundredth of the weight has only 20 entries here.
+func TestMemberRecoversWithin50RoundsOfALongAttack(t *testing.T) {
+	t.Parallel()
+	const lastBadRound = 40
+	for seed := range uint64(seedCount) {
+		limitedRounds := scenario{12, 1, 100, limitToRounds(1, lastBadRound, getFlippedValue), getHonestValue}.runRounds(t, seed+1, protocol.DefaultDecay)[0]
+		require.Contains(t, limitedRounds, lastBadRound)
+		require.Less(t, slices.Max(limitedRounds), lastBadRound+50)
+	}
 }
 
 // createUpdate returns an update with the given level at the first 400 indices of stripe, negated at the first negatedCount.
@@ -135,7 +131,7 @@ func TestAgreementDependsOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
 	for member, level := range []int32{-30, 1, 2, 3, 1} {
 		updates = append(updates, createUpdate(t, p, uint32(member), 0, level, 0))
 	}
-	scores, err := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound(updates, len(updates))
+	scores, err := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound(screening.State{}, updates, len(updates))
 	require.NoError(t, err)
 	const agreement = 20 / (1.25 / 2) // The z-score of 400 equal signs, over the standard error of a median of 4.
 	expected := []screening.Score{{Member: 0, SavedCount: 1, Agreement: -agreement, MedianAgreement: agreement}}
@@ -151,7 +147,7 @@ func TestRepetitionIsMeasuredWhileTheOtherMembersSendNewPartitions(t *testing.T)
 	scorer := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6)))
 	var repetitions []float64
 	for _, other := range []struct{ stripe, negatedCount int }{{0, 0}, {0, 400}, {1, 0}} {
-		scores, err := scorer.ScoreRound([]screening.Update{
+		scores, err := scorer.ScoreRound(screening.State{}, []screening.Update{
 			createUpdate(t, p, 0, 0, 1, 0), createUpdate(t, p, 1, other.stripe, 1, other.negatedCount), createUpdate(t, p, 2, other.stripe, 1, other.negatedCount),
 		}, 3)
 		require.NoError(t, err)
@@ -173,7 +169,7 @@ func TestSampleChangesEvery64Rounds(t *testing.T) {
 	var previous map[uint32]bool
 	var changeRounds []int
 	for round := 1; round <= 130; round++ {
-		scores, err := scorer.ScoreRound(updates, len(updates))
+		scores, err := scorer.ScoreRound(screening.State{}, updates, len(updates))
 		require.NoError(t, err)
 		require.InEpsilon(t, len(updates)/4, len(scores), 0.25)
 		members := map[uint32]bool{}
@@ -191,7 +187,7 @@ func TestUnreadableUpdateNamesItsMember(t *testing.T) {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
 	update := screening.Update{Member: 2, ReadPayload: func() ([]byte, error) { return nil, errors.New("blob is missing") }}
-	_, err = screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound([]screening.Update{update}, 5)
+	_, err = screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound(screening.State{}, []screening.Update{update}, 5)
 	require.ErrorContains(t, err, "member 2: blob is missing")
 }
 
@@ -214,17 +210,7 @@ func BenchmarkScoreRoundOf240Updates(b *testing.B) {
 	scorer := screening.NewScorer(p, random)
 	b.ReportAllocs()
 	for b.Loop() {
-		_, err := scorer.ScoreRound(updates, 400)
+		_, err := scorer.ScoreRound(screening.State{}, updates, 400)
 		require.NoError(b, err)
-	}
-}
-
-func TestMemberIsNotSuspendedAgainAfterItsLastBadDelta(t *testing.T) {
-	t.Parallel()
-	getInflatedValue := func(c components) float64 { return 100 * getFlippedValue(c) }
-	for seed := range uint64(seedCount) {
-		result := scenario{16, 1, 60, limitToRounds(1, 2, getInflatedValue), getHonestValue}.runRounds(t, seed+1, true)
-		require.Len(t, result.suspensionRounds[0], 1)
-		require.Less(t, slices.Max(result.limitedRounds[0]), 40)
 	}
 }

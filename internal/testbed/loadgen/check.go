@@ -96,7 +96,7 @@ func (w *Workload) readDownload(ctx context.Context, version uint32, open func()
 	return content, err
 }
 
-// reviewStatus records the cluster's own account of the last merge, and reinstates suspended members so that the load
+// reviewStatus records the cluster's own account of the last merge, and ends weight limits so that the load
 // stays constant. After a failure the next call catches up.
 func (w *Workload) reviewStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -108,12 +108,12 @@ func (w *Workload) reviewStatus(ctx context.Context) {
 	}
 	w.recorder.recordStatus(status)
 	for _, entry := range status.Members {
-		if entry.State != protocol.MemberSuspended {
+		if !entry.WeightLimited {
 			continue
 		}
 		err := w.operator.Client.ChangeMember(ctx, protocol.MemberChange{Name: entry.Name, Action: protocol.ActionReinstate})
 		if err == nil && slices.ContainsFunc(w.members, func(m *member) bool { return m.id == entry.ID }) {
-			w.recorder.addCount(countSuspensions)
+			w.recorder.addCount(countWeightLimits)
 		}
 	}
 }

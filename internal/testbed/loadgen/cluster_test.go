@@ -27,5 +27,5 @@ func TestMembersAreIncludedWhileOthersUploadEarlyDelayOrReturnTogether(t *testin
 	report := session.FinishRun(t.Context())
 	require.Empty(t, report.Violations)
 	require.Less(t, report.LongestMissedStreak, 10)
-	require.Zero(t, report.Counts["suspended_honest_members"])
+	require.Zero(t, report.Counts["weight_limited_honest_members"])
 }

@@ -21,7 +21,7 @@ const (
 	countEmptyRounds     = "empty_rounds"
 	countResidualChecks  = "residual_checks"
 	countDeclaredLosses  = "declared_residual_losses"
-	countSuspensions     = "suspended_honest_members"
+	countWeightLimits    = "weight_limited_honest_members"
 	countProbes          = "replica_probes"
 	countMergedUpdates   = "merged_updates"
 )

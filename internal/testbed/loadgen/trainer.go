@@ -188,10 +188,6 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 			return err
 		}
 	}
-	isDiscarded, err := t.isDiscardedAfterSuspension(ctx, state)
-	if err != nil {
-		return err
-	}
 	for w.checkedVersion.Load() < task.Version {
 		if !wait.SleepForDuration(ctx, checkPollPeriod) {
 			return ctx.Err()
@@ -206,29 +202,13 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 		t.addLastDelta(previous.Plan, state.Records)
 	}
 	t.subtractSavedUpdates(task.Version)
-	if guarantee, err := t.checkResidual(state, task, isAccepted, isDiscarded); err != nil {
+	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
 		w.Checker.ReportViolation(guarantee, "agent %d at the task of round %d: %v", t.member, task.Round, err)
 	}
 	w.recorder.addCount(countResidualChecks)
 	t.task, t.isConfirmed = *task, false
 	t.checkedRound.Store(task.Round)
 	return nil
-}
-
-// isDiscardedAfterSuspension reports whether the last record of state is a discard whose suspension is in the audit log.
-// Any other discard violates conservation.
-func (t *Trainer) isDiscardedAfterSuspension(ctx context.Context, state agent.Ledger) (isAudited bool, _ error) {
-	if len(state.Records) == 0 || state.Records[len(state.Records)-1].Event != agent.EventDiscarded {
-		return false, nil
-	}
-	discard := state.Records[len(state.Records)-1]
-	err := t.workload.operator.Client.ReadAudit(ctx, 0, func(record protocol.AuditRecord) error {
-		if record.Event == protocol.EventScreened && record.Run == discard.Run && record.Round == discard.Round && record.Member == t.member {
-			isAudited = true
-		}
-		return nil
-	})
-	return isAudited, err
 }
 
 // addLastDelta takes from records only the order of the delta and the updates that the agent has created without one.
@@ -246,7 +226,7 @@ func (t *Trainer) addLastDelta(plan recipe.Plan, records []agent.LedgerRecord) {
 	t.ledger.AddDelta(plan, delta)
 }
 
-func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted, isDiscarded bool) (history.Guarantee, error) {
+func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
 	recordCount := state.DeletedCount + len(state.Records)
 	var lastRecord agent.LedgerRecord
 	var knownSavedRound, reportedRound uint32
@@ -267,8 +247,6 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 	if isLossDeclared {
 		t.lossRounds[reportedRound] = true
 		t.workload.recorder.addCount(countDeclaredLosses)
-	}
-	if isLossDeclared || isDiscarded {
 		t.ledger = history.NewLedger(len(state.Residual))
 	}
 	difference := t.ledger.CompareResidual(state.Residual)

@@ -60,17 +60,12 @@ function createRefusals(member) {
   return createSection("Refused updates", createElement("ul", {}, items), hint);
 }
 
-function createEarlierSuspension(member) {
-  const isEarlier = member.last_suspension_reason && member.last_suspension_reason !== member.state_reason;
-  return isEarlier ? createSection("Last automatic suspension", createElement("p", {}, member.last_suspension_reason)) : [];
-}
-
 function renderDialog() {
   const member = shown.members.find((candidate) => candidate.id === selectedId);
   if (!member) return;
   updateContent("member-name", member.name);
   const state = createElement("p", {}, createStateBadge(member), " ", member.note ?? "");
-  updateContent("member-history", state, createFacts(member), createRounds(member), createRefusals(member), createEarlierSuspension(member));
+  updateContent("member-history", state, createFacts(member), createRounds(member), createRefusals(member));
 }
 
 export function renderMemberDetail(run, members) {

@@ -1,0 +1,46 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/coordinator/round"
+)
+
+// refinementAttemptCount is the number of coarse rounds after which a finer step has evidently not helped.
+const refinementAttemptCount = 2
+
+// PlanCorrection examines the closed round of run, if that is empty. A sender is a member whose update came from a residual
+// that is not zero. If minimum_updates senders have no weight limit, the step was too coarse. If they are fewer, or a finer
+// step has not helped, the round needs limited members, and it would stall the run permanently because only saved updates
+// are screened. The limits that it needs then end, but only if most of the roster are senders: a minority could
+// otherwise train the model alone while the others are absent.
+func PlanCorrection(run *round.Run) (correction round.Correction) {
+	closed, evidence := run.Round, run.Screening.State
+	if len(closed.Saved) > 0 {
+		return correction
+	}
+	var limited []uint32
+	senderCount, missingCount := 0, closed.Descriptor.MinimumUpdates
+	for _, member := range slices.Sorted(maps.Keys(closed.Pending)) {
+		if !closed.Pending[member].IsNearlyEmpty {
+			missingCount--
+		} else if run.Participants[member].Statistics.Magnitude <= 0 {
+			continue
+		} else if evidence.IsWeightLimited(member) {
+			limited = append(limited, member)
+		}
+		senderCount++
+	}
+	isCoarse := senderCount-len(limited) >= max(1, closed.Descriptor.MinimumUpdates)
+	if correction.CoarseRoundCount = run.CoarseRoundCount; isCoarse {
+		correction.CoarseRoundCount++
+	}
+	canSave := senderCount >= closed.Descriptor.MinimumUpdates && 2*senderCount > len(closed.Roster)
+	if canSave && (!isCoarse || correction.CoarseRoundCount > refinementAttemptCount) {
+		slices.SortStableFunc(limited, func(a, b uint32) int { return cmp.Compare(evidence.EvidenceSums[a], evidence.EvidenceSums[b]) })
+		correction.RestoredMembers = limited[:min(max(0, missingCount), len(limited))]
+	}
+	return correction
+}
